@@ -9,6 +9,10 @@ SELECT k AS one, k AS two, count(*) FROM a GROUP BY ROLLUP (two)
 SELECT k AS other, * FROM (SELECT k FROM a) q GROUP BY ROLLUP (1, 2)
 SELECT 'all' AS x, 'all' AS y, count(*) FROM c GROUP BY ROLLUP (x, y)
 SELECT y FROM (SELECT k AS x, k AS y FROM a) q GROUP BY x
+SELECT t, t::varchar, grouping(t::varchar), count(*) FROM a GROUP BY ROLLUP (t::varchar, t)
+SELECT k, +k, d, d::numeric, count(*) FROM a GROUP BY ROLLUP (1, 2, 3, 4)
+SELECT a.t::varchar, grouping(a.t::varchar), count(*) FROM a GROUP BY ROLLUP (t::varchar)
+SELECT k, k::int, count(*) FROM a GROUP BY ROLLUP (k, k::int)
 -- A key is what the query wrote, and not a part of how a function is spelled out.
 SELECT t, lower(t), t ILIKE 'a%' FROM a GROUP BY GROUPING SETS (t, lower(t))
 SELECT k, CASE k WHEN 1 THEN 'one' END, CASE WHEN k = 1 THEN 'one' END FROM a GROUP BY GROUPING SETS (k, k = 1)

@@ -13,6 +13,7 @@ SELECT id, d * $1, k < $1 FROM a ; 1.125
 SELECT id, CASE WHEN f > $1 THEN $1 ELSE 0 END FROM a ; 0.75
 SELECT id, t || $1, $1::int FROM a ; 007
 SELECT id, substring(t FROM $1) FROM a WHERE t ~ $1 ; [ab]
+SELECT id FROM a WHERE t LIKE $1 OR t SIMILAR TO $1 ; a%
 -- The select list comes before WHERE and GROUP BY, and after FROM.
 SELECT id, f / $1 FROM a WHERE id / $1 > 1 ; 2
 SELECT id, id / $1 FROM a WHERE f < $1 ; 2

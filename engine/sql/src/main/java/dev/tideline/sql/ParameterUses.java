@@ -43,7 +43,8 @@ final class ParameterUses {
             case null -> {}
             case SqlDynamicParam parameter -> ranks.putIfAbsent(parameter.getIndex(), ranks.size());
             case SqlSelect select -> visit(select, SqlNodeList.EMPTY);
-            case SqlOrderBy ordered when ordered.query instanceof SqlSelect select -> {
+            case SqlOrderBy ordered
+            when ordered.query instanceof SqlSelect select -> {
                 visit(select, ordered.orderList);
                 visit(ordered.offset);
                 visit(ordered.fetch);
@@ -55,7 +56,8 @@ final class ParameterUses {
                 }
                 visit(choice.getElseOperand());
             }
-            case SqlCall over when over.getKind() == SqlKind.OVER -> {
+            case SqlCall over
+            when over.getKind() == SqlKind.OVER -> {
                 visit(over.operand(0));
                 windows.add(over.operand(1));
             }

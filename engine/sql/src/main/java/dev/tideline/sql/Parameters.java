@@ -71,7 +71,9 @@ final class Parameters {
         Set<Integer> open = new HashSet<>();
         for (int occurrence = 0; occurrence < numbers.size(); occurrence++) {
             int index = numbers.get(occurrence) - 1;
-            if (index < types.length && types[index] == null && (!seen.add(index) || uses.isComparedTwice(occurrence))) {
+            if (index < types.length
+                    && types[index] == null
+                    && (!seen.add(index) || uses.isComparedTwice(occurrence))) {
                 open.add(index);
             }
         }
@@ -96,7 +98,8 @@ final class Parameters {
                 .map(first -> typed(index, first.type()))
                 .orElseGet(() -> asGiven(
                         index,
-                        type -> found.merge(index, new Use(rank, type), (known, use) -> rank < known.rank() ? use : known)));
+                        type -> found.merge(
+                                index, new Use(rank, type), (known, use) -> rank < known.rank() ? use : known)));
     }
 
     /** @param occurrence counts the {@code $n} in the text, from zero */
@@ -123,7 +126,8 @@ final class Parameters {
     }
 
     private TypedExpression typed(int index, Type type) {
-        return TypedExpression.of(new TypedExpression.Untyped((String) given.get(index).value()).as(type));
+        return TypedExpression.of(
+                new TypedExpression.Untyped((String) given.get(index).value()).as(type));
     }
 
     List<Type> types() {

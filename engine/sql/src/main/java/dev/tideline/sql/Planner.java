@@ -152,7 +152,10 @@ public final class Planner {
                 : Plans.positions(0, table.columns().size());
         Statement.Query source = insert.source();
         return guarded(source, () -> {
-            settleTypes(parameters, context, rehearsal -> QueryBinder.rowsFor(rehearsal, source.tree(), table, targets, listed));
+            settleTypes(
+                    parameters,
+                    context,
+                    rehearsal -> QueryBinder.rowsFor(rehearsal, source.tree(), table, targets, listed));
             return QueryBinder.rowsFor(binding, source.tree(), table, targets, listed);
         });
     }
@@ -163,7 +166,8 @@ public final class Planner {
             try {
                 bind.accept(binding(context, terms, Binding.Purpose.REHEARSAL, false));
             } catch (SqlException | LocatedError failure) {
-                if (!Binding.mayBeOfTypes(failure instanceof LocatedError located ? located.error() : (SqlException) failure)) {
+                if (!Binding.mayBeOfTypes(
+                        failure instanceof LocatedError located ? located.error() : (SqlException) failure)) {
                     throw failure;
                 }
             }

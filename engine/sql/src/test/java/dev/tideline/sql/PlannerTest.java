@@ -108,7 +108,20 @@ class PlannerTest {
 
     /** As one that was saved before these names were reserved. */
     @ParameterizedTest
-    @ValueSource(strings = {"lag(i)", "lead(i)", "first_value(i)", "last_value(i)", "nth_value(i, 2)", "ntile(2)", "row_number()", "rank()", "dense_rank()", "percent_rank()", "cume_dist()"})
+    @ValueSource(
+            strings = {
+                "lag(i)",
+                "lead(i)",
+                "first_value(i)",
+                "last_value(i)",
+                "nth_value(i, 2)",
+                "ntile(2)",
+                "row_number()",
+                "rank()",
+                "dense_rank()",
+                "percent_rank()",
+                "cume_dist()"
+            })
     void anAggregateCannotStandInForAWindowFunction(String call) {
         Planner.Context context = new Planner.Context(
                 CONTEXT.tables(),
@@ -121,12 +134,17 @@ class PlannerTest {
                 0,
                 "UTC");
         String query = "SELECT " + call + " OVER (ORDER BY i) FROM t";
-        assertThat(PLANNER.plan((Statement.Query) Statements.parse(query), context)).isEqualTo(plan(query));
+        assertThat(PLANNER.plan((Statement.Query) Statements.parse(query), context))
+                .isEqualTo(plan(query));
     }
 
     @Test
     void describesAParameterByItsFirstUseInPostgresOrder() {
-        assertThat(PLANNER.describe((Statement.Query) Statements.parse("SELECT f / $1 FROM t WHERE i > $1 AND ($2 IS NULL OR day = $2)"), CONTEXT).parameterTypes())
+        assertThat(PLANNER.describe(
+                                (Statement.Query) Statements.parse(
+                                        "SELECT f / $1 FROM t WHERE i > $1 AND ($2 IS NULL OR day = $2)"),
+                                CONTEXT)
+                        .parameterTypes())
                 .containsExactly(Type.DOUBLE, Type.DATE);
     }
 

@@ -74,7 +74,12 @@ final class RecursionLoops {
         Optional.ofNullable(loops.get(node.id())).ifPresent(GatewayLoop::stop);
         List<PhysicalNode> inputs = node.inputs();
         List<PhysicalNode> feeding = switch (node.operation()) {
-            case Operation.Filter _, Operation.Project _, Operation.Barrier _, Operation.Exchange _, Operation.Union _, Operation.Limit _ -> inputs;
+            case Operation.Filter _,
+                    Operation.Project _,
+                    Operation.Barrier _,
+                    Operation.Exchange _,
+                    Operation.Union _,
+                    Operation.Limit _ -> inputs;
             case Operation.Aggregate grouping when grouping.step().calls().isEmpty() -> inputs;
             case Operation.Join join ->
                 switch (join.step().kind()) {

@@ -53,8 +53,12 @@ class WindowingTest {
                 new WindowCall.Pick(
                         ID, random.oneOf(List.of(0L, 1L, 40L, WindowCall.Pick.LAST)), anyFrame(random), RESULT),
                 new WindowCall.Total(anyAggregate(random), anyFrame(random)));
-        Plan.Window window =
-                new Plan.Window(RandomRows.input(TYPES), List.of(PARTITION), List.of(key), List.of(new SortKey(ID, false, false)), calls);
+        Plan.Window window = new Plan.Window(
+                RandomRows.input(TYPES),
+                List.of(PARTITION),
+                List.of(key),
+                List.of(new SortKey(ID, false, false)),
+                calls);
         List<List<Object>> rows = anyRows(random);
         Map<List<Object>, Integer> expected = RandomRows.bag(byDefinition(rows, key, calls));
 
@@ -83,8 +87,12 @@ class WindowingTest {
                                 anyFrame(random),
                                 RESULT)
                         : new WindowCall.Total(anyAggregate(random), anyFrame(random)));
-        Plan.Window window =
-                new Plan.Window(RandomRows.input(TYPES), List.of(PARTITION), List.of(key), List.of(new SortKey(ID, false, false)), calls);
+        Plan.Window window = new Plan.Window(
+                RandomRows.input(TYPES),
+                List.of(PARTITION),
+                List.of(key),
+                List.of(new SortKey(ID, false, false)),
+                calls);
         List<List<Object>> rows = anyRows(random);
         Batch all = Batch.ofRows(TYPES, rows);
         Batch sorted = all.gather(RowOrder.of(all, window.sortKeys(), all.size()), all.size());
@@ -138,8 +146,12 @@ class WindowingTest {
         SortKey key = new SortKey(KEY, random.coin(), random.coin());
         List<WindowCall> calls =
                 List.of(new WindowCall.Position(random.oneOf(List.of(WindowCall.Position.Kind.values())), RESULT));
-        Plan.Window window =
-                new Plan.Window(RandomRows.input(TYPES), List.of(PARTITION), List.of(key), List.of(new SortKey(ID, false, false)), calls);
+        Plan.Window window = new Plan.Window(
+                RandomRows.input(TYPES),
+                List.of(PARTITION),
+                List.of(key),
+                List.of(new SortKey(ID, false, false)),
+                calls);
         long limit = random.oneOf(List.of(1L, 2L, 20L));
         List<Batch> batches = Stream.generate(() -> anyRows(random))
                 .limit(30)

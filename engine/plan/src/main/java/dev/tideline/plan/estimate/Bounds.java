@@ -113,8 +113,7 @@ public record Bounds(Snapshot snapshot) {
     private Range scanned(Plan.Scan scan, int ordinal) {
         return statistics(snapshot, scan)
                 .map(table -> Range.of(table.statistics(ordinal)))
-                .orElse(Range.ANY.withNullable(
-                        scan.table().column(ordinal).nullable()));
+                .orElse(Range.ANY.withNullable(scan.table().column(ordinal).nullable()));
     }
 
     private static Range listed(Plan.Rows rows, int column) {

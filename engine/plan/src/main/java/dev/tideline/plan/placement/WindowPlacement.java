@@ -80,7 +80,8 @@ final class WindowPlacement {
 
     private static Plan.Window withoutTies(Plan.Window window, List<WindowCall> calls) {
         return new Plan.Window(
-                Plans.detached(window).input(), window.partition(), window.order(), window.tieBreakers(), calls).withoutTies();
+                        Plans.detached(window).input(), window.partition(), window.order(), window.tieBreakers(), calls)
+                .withoutTies();
     }
 
     PhysicalNode place() {
@@ -101,7 +102,8 @@ final class WindowPlacement {
         }
         PhysicalNode input = planner.place(step.input());
         boolean keyed = !window.partition().isEmpty();
-        if (!keyed && (input.isOnGateway() || input.isSorted() && window.sortKeys().isEmpty() && !window.isRepeatable())) {
+        if (!keyed
+                && (input.isOnGateway() || input.isSorted() && window.sortKeys().isEmpty() && !window.isRepeatable())) {
             return wholeOnGateway(input);
         }
         if (keyed && (Distribution.keepsTogether(input.gives(), window.partition()) || isWorthCuttingByKey())) {

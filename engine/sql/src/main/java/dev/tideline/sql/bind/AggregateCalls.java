@@ -122,10 +122,12 @@ final class AggregateCalls {
     static Compound read(SqlCall node, Scope scope, List<WindowStep.Key> windowOrder) {
         boolean filtered = node.getKind() == SqlKind.FILTER;
         SqlCall call = filtered ? node.operand(0) : node;
-        Measure measure = isPercentile(call) ? percentile(call, scope) : ordinary(call, scope, windowOrder);
+        Expression condition =
+                filtered ? new ExpressionBinder(scope).condition(node.operand(1), "FILTER") : Expression.TRUE;
+        Guard guard = filtered ? Guard.NONE.ifTrue(condition) : Guard.NONE;
+        Measure measure = isPercentile(call) ? percentile(call, scope) : ordinary(call, scope, guard, windowOrder);
         List<Expression> arguments = new ArrayList<>(measure.arguments());
         if (filtered) {
-            Expression condition = new ExpressionBinder(scope).condition(node.operand(1), "FILTER");
             if (arguments.isEmpty()) {
                 arguments.add(Expression.TRUE);
             }
@@ -139,7 +141,7 @@ final class AggregateCalls {
         return function instanceof Defined || COUNTING.contains(function);
     }
 
-    private static Measure ordinary(SqlCall call, Scope scope, List<WindowStep.Key> windowOrder) {
+    private static Measure ordinary(SqlCall call, Scope scope, Guard guard, List<WindowStep.Key> windowOrder) {
         AggregateFunction function = function(call, scope.binding())
                 .orElseThrow(() -> SqlException.notSupported("The aggregate function " + Syntax.functionName(call)));
         SqlLiteral quantifier = call.getFunctionQuantifier();
@@ -162,7 +164,7 @@ final class AggregateCalls {
             return Measure.ROW_COUNT;
         }
         List<Expression> arguments = call.getOperandList().stream()
-                .map(operand -> new ExpressionBinder(scope).term(operand).value())
+                .map(operand -> new ExpressionBinder(scope, guard).term(operand).value())
                 .toList();
 
         return new Measure(function, arguments, distinct && isChangedByRepeats(function));

@@ -6,6 +6,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plans;
@@ -14,6 +15,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.util.Litmus;
 
@@ -22,6 +24,9 @@ final class Block {
     private Relation relation;
     /** The rows before any subquery was joined in; null until one is. */
     private Relation beforeSubqueries;
+
+    /** Which rows reach the subquery that is being bound. */
+    private Guard guard = Guard.NONE;
 
     private Relation ungrouped;
     private Map<Expression, Expression> groupKeys = Map.of();
@@ -86,9 +91,31 @@ final class Block {
             throw SqlException.notSupported("In a recursive term, a subquery correlated by more than equalities");
         }
         relation = Decorrelation.filled(relation).repeatable();
-        return beforeSubqueries != null && variables.stream().allMatch(beforeSubqueries::covers)
+        Relation rows = beforeSubqueries != null && variables.stream().allMatch(beforeSubqueries::covers)
                 ? beforeSubqueries.repeatable()
                 : relation;
+        // The subquery could fail on the values of a row that does not reach it.
+        return rows.filter(Expressions.and(guard.conditions().stream()
+                .map(this::overGroups)
+                .filter(condition -> rows.covers(condition) && !rows.mayFail(condition))
+                .toList()));
+    }
+
+    /** Binds a subquery that only some of the rows reach. */
+    <T> T guarded(Guard reaching, Supplier<T> subquery) {
+        Guard before = guard;
+        guard = reaching;
+        try {
+            return subquery.get();
+        } finally {
+            guard = before;
+        }
+    }
+
+    /** Applies a condition that had to wait for a subquery. Later subqueries must not meet the rows that it drops. */
+    void filterLate(Expression condition) {
+        relation = relation.filter(condition);
+        beforeSubqueries = null;
     }
 
     void join(JoinKind kind, Relation right, Expression condition) {
@@ -164,6 +191,14 @@ final class Block {
         if (Syntax.hasSubquery(key)) {
             boundByText.add(Map.entry(key, value));
         }
+    }
+
+    /** Gives a key that changes nothing, such as {@code +x}, a column apart from its operand's. */
+    Expression copyAsKey(SqlNode key, Expression column) {
+        Relation.With copied = relation.withoutRepeats(List.of(column, column));
+        relation = copied.relation();
+        boundByText.add(Map.entry(key, copied.values().getLast()));
+        return copied.values().getLast();
     }
 
     Optional<Expression> alreadyBound(SqlNode node) {

@@ -56,7 +56,8 @@ final class CommonTables {
             boolean usedTwice = Syntax.mentions(with, name) - Syntax.mentions(item.query, name) > 2;
             scope = scope.withTable(name, () -> {
                 RandomDraws draws = before.binding().draws();
-                Result result = draws.once(() -> draws.unlessCorrelated(() -> bind(before, item))).computed();
+                Result result = draws.once(() -> draws.unlessCorrelated(() -> bind(before, item)))
+                        .computed();
                 return usedTwice ? new Result(result.relation().repeatable(), result.fields()) : result;
             });
         }

@@ -82,7 +82,8 @@ final class ExpressionBinder {
 
     private TypedExpression bind(SqlNode node) {
         if (matchesKeys
-                && new ExpressionBinder(scope, guard, false).bind(node) instanceof TypedExpression.Typed(Expression whole)
+                && new ExpressionBinder(scope, guard, false).bind(node)
+                        instanceof TypedExpression.Typed(Expression whole)
                 && scope.block().isKey(whole)) {
             return TypedExpression.of(scope.block().overGroups(whole));
         }
@@ -116,7 +117,8 @@ final class ExpressionBinder {
     /** A simple CASE's operand, or a named window, is reached several times. A subquery in it is still one value. */
     private TypedExpression subquery(SqlCall call) {
         Subqueries subqueries = new Subqueries(scope, guard);
-        Expression value = Syntax.isQuery(call) ? subqueries.scalar(call) : subqueries.truth(call);
+        Expression value = scope.block()
+                .guarded(guard, () -> Syntax.isQuery(call) ? subqueries.scalar(call) : subqueries.truth(call));
         scope.block().remember(Map.of(call, value));
         return TypedExpression.of(value);
     }
@@ -299,7 +301,13 @@ final class ExpressionBinder {
     }
 
     private Expression similar(List<TypedExpression> terms) {
-        TypedExpression pattern = SimilarPatterns.asRegularExpression(terms.subList(1, terms.size()));
+        // Another use of a parameter may have made it a text.
+        TypedExpression pattern = SimilarPatterns.asRegularExpression(terms.stream()
+                .skip(1)
+                .map(term -> term instanceof TypedExpression.Typed(Literal(String text, Type _))
+                        ? new TypedExpression.Untyped(text)
+                        : term)
+                .toList());
         return scope.binding()
                 .library()
                 .call("~", List.of(terms.getFirst(), pattern))
@@ -317,9 +325,12 @@ final class ExpressionBinder {
         Guard rest = guard;
         for (SqlNode when : choice.getWhenOperands()) {
             // The parser gives the comparisons that it makes for a simple CASE the place of the whole.
-            boolean madeUp = when.getKind() == SqlKind.EQUALS && when.getParserPosition().equals(choice.getParserPosition());
-            conditions.add(Coercions.condition(madeUp ? under(rest).meaning(when) : under(rest).bind(when), "CASE/WHEN"));
-            branches.add(under(rest.ifTrue(conditions.getLast())).bind(choice.getThenOperands().get(branches.size())));
+            boolean madeUp =
+                    when.getKind() == SqlKind.EQUALS && when.getParserPosition().equals(choice.getParserPosition());
+            conditions.add(Coercions.condition(
+                    madeUp ? under(rest).meaning(when) : under(rest).bind(when), "CASE/WHEN"));
+            branches.add(under(rest.ifTrue(conditions.getLast()))
+                    .bind(choice.getThenOperands().get(branches.size())));
             rest = rest.unlessTrue(conditions.getLast());
         }
         branches.add(under(rest).bind(choice.getElseOperand()));
@@ -345,7 +356,8 @@ final class ExpressionBinder {
     }
 
     /** @param goesOn which rows reach what follows a condition */
-    private List<Expression> conditions(List<SqlNode> nodes, String clause, BiFunction<Guard, Expression, Guard> goesOn) {
+    private List<Expression> conditions(
+            List<SqlNode> nodes, String clause, BiFunction<Guard, Expression, Guard> goesOn) {
         List<Expression> conditions = new ArrayList<>();
         Guard rest = guard;
         for (SqlNode node : nodes) {

@@ -104,7 +104,9 @@ final class FromBinder {
             return named(table(name), name.names.getLast());
         }
         Result result = (node.getKind() == SqlKind.LATERAL
-                        ? outer.binding().draws().unlessCorrelated(() -> QueryBinder.bind(lateral, ((SqlCall) node).operand(0)))
+                        ? outer.binding()
+                                .draws()
+                                .unlessCorrelated(() -> QueryBinder.bind(lateral, ((SqlCall) node).operand(0)))
                         : QueryBinder.bind(outer, node))
                 .computed();
         return new Source(result.relation(), new Names(result.fields(), Map.of()));
@@ -160,9 +162,7 @@ final class FromBinder {
             throw Syntax.syntaxError("every join but a CROSS or NATURAL one needs ON or USING");
         }
         Relation rightRows = Decorrelation.filled(right.relation());
-        if (type != JoinType.INNER
-                && type != JoinType.CROSS
-                && Syntax.hasSubquery(join.getCondition())) {
+        if (type != JoinType.INNER && type != JoinType.CROSS && Syntax.hasSubquery(join.getCondition())) {
             return new Source(outerWithSubquery(join, left, new Block(rightRows), both), both);
         }
         Relation pairs = left.relation().join(JoinKind.INNER, rightRows, Expression.TRUE);

@@ -6,6 +6,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -40,6 +41,9 @@ final class GroupBy {
     /** The key that an expression stands for. An output that repeats an earlier one is a key of its own, and not here. */
     private final Map<Expression, Integer> keyOfValue = new HashMap<>();
 
+    /** The column that each key such as {@code +x} was copied from. */
+    private final Map<Expression, Expression> originals = new HashMap<>();
+
     private boolean manySets;
 
     GroupBy(Scope scope, List<SelectBinder.Item> items) {
@@ -54,6 +58,8 @@ final class GroupBy {
             sets = product(sets, sets(element));
         }
         Plans.positions(0, keys.size()).forEach(key -> keyOfValue.putIfAbsent(keys.get(key), key));
+        Plans.positions(0, keys.size())
+                .forEach(key -> keyOfValue.putIfAbsent(originals.getOrDefault(keys.get(key), keys.get(key)), key));
         List<Measure> measures = new ArrayList<>();
         List<List<Integer>> groupingCalls = new ArrayList<>();
         Map<SqlNode, Compound> compounds = new IdentityHashMap<>();
@@ -182,12 +188,17 @@ final class GroupBy {
 
     private List<Integer> groupingArguments(SqlNode call) {
         List<Integer> arguments = Syntax.children(call).stream()
-                .map(argument -> keys.indexOf(new ExpressionBinder(scope).term(argument).value()))
+                .map(argument ->
+                        firstKey(new ExpressionBinder(scope).term(argument).value()))
                 .toList();
         if (arguments.contains(-1) || arguments.size() >= Integer.SIZE) {
             throw new SqlException(SqlState.GROUPING_ERROR, "arguments to GROUPING must be grouping expressions");
         }
         return arguments;
+    }
+
+    private int firstKey(Expression value) {
+        return keys.contains(value) ? keys.indexOf(value) : keyOfValue.getOrDefault(value, -1);
     }
 
     /** The sets of keys that one element of the clause stands for. */
@@ -242,19 +253,38 @@ final class GroupBy {
                     .findFirst();
         }
         if (position.isEmpty()) {
-            Expression value = new ExpressionBinder(scope).term(node).value();
-            scope.block().rememberKey(node, value);
+            Expression value =
+                    asKey(node, new ExpressionBinder(scope).term(node).value());
             return keyOfValue.computeIfAbsent(value, this::newKey);
         }
         SelectBinder.Item item = items.get(position.getAsInt());
         List<SelectBinder.Item> earlier = items.subList(0, position.getAsInt());
         return keyOfOutput.computeIfAbsent(item.node(), _ -> {
-            Expression value = item.bind(scope).value();
-            scope.block().rememberKey(item.node(), value);
+            Expression value = asKey(item.node(), item.bind(scope).value());
             return manySets && earlier.stream().anyMatch(other -> gives(other, value))
                     ? newKey(value)
                     : keyOfValue.computeIfAbsent(value, this::newKey);
         });
+    }
+
+    private Expression asKey(SqlNode node, Expression value) {
+        if (manySets
+                && value instanceof Reference column
+                && scope.block().relation().has(column)
+                && changesNothing(node)) {
+            Expression copy = scope.block().copyAsKey(node, column);
+            originals.put(copy, column);
+            return copy;
+        }
+        scope.block().rememberKey(node, value);
+        return value;
+    }
+
+    /** For a node that stands for a bare column: whether PostgreSQL sees an expression there, and so another key. */
+    private boolean changesNothing(SqlNode node) {
+        return node instanceof SqlCall call
+                && scope.block().alreadyBound(call).isEmpty()
+                && (!OutputNames.isCast(call) || Syntax.string(call.operand(1)).matches("numeric|varchar"));
     }
 
     private int newKey(Expression value) {

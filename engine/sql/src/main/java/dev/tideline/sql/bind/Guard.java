@@ -18,6 +18,10 @@ import java.util.List;
 record Guard(Guard outer, Expression condition) {
     static final Guard NONE = new Guard(null, Expression.TRUE);
 
+    boolean admitsAll() {
+        return outer == null;
+    }
+
     Guard ifTrue(Expression earlier) {
         return new Guard(this, earlier);
     }
@@ -32,7 +36,7 @@ record Guard(Guard outer, Expression condition) {
 
     /** The subquery's rows, with their correlations guarded. */
     Relation protect(Relation subquery, Block block) {
-        return outer == null
+        return admitsAll()
                 ? subquery
                 : new Relation(
                         subquery.binding(),
@@ -47,7 +51,7 @@ record Guard(Guard outer, Expression condition) {
 
     /** Guards the parts of a join's condition that read nothing of the subquery. */
     Expression protect(Expression expression, Relation subquery, Block block) {
-        if (outer == null || !(expression instanceof Call call)) {
+        if (admitsAll() || !(expression instanceof Call call)) {
             return expression;
         }
         if (!Decorrelation.isOuter(call, subquery)) {
@@ -59,16 +63,18 @@ record Guard(Guard outer, Expression condition) {
         if (!block.relation().mayFail(call)) {
             return call;
         }
-        Expression guarded = Conditions.choose(block.overGroups(whole()), call, new Literal(null, call.type()));
+        Expression guarded = Conditions.choose(
+                block.overGroups(Expressions.and(conditions())), call, new Literal(null, call.type()));
         // As a column, it can still be the join's key.
         return block.relation().covers(guarded) ? block.compute(guarded) : guarded;
     }
 
-    private Expression whole() {
+    /** In the order in which they are tried. */
+    List<Expression> conditions() {
         List<Expression> conditions = new ArrayList<>();
         for (Guard guard = this; guard.outer != null; guard = guard.outer) {
             conditions.add(Expressions.test(Function.IS_TRUE, guard.condition));
         }
-        return Expressions.and(conditions.reversed());
+        return conditions.reversed();
     }
 }

@@ -35,7 +35,8 @@ record ImpliedOrder(List<WindowStep.Key> keys, Reach reach) {
         if (Plans.hasAtMostOneRow(left.plan())) {
             return right.order();
         }
-        boolean lateral = !Decorrelation.variables(right.correlations(), left::has).isEmpty();
+        boolean lateral =
+                !Decorrelation.variables(right.correlations(), left::has).isEmpty();
         boolean leftLeads = lateral || kind == JoinKind.LEFT;
         if (left.order().isEmpty()) {
             return right.order().reaching(leftLeads ? Reach.TIES : Reach.LIMITS);
@@ -70,8 +71,7 @@ record ImpliedOrder(List<WindowStep.Key> keys, Reach reach) {
 
     /** What is left once a window or a DISTINCT ON has sorted the rows in its own way. */
     ImpliedOrder resorted(List<Expression> partition, List<WindowStep.Key> order) {
-        List<WindowStep.Key> first = Stream.concat(
-                        partition.stream().map(WindowStep.Key::ascending), order.stream())
+        List<WindowStep.Key> first = Stream.concat(partition.stream().map(WindowStep.Key::ascending), order.stream())
                 .toList();
         return isEmpty() ? this : new ImpliedOrder(breakingTiesOf(first), reach);
     }

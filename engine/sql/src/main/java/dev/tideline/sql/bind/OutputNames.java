@@ -50,7 +50,9 @@ final class OutputNames {
     }
 
     private static String trimName(SqlCall call) {
-        String side = call.operandCount() > 0 && call.operand(0) instanceof SqlCharStringLiteral first ? Syntax.string(first) : "";
+        String side = call.operandCount() > 0 && call.operand(0) instanceof SqlCharStringLiteral first
+                ? Syntax.string(first)
+                : "";
         return side.equals(Respelling.keyword("leading"))
                 ? "ltrim"
                 : side.equals(Respelling.keyword("trailing")) ? "rtrim" : "btrim";

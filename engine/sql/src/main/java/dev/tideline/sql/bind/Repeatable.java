@@ -17,7 +17,8 @@ final class Repeatable {
         return Plans.transformUp(plan, step -> switch (step) {
             case Plan.Sort sort when sort.limit() != Plan.Sort.ALL -> ordered(sort, sort.limit());
             case Plan.Window window -> window.withoutTies();
-            case Plan.Limit limit when !isSequence(limit.input()) ->
+            case Plan.Limit limit
+            when !isSequence(limit.input()) ->
                 new Plan.Limit(
                         ordered(limit.input(), Ordering.rowsNeeded(limit.offset(), limit.count())),
                         limit.offset(),

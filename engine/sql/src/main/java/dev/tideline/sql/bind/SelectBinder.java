@@ -98,7 +98,8 @@ final class SelectBinder {
 
     /** A key that repeats an output's text sorts by that output, and does not draw or run a subquery afresh. */
     private static TypedExpression sortValue(SqlNode key, Scope scope, List<Item> items, List<Field> fields) {
-        TypedExpression value = IntStream.range(0, RandomDraws.occursIn(key) || Syntax.hasSubquery(key) ? items.size() : 0)
+        TypedExpression value = IntStream.range(
+                        0, RandomDraws.occursIn(key) || Syntax.hasSubquery(key) ? items.size() : 0)
                 .filter(index -> key.equalsDeep(items.get(index).node(), Litmus.IGNORE))
                 .mapToObj(index -> fields.get(index).term())
                 .findFirst()
@@ -141,8 +142,7 @@ final class SelectBinder {
                 if (lacksFrom(select)) {
                     throw Syntax.syntaxError("SELECT * with no tables specified is not valid");
                 }
-                scope.star(((SqlIdentifier) node).names)
-                        .forEach(field -> items.add(Item.of(field)));
+                scope.star(((SqlIdentifier) node).names).forEach(field -> items.add(Item.of(field)));
             } else if (!isDistinctOn(node)) {
                 SqlNode expression = node.getKind() == SqlKind.AS ? ((SqlCall) node).operand(0) : node;
                 items.add(new Item(OutputNames.of(node), expression, null));

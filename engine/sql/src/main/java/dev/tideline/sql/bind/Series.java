@@ -65,9 +65,11 @@ final class Series {
     private static Result arguments(Scope outer, Block block, SqlCall call) {
         ExpressionBinder binder = new ExpressionBinder(outer.inside(block, Names.NONE));
         List<Field> fields = outer.binding()
-                .within(block, () -> call.getOperandList().stream()
-                        .map(operand -> new Field(NAME, binder.term(operand)))
-                        .toList());
+                .within(
+                        block,
+                        () -> call.getOperandList().stream()
+                                .map(operand -> new Field(NAME, binder.term(operand)))
+                                .toList());
         return new Result(block.relation(), fields);
     }
 

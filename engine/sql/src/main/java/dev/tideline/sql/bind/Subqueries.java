@@ -12,6 +12,7 @@ import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
@@ -67,7 +68,7 @@ final class Subqueries {
             if (later.isEmpty() || !block.relation().mayFail(plain)) {
                 first.add(plain);
             } else {
-                later.add(() -> filter(plain));
+                later.add(() -> block.filterLate(plain));
             }
         }
         filter(Expressions.and(first));
@@ -81,7 +82,9 @@ final class Subqueries {
         for (; inner.getKind() == SqlKind.NOT; inner = ((SqlCall) inner).operand(0)) {
             negated = !negated;
         }
-        if (isTest(inner) && block.alreadyBound(inner).isEmpty() && block.alreadyBound(conjunct).isEmpty()) {
+        if (isTest(inner)
+                && block.alreadyBound(inner).isEmpty()
+                && block.alreadyBound(conjunct).isEmpty()) {
             Search search = search((SqlCall) inner);
             keep(search, search.negated() != negated);
         } else {
@@ -231,7 +234,7 @@ final class Subqueries {
             block.lookUp(rows);
             return value;
         }
-        if (!rows.isCorrelated() && rows.covers(value)) {
+        if (!rows.isCorrelated() && rows.covers(value) && (guard.admitsAll() || Plans.hasAtMostOneRow(rows.plan()))) {
             Relation.With only = Aggregation.of(rows, List.of(), List.of(Measure.of(BuiltIn.SINGLE_VALUE, value)));
             block.lookUp(only.relation());
             return only.values().getFirst();

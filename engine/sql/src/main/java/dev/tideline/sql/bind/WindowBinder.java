@@ -30,7 +30,17 @@ import org.apache.calcite.sql.SqlWindow;
 final class WindowBinder {
     /** No aggregate may take the place of one of these. */
     static final Set<String> FUNCTIONS = Set.of(
-            "row_number", "rank", "dense_rank", "percent_rank", "cume_dist", "ntile", "first_value", "last_value", "nth_value", "lag", "lead");
+            "row_number",
+            "rank",
+            "dense_rank",
+            "percent_rank",
+            "cume_dist",
+            "ntile",
+            "first_value",
+            "last_value",
+            "nth_value",
+            "lag",
+            "lead");
 
     private final Scope scope;
     private final ExpressionBinder binder;
@@ -50,7 +60,8 @@ final class WindowBinder {
         boolean ordered = !scope.block().relation().order().isEmpty();
         steps.values().stream()
                 .sorted(Comparator.comparing(step -> ordered && !step.hasKeys()))
-                .forEach(step -> scope.block().replace(step.keepingOrder(scope.block().relation())));
+                .forEach(step ->
+                        scope.block().replace(step.keepingOrder(scope.block().relation())));
         scope.block().remember(results);
     }
 

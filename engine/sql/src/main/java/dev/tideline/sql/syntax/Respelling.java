@@ -233,7 +233,10 @@ public final class Respelling {
             write("from");
             spellGroup("");
             write(")");
-        } else if (word.equals("row") && called && tokens.peek(-1).is("(") && (tokens.peek(-2).is("values") || tokens.peek(-2).is(","))) {
+        } else if (word.equals("row")
+                && called
+                && tokens.peek(-1).is("(")
+                && (tokens.peek(-2).is("values") || tokens.peek(-2).is(","))) {
             // Calcite would read VALUES (ROW(a, b)) as VALUES (a, b).
             write("( " + tokens.next().text());
             spellGroup("");

@@ -26,7 +26,11 @@ record Idioms(Dice dice, Selects selects, Scalars scalars, Sources sources) {
                 .formatted(
                         Selects.list(shown, Term::sql),
                         table.sql(),
-                        correlated ? " WHERE " + sources.match(outer.columns(), table.columns(), dice.pick(" = ", " = ", " < ")) : "",
+                        correlated
+                                ? " WHERE "
+                                        + sources.match(
+                                                outer.columns(), table.columns(), dice.pick(" = ", " = ", " < "))
+                                : "",
                         byGroup ? "3, " : "",
                         scalars.key(table.columns()).sql(),
                         scalars.direction(),
@@ -34,13 +38,15 @@ record Idioms(Dice dice, Selects selects, Scalars scalars, Sources sources) {
                         scalars.direction());
         Relation rows = sources.aliased(Relation.query(sorted, kinds(shown), table.rows()));
         for (int layers = dice.below(3); layers > 0; layers--) {
-            rows = sources.aliased(Relation.query("(SELECT * FROM " + rows.sql() + filter(rows, correlated) + ")", rows.kinds(), rows.rows()));
+            rows = sources.aliased(Relation.query(
+                    "(SELECT * FROM " + rows.sql() + filter(rows, correlated) + ")", rows.kinds(), rows.rows()));
         }
         Relation query = byGroup ? withinGroups(rows) : following(rows, rows.sql() + filter(rows, correlated));
         if (correlated) {
             Relation right = sources.aliased(query.spelled("LATERAL (" + query.sql() + ")"));
             return select(
-                    Stream.concat(Stream.of(outer.columns().getFirst()), right.columns().stream()).toList(),
+                    Stream.concat(Stream.of(outer.columns().getFirst()), right.columns().stream())
+                            .toList(),
                     outer.sql() + dice.pick(" JOIN ", " LEFT JOIN ") + right.sql() + " ON TRUE");
         }
         return dice.oneIn(3)
@@ -54,7 +60,11 @@ record Idioms(Dice dice, Selects selects, Scalars scalars, Sources sources) {
         return switch (dice.below(plain ? 2 : 4)) {
             case 0 -> "";
             case 1 -> " WHERE " + scalars.condition(rows.columns()) + " IS NOT TRUE";
-            default -> " WHERE %s OR %s %% 2 = 0".formatted(selects.test(rows.columns(), 0, 25), rows.column("c1").sql());
+            default ->
+                " WHERE %s OR %s %% 2 = 0"
+                        .formatted(
+                                selects.test(rows.columns(), 0, 25),
+                                rows.column("c1").sql());
         };
     }
 
@@ -62,7 +72,9 @@ record Idioms(Dice dice, Selects selects, Scalars scalars, Sources sources) {
         Term id = rows.column("c1");
         Term value = rows.column("c2");
         return switch (dice.below(4)) {
-            case 0, 1 -> select(List.of(id, value), source + dice.pick(" LIMIT 1", " LIMIT 5", " LIMIT 4 OFFSET 2", " OFFSET 3")).wrapped();
+            case 0, 1 ->
+                select(List.of(id, value), source + dice.pick(" LIMIT 1", " LIMIT 5", " LIMIT 4 OFFSET 2", " OFFSET 3"))
+                        .wrapped();
             case 2 -> select(List.of(id, windowed(value, "")), source);
             default -> select(List.of(joined(rows)), source);
         };
@@ -74,10 +86,13 @@ record Idioms(Dice dice, Selects selects, Scalars scalars, Sources sources) {
         return switch (dice.below(3)) {
             case 0 ->
                 Relation.query(
-                        "SELECT DISTINCT ON (%s) %s FROM %s".formatted(group.sql(), Selects.list(rows.columns(), Term::sql), source),
-                        rows.kinds(),
-                        300).wrapped();
-            case 1 -> select(List.of(rows.column("c1"), windowed(rows.column("c2"), "PARTITION BY " + group.sql())), source);
+                                "SELECT DISTINCT ON (%s) %s FROM %s"
+                                        .formatted(group.sql(), Selects.list(rows.columns(), Term::sql), source),
+                                rows.kinds(),
+                                300)
+                        .wrapped();
+            case 1 ->
+                select(List.of(rows.column("c1"), windowed(rows.column("c2"), "PARTITION BY " + group.sql())), source);
             default -> fenced(select(List.of(group, joined(rows)), source + " GROUP BY 1"));
         };
     }
@@ -85,7 +100,10 @@ record Idioms(Dice dice, Selects selects, Scalars scalars, Sources sources) {
     private Term windowed(Term value, String window) {
         return dice.oneIn(2)
                 ? new Term(dice.pick("row_number()", "ntile(3)", "rank()") + " OVER (" + window + ")", Kind.SMALL)
-                : new Term("%s(%s) OVER (%s)".formatted(dice.pick("lag", "lead", "first_value", "last_value"), value.sql(), window), value.kind());
+                : new Term(
+                        "%s(%s) OVER (%s)"
+                                .formatted(dice.pick("lag", "lead", "first_value", "last_value"), value.sql(), window),
+                        value.kind());
     }
 
     private Term joined(Relation rows) {
@@ -98,7 +116,9 @@ record Idioms(Dice dice, Selects selects, Scalars scalars, Sources sources) {
         Relation table = sources.table(300);
         Relation others = sources.table(60);
         String divisor = "(" + table.column(dice.pick("k", "g", "n")).sql() + " % 3)";
-        String zero = dice.oneIn(2) ? "0" : "(SELECT count(*) * 0 FROM " + sources.table(25).sql() + ")";
+        String zero = dice.oneIn(2)
+                ? "0"
+                : "(SELECT count(*) * 0 FROM " + sources.table(25).sql() + ")";
         String member = others.column(dice.pick("id", "k", "g")).sql();
         String test = dice.pick(
                         "12 / %1$s > 4",
@@ -140,11 +160,14 @@ record Idioms(Dice dice, Selects selects, Scalars scalars, Sources sources) {
     /** Whichever row the subquery takes, the answer is the same, if it takes only one. */
     private Relation oneValue() {
         Relation others = sources.table(300);
-        String any = "(SELECT %s %% 2 FROM %s LIMIT 1)".formatted(others.columns().getFirst().sql(), others.sql());
+        String any = "(SELECT %s %% 2 FROM %s LIMIT 1)"
+                .formatted(others.columns().getFirst().sql(), others.sql());
         Relation table = sources.table(60);
         String id = table.columns().getFirst().sql();
         return dice.oneIn(2)
-                ? select(List.of(new Term("CASE abs(" + any + ") WHEN 0 THEN 1 WHEN 1 THEN 1 END", Kind.SMALL)), table.sql())
+                ? select(
+                        List.of(new Term("CASE abs(" + any + ") WHEN 0 THEN 1 WHEN 1 THEN 1 END", Kind.SMALL)),
+                        table.sql())
                 : select(
                         List.of(new Term("count(*) OVER w - sum(1) OVER w", Kind.SMALL)),
                         "%s WINDOW w AS (PARTITION BY %s * %s)".formatted(table.sql(), id, any));

@@ -352,7 +352,8 @@ class SameAsPostgresTest {
     void aLimitEndsARecursionThatHasNoOtherEnd(String query, int rows) throws SQLException {
         try (Connection connection = cluster.connect(1)) {
             connection.createStatement().execute("SET statement_timeout = '60s'");
-            Answer answer = Answer.of(connection, "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) " + query);
+            Answer answer =
+                    Answer.of(connection, "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) " + query);
             assertThat(answer.message()).isNull();
             assertThat(answer.rows()).isEqualTo(Collections.nCopies(rows, List.of("t")));
         }
