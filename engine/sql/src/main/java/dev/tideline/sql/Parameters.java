@@ -34,6 +34,7 @@ final class Parameters {
     private final List<Planner.Parameter> given;
     private final Type[] types;
     private boolean lackValues;
+    private ParameterUses uses;
 
     /** By the parameter's index, for those that have no type and several uses. */
     private Map<Integer, Use> firstUses = Map.of();
@@ -66,7 +67,7 @@ final class Parameters {
         if (Arrays.stream(types).allMatch(Objects::nonNull)) {
             return;
         }
-        ParameterUses uses = new ParameterUses(query.tree());
+        uses = new ParameterUses(query.tree());
         Set<Integer> seen = new HashSet<>();
         Set<Integer> open = new HashSet<>();
         for (int occurrence = 0; occurrence < numbers.size(); occurrence++) {
@@ -105,7 +106,11 @@ final class Parameters {
     /** @param occurrence counts the {@code $n} in the text, from zero */
     TypedExpression term(int occurrence) {
         int index = index(occurrence);
-        return firstUses.containsKey(index)
+        // Whether a time's offset may be ignored depends on what its first use meets, so that one is left to read it.
+        boolean readsTime = Type.TIMESTAMP.equals(types[index])
+                && firstUses.containsKey(index)
+                && firstUses.get(index).rank() == uses.rank(occurrence);
+        return firstUses.containsKey(index) && !readsTime
                 ? typed(index, types[index])
                 : asGiven(index, type -> types[index] = types[index] == null ? type : types[index]);
     }

@@ -139,7 +139,8 @@ public final class Planner {
     private Plan plan(Statement.Query query, Context context, Parameters parameters, boolean marksScales) {
         return guarded(query, () -> {
             settleTypes(parameters, context, rehearsal -> QueryBinder.rehearse(rehearsal, query.tree()));
-            return QueryBinder.plan(binding(context, parameters::term, parameters.purpose(), marksScales), query.tree());
+            return QueryBinder.plan(
+                    binding(context, parameters::term, parameters.purpose(), marksScales), query.tree());
         });
     }
 
@@ -178,7 +179,8 @@ public final class Planner {
         return binding(context, parameters::term, parameters.purpose(), false);
     }
 
-    private Binding binding(Context context, IntFunction<TypedExpression> parameters, Binding.Purpose purpose, boolean marksScales) {
+    private Binding binding(
+            Context context, IntFunction<TypedExpression> parameters, Binding.Purpose purpose, boolean marksScales) {
         Lookups lookups = new Lookups(
                 context.tables(),
                 name -> context.views()

@@ -91,6 +91,10 @@ final class ExpressionBinder {
         if (known.isPresent()) {
             return TypedExpression.of(known.get());
         }
+        return spelledOut(node);
+    }
+
+    private TypedExpression spelledOut(SqlNode node) {
         try {
             return zonedTimes().leave(zonedTimes().enter(), meaning(node));
         } catch (SqlException error) {
@@ -328,7 +332,7 @@ final class ExpressionBinder {
             boolean madeUp =
                     when.getKind() == SqlKind.EQUALS && when.getParserPosition().equals(choice.getParserPosition());
             conditions.add(Coercions.condition(
-                    madeUp ? under(rest).meaning(when) : under(rest).bind(when), "CASE/WHEN"));
+                    madeUp ? under(rest).spelledOut(when) : under(rest).bind(when), "CASE/WHEN"));
             branches.add(under(rest.ifTrue(conditions.getLast()))
                     .bind(choice.getThenOperands().get(branches.size())));
             rest = rest.unlessTrue(conditions.getLast());
