@@ -204,6 +204,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A flipped bit between nodes was answered and saved](flipped-bit-on-a-link-is-saved.md): every message now has a checksum.
 
 ### Rows lost or added by execution
+- [An exception on the control thread was only logged](exceptions-on-the-control-thread.md)
 
 ### SQL that was misread
 - [A subquery made LIMIT ignore a sorted view's order](a-subquery-makes-limit-ignore-the-order.md)
@@ -237,3 +238,18 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 
 ### Queries refused for their size
 - [COPYs side by side failed each other](parallel-copies-get-53200.md): they now take turns. This is also `many-copies-fail-each-other`.
+- [A lost segment never failed a query whose replicas were slow to refuse it](lost-segment-hangs-slow-scan.md)
+- [A recursion over several lost segments never failed](lost-segment-hangs-recursion.md)
+- [Broadcast joins on several gateways deadlocked on memory](broadcast-joins-deadlock-on-memory.md)
+- [Workers that were cut off from their peers stalled a shuffle](cut-links-hang-shuffle.md)
+- [A node that missed its job was never polled](a-node-that-missed-its-job-is-never-polled.md)
+- [Readers gave up on a busy holder, and so kept it busy](readers-give-up-on-a-busy-holder.md)
+- [A relay that could not hear its gateway stalled the query](a-relay-that-cannot-hear-its-gateway.md)
+- [Nothing bounded work that was redone without end](work-that-is-redone-without-end.md)
+- [A slow gateway counted its deadline slowly](a-slow-gateway-counts-its-deadline-slowly.md)
+- [A query that waited for a lost partition kept other heavy queries waiting](a-stranded-query-keeps-others-waiting.md)
+- [A query that halted a worker was handed to its other replicas](a-query-halts-replicas-in-turn.md)
+
+### Queries refused for their size
+- [One node that could not spill failed large queries everywhere](one-bad-disk-fails-large-queries.md)
+- [A scan that had sent rows was failed by other queries](streaming-scan-is-crowded-out.md)

@@ -4,6 +4,8 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -18,6 +20,7 @@ public final class Heap {
     /** With this much left, an allocation failed for its size, and small ones on other threads did not. */
     private static final long ROOM_FOR_OTHERS = 4 * MEGABYTE;
 
+    private static final long LAST_WORDS_NANOS = 100_000_000;
     private static final int OUT_OF_MEMORY_EXIT = 3;
     private static final Runtime RUNTIME = Runtime.getRuntime();
 
@@ -69,9 +72,21 @@ public final class Heap {
 
     /** For work that can be thrown away whole: the error for its client, unless other threads may have been hit too. */
     public static SqlException survive(OutOfMemoryError failure) {
+        return survive(failure, null);
+    }
+
+    /** @param lastWords if the node must halt, is first given the error and a moment to send it; may be null */
+    public static SqlException survive(OutOfMemoryError failure, Consumer<SqlException> lastWords) {
         // Nothing may be allocated before this look, or a collection would hide how full the heap was.
         if (freeBytes() - survivorBytes < ROOM_FOR_OTHERS || wasFullUntilLastCollection(failure)) {
-            haltIfOutOfMemory(failure);
+            try {
+                if (lastWords != null && isGuarded()) {
+                    lastWords.accept(shortage());
+                    LockSupport.parkNanos(LAST_WORDS_NANOS);
+                }
+            } finally {
+                haltIfOutOfMemory(failure);
+            }
         }
         return shortage();
     }

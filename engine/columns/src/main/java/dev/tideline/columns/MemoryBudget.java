@@ -169,6 +169,11 @@ public final class MemoryBudget implements AutoCloseable {
         pool.refusal = why;
     }
 
+    /** Whether the node's disk refused the latest write. */
+    public boolean hasFailingDisk() {
+        return pool.refusal != null;
+    }
+
     public long limitBytes() {
         return pool.limitBytes();
     }

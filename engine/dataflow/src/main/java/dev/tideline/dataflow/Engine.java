@@ -2,12 +2,15 @@ package dev.tideline.dataflow;
 
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.wire.UnknownTagException;
 import dev.tideline.dataflow.execution.GatewayOperators;
 import dev.tideline.dataflow.execution.Replanning;
+import dev.tideline.dataflow.gateway.GatewayRoom;
 import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.RunningQuery;
@@ -30,10 +33,10 @@ import dev.tideline.plan.placement.Capacity;
 import dev.tideline.plan.placement.ExpectedMemory;
 import dev.tideline.plan.placement.LargeSteps;
 import dev.tideline.plan.placement.PhysicalPlanner;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
@@ -57,12 +60,14 @@ public final class Engine {
     private final JobRegistry jobRegistry;
     private final Worker worker;
     private final MemoryBudget budget;
-    private final Set<QueryId> running = new HashSet<>();
+    private final GatewayRoom gatewayRoom;
+    private final Map<QueryId, Query> running = new HashMap<>();
 
     public Engine(Host host, SegmentSource segments, SegmentSink sink, MemoryBudget pool) {
         this.host = host;
         this.budget = pool.spillingTo(host::newSpillFile, host.sizes().memory().mostStateBytes());
-        this.post = new Outbox(host, message -> handle(host.self(), message));
+        this.post = new Outbox(host, message -> handle(host.self(), message), this::abort);
+        this.gatewayRoom = new GatewayRoom(budget.limitBytes());
         this.suspicion = new FailureDetector(post);
         this.selfWatch = new SelfWatch(host);
         this.jobRegistry = new JobRegistry(post, suspicion);
@@ -87,16 +92,17 @@ public final class Engine {
     /** A query whose steps outgrow the gateway may start over, knowing that they are large. */
     private void run(Request request, RunningQuery results, Replanning.Past past) {
         QueryId id = new QueryId(host.self(), request.number, host.random());
-        host.control(() -> {
-            running.add(id);
-            jobRegistry.open(id);
-            vouchLater(id);
-        });
         Analysis analysis =
                 request.options.measured() ? new Analysis(request.certificate.plan(), host::nanos) : Analysis.OFF;
-        Query query = new Query(id, jobRegistry, request.options, results.budget(), results, analysis, () -> {
+        Query query = new Query(id, jobRegistry, request.options, gatewayRoom, results, analysis, () -> {
             running.remove(id);
             forget(id);
+        });
+        // One that was cancelled before this run is over already.
+        query.decide(() -> {
+            running.put(id, query);
+            jobRegistry.open(id);
+            vouchLater(id);
         });
         Replanning replanning = new Replanning(query, past, more -> run(request, results, more));
         query.start(() -> {
@@ -175,25 +181,44 @@ public final class Engine {
     private void handle(int from, Message message) {
         suspicion.heardFrom(from);
         switch (message) {
-            case Message.ToWorker request -> worker.receive(from, request);
-            case Message.ToRelay request -> worker.receive(request);
-            case Message.ToCoordinator report -> jobRegistry.receive(from, report);
+            case Message.ToWorker request -> post.decide(request.query(), () -> worker.receive(from, request));
+            case Message.ToRelay request -> post.decide(request.job().query(), () -> worker.receive(request));
+            case Message.ToCoordinator report ->
+                post.decide(report.job().query(), () -> jobRegistry.receive(from, report));
+            case Message.Queued news -> jobRegistry.fetchRequests().receive(news);
+            case Message.Aborted(QueryId query, SqlState state, String text) ->
+                abort(query, new SqlException(state, text));
             case Message.Fetched answer -> jobRegistry.fetchRequests().receive(answer);
             case Message.Close(QueryId query) -> forget(query);
             case Message.Inquire(QueryId query) ->
                 post.send(
                         from,
-                        running.contains(query) ? new Message.Running(query, host.nanos()) : new Message.Close(query));
+                        running.containsKey(query)
+                                ? new Message.Running(query, host.nanos())
+                                : new Message.Close(query));
             case Message.Running news -> worker.stillRunning(news);
             case Message.Ping(long sentAt) -> post.send(from, new Message.Pong(sentAt, selfWatch.hasJustResumed()));
             case Message.Pong pong -> suspicion.answered(from, pong);
         }
     }
 
+    /** Any other node than the gateway also forgets the query, so that it meets the error again if its report is lost. */
+    private void abort(QueryId query, Throwable failure) {
+        if (running.get(query) instanceof Query own) {
+            own.abort(failure);
+            return;
+        }
+        SqlException error = Errors.forClient(query.toString(), failure);
+        if (query.gateway() != host.self()) {
+            post.send(query.gateway(), new Message.Aborted(query, error.state(), error.getMessage()));
+            forget(query);
+        }
+    }
+
     /** Sent down the tree, this spares the gateway a question from every worker. */
     private void vouchLater(QueryId query) {
         host.controlAfter(Worker.INQUIRY_INTERVAL / 2, () -> {
-            if (running.contains(query)) {
+            if (running.containsKey(query)) {
                 jobRegistry.passOn(new Message.Running(query, host.nanos()));
                 vouchLater(query);
             }
@@ -201,7 +226,7 @@ public final class Engine {
     }
 
     private void forget(QueryId query) {
-        if (!running.contains(query)) {
+        if (!running.containsKey(query)) {
             worker.close(query);
             jobRegistry.close(query);
         }

@@ -326,7 +326,20 @@ class LargeStateTest {
     }
 
     @Test
+    void aSortOnWorkersDoesWithoutOneWhoseDiskFills() {
+        Client client = start("SELECT y FROM t ORDER BY y", segment -> replicas(segment, NODES));
+        SimulatedDisk disk = cluster.node(0).spills();
+        cluster.runUntil(() -> disk.writtenBytes() > BUDGET / 4, 60 * SECOND);
+        disk.fill();
+        assertThat(Arrays.equals(
+                        column(finish(client)).toArray(),
+                        LongStream.range(0, ROWS).toArray()))
+                .isTrue();
+    }
+
+    @Test
     void aSortOnAFullDiskSaysSo() {
+        sizes = SORTS_STAY;
         Client client = start("SELECT y FROM t ORDER BY y", segment -> replicas(segment, NODES));
         SimulatedDisk disk = cluster.node(0).spills();
         cluster.runUntil(() -> disk.writtenBytes() > BUDGET / 4, 60 * SECOND);

@@ -43,6 +43,7 @@ class MixedBuildsTest {
                 boolean rollCall,
                 long queryAgeNanos,
                 List<Integer> shunned,
+                List<Integer> unfit,
                 boolean novelty)
                 implements Later {}
     }
@@ -71,7 +72,15 @@ class MixedBuildsTest {
                 32,
                 Message.Delegate.class,
                 it -> new Later.Delegate(
-                        it.job(), it.definition(), it.splits(), it.shuffled(), false, 0, it.shunned(), true));
+                        it.job(),
+                        it.definition(),
+                        it.splits(),
+                        it.shuffled(),
+                        false,
+                        0,
+                        it.shunned(),
+                        it.unfit(),
+                        true));
     }
 
     private static <M extends Message> void assertRefused(int nodes, Class<M> kind, Function<M, Later> grown) {

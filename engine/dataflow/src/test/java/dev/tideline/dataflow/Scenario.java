@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /**
  * One seed's cluster, faults and three concurrent queries. At most two nodes are lost for good, so every
@@ -128,6 +129,18 @@ final class Scenario {
         for (int faults = dice.nextInt(4); faults > 0; faults--) {
             SimulatedDisk disk = cluster.node(dice.nextInt(nodeCount)).spills();
             cluster.after(dice.nextLong(withinNanos), dice.nextInt(4) == 0 ? disk::fill : disk::damage);
+        }
+    }
+
+    /** Cuts one or two workers off for good from some or all of the others, but never from the gateway. */
+    void planCutLinks(SplittableRandom dice, long withinNanos) {
+        for (int victims = 1 + dice.nextInt(2); victims > 0; victims--) {
+            SimulatedNode victim = cluster.node((gateway + 1 + dice.nextInt(nodeCount - 1)) % nodeCount);
+            boolean fromAll = dice.nextBoolean();
+            int[] others = IntStream.range(0, nodeCount)
+                    .filter(node -> node != gateway && (fromAll || dice.nextInt(3) == 0))
+                    .toArray();
+            cluster.after(dice.nextLong(withinNanos), () -> IntStream.of(others).forEach(victim::cutLinkTo));
         }
     }
 

@@ -28,6 +28,7 @@ import dev.tideline.sql.Statements;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Tables of the numbers from zero up, on six simulated nodes. Partition p is on nodes p, p + 1 and p + 2, but never the gateway. */
@@ -85,6 +86,17 @@ final class Trial {
         snapshot = dataset.place(replicas);
         cluster = new SimulatedCluster(seed, nodes, dataset, snapshot, sizes, Network.RELIABLE, memoryBytes);
         return this;
+    }
+
+    /** Each partition is on three nodes in a row, the gateway among them. */
+    Trial onRing(Sizes sizes, int nodes, long memoryBytes) {
+        return on(
+                sizes,
+                nodes,
+                memoryBytes,
+                segment -> IntStream.range(0, 3)
+                        .mapToObj(copy -> (segment.partition() + copy) % nodes)
+                        .toList());
     }
 
     Client start(String sql, QueryOptions options) {

@@ -70,7 +70,12 @@ final class Execution {
     void awaitTurn(QuerySize size) {
         snapshot = view.taken().version();
         planningMillis = elapsedMillis();
-        slot = new Slot(id, account.id(), size, () -> running != null && running.isReady());
+        slot = new Slot(
+                id,
+                account.id(),
+                size,
+                () -> running != null && running.isReady(),
+                () -> running != null && running.isStranded());
         queue.join(slot);
         for (Duration patience = Duration.ZERO; !slot.await(patience); patience = interruption.beforeWaiting()) {
             reports.queued();

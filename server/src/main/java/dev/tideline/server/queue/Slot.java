@@ -19,6 +19,7 @@ public final class Slot {
     final long query;
     final long user;
     private final BooleanSupplier waitsForClient;
+    private final BooleanSupplier isStranded;
     private volatile CompletableFuture<Void> turn = new CompletableFuture<>();
     private volatile long waitingSinceNanos = System.nanoTime();
     private volatile long waitedNanos;
@@ -31,8 +32,12 @@ public final class Slot {
     private int poolPercent;
     private Duration longestExpected = Duration.ZERO;
 
-    /** @param waitsForClient whether the query has rows, or its end, that the client has not taken */
-    public Slot(long query, long user, QuerySize size, BooleanSupplier waitsForClient) {
+    /**
+     * @param waitsForClient whether the query has rows, or its end, that the client has not taken
+     * @param isStranded whether it only waits for a partition that is out of reach. Nobody then waits for its memory.
+     */
+    public Slot(long query, long user, QuerySize size, BooleanSupplier waitsForClient, BooleanSupplier isStranded) {
+        this.isStranded = isStranded;
         this.query = query;
         this.user = user;
         this.size = size;
@@ -114,6 +119,7 @@ public final class Slot {
                 isWaiting() ? Claim.State.WAITING : isLong() ? Claim.State.RUNNING_LONG : Claim.State.RUNNING;
         boolean isOverdue = isLong()
                 && longestExpected.compareTo(Duration.ofNanos(System.nanoTime() - admittedNanos - LONG_NANOS)) < 0;
-        return new Claim(node, query, user, sinceMicros, state, isOverdue ? 0 : poolPercent);
+        return new Claim(
+                node, query, user, sinceMicros, state, isOverdue || isStranded.getAsBoolean() ? 0 : poolPercent);
     }
 }

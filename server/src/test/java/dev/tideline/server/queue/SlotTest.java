@@ -6,7 +6,8 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class SlotTest {
-    private final Slot slot = new Slot(1, 1, QuerySize.SMALL, () -> false);
+    private boolean stranded;
+    private final Slot slot = new Slot(1, 1, QuerySize.SMALL, () -> false, () -> stranded);
 
     @Test
     void aQueryWaitsAgainOnlyForMoreMemoryThanItWasGiven() {
@@ -32,5 +33,15 @@ class SlotTest {
             Thread.sleep(50);
         }
         assertThat(slot.claim(0).poolPercent()).isZero();
+    }
+
+    @Test
+    void norDoesOneThatWaitsForALostPartition() {
+        slot.need(30, Duration.ofHours(1));
+        slot.decide(true);
+        stranded = true;
+        assertThat(slot.claim(0).poolPercent()).isZero();
+        stranded = false;
+        assertThat(slot.claim(0).poolPercent()).isEqualTo(30);
     }
 }

@@ -2,9 +2,11 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.spill.SpillLostException;
+import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Readings;
@@ -31,6 +33,7 @@ import java.util.function.BiConsumer;
  */
 final class Downloads {
     private static final int AT_ONCE = 2;
+    private static final long WAIT_FOR_ROOM = 100 * Durations.MILLISECOND;
     private static final long MOST_BYTES_AT_ONCE = 1 << 20;
 
     private final Query query;
@@ -124,7 +127,7 @@ final class Downloads {
         }
 
         void fetch() {
-            stalls = new Stalls(query.suspicion(), query.options().hedging(), this);
+            stalls = new Stalls(query.suspicion(), query.id(), query.options().hedging(), this);
             input = new TaskInput(
                     query.host(),
                     query.budget(),
@@ -201,7 +204,12 @@ final class Downloads {
         @Override
         public void failed(Throwable failure) {
             stop();
-            query.fail(Errors.forClient(query.id().toString(), failure));
+            if (failure instanceof CrowdedOutException) {
+                // Its holder keeps the piece until there is room here.
+                query.decideAfter(WAIT_FOR_ROOM, this::fetch);
+            } else {
+                query.fail(Errors.forClient(query.id().toString(), failure));
+            }
         }
 
         @Override

@@ -36,7 +36,11 @@ public final class GatewayRows extends Side {
     public Sink inlet() {
         return Sink.of(
                 batch -> {
-                    budget.reserve(copies * Batches.bytes(batch));
+                    long bytes = copies * Batches.bytes(batch);
+                    if (copies > 1 && !query.gatewayRoom().addBroadcast(query, bytes)) {
+                        query.startOverIfPossible();
+                    }
+                    budget.reserve(bytes);
                     query.decide(() -> batches.add(batch));
                 },
                 () -> query.decide(this::markComplete));

@@ -9,6 +9,7 @@ import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
@@ -31,6 +32,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +49,9 @@ public final class Pass {
     /** A redo is often a few splits behind other jobs' long tasks. By its own short age, every node would look late. */
     private static final int AGE_PER_REDO_PATIENCE = 32;
 
+    /** Enough for two nodes to be lost, and one to be slow. Making a piece more often than this is going round in circles. */
+    private static final int MOST_USEFUL_REDOS = 3;
+
     private final Query query;
     private final Job job;
     private final JobMeter meter;
@@ -54,6 +59,7 @@ public final class Pass {
     private final Map<Integer, List<MapOutput>> shuffled = new TreeMap<>();
     private final Set<Integer> inPlace = new HashSet<>();
     private final ArrayDeque<Runnable> waitingRedos = new ArrayDeque<>();
+    private final Map<Integer, Integer> redosBySplit = new HashMap<>();
     private final IntUnaryOperator lotOf;
     private final Supplier<List<Split>> chooseSplits;
     private final Optional<Sharding.Cut> sharded;
@@ -178,13 +184,22 @@ public final class Pass {
         LOG.debug("{} splits that node {} holds are made again; lost: {}", numbers.length, holder, lost);
         count(new Counts(0, lost ? numbers.length : 0, lost ? 0 : numbers.length, 0));
         List<Split> again = Arrays.stream(numbers).mapToObj(splits::get).toList();
+        boolean isUseful = IntStream.of(numbers)
+                        .map(split -> redosBySplit.merge(split, 1, Integer::sum))
+                        .min()
+                        .orElse(0)
+                <= MOST_USEFUL_REDOS;
         Runnable thenNext = () -> {
             freeRedos++;
             whenDone.run();
             startRedos();
         };
         waitingRedos.add(() -> new Attempt(
-                        again, Set.of(holder), (piece, _) -> onPiece.accept(piece.renumbered(numbers)), thenNext)
+                        again,
+                        Set.of(holder),
+                        isUseful,
+                        (piece, _) -> onPiece.accept(piece.renumbered(numbers)),
+                        thenNext)
                 .start());
         startRedos();
     }
@@ -241,7 +256,7 @@ public final class Pass {
                 pieces.accept(this, piece, counted);
             }
         };
-        main = new Attempt(splits, Set.of(), onPiece, () -> {
+        main = new Attempt(splits, Set.of(), true, onPiece, () -> {
             if (inTurn == null) {
                 downloads.thenRun(whenDone);
             } else {
@@ -262,7 +277,7 @@ public final class Pass {
     }
 
     private void count(Counts counts) {
-        query.results().count(counts);
+        query.attempted(counts);
         meter.attempted(counts);
     }
 
@@ -303,17 +318,24 @@ public final class Pass {
         final StageScheduler coordinator;
         private final List<Split> splits;
         private final Set<Integer> shunned;
+        private final boolean isProgress;
         private final BiConsumer<TaskOutput, int[]> onPiece;
         private final Runnable whenDone;
         private final Recomputation recomputation;
         final PassProgress tally;
 
-        Attempt(List<Split> splits, Set<Integer> shunned, BiConsumer<TaskOutput, int[]> onPiece, Runnable whenDone) {
+        Attempt(
+                List<Split> splits,
+                Set<Integer> shunned,
+                boolean isProgress,
+                BiConsumer<TaskOutput, int[]> onPiece,
+                Runnable whenDone) {
             definition = definition == null ? Outbox.JOBS.encode(job) : definition;
             this.coordinator = query.coordinate(job, definition, splits, this);
             this.tally = new PassProgress(job, splits);
             this.splits = splits;
             this.shunned = shunned;
+            this.isProgress = isProgress;
             this.onPiece = onPiece;
             this.whenDone = whenDone;
             this.recomputation = new Recomputation(query, Pass.this::holdings, coordinator::rerouted);
@@ -336,7 +358,11 @@ public final class Pass {
 
         @Override
         public void accepted(TaskOutput piece, int[] counted) {
-            query.progressed();
+            if (isProgress) {
+                query.progressed();
+            } else {
+                query.stirred();
+            }
             tally.count(counted);
             onPiece.accept(piece, counted);
         }
@@ -377,7 +403,27 @@ public final class Pass {
 
         @Override
         public void progressed() {
-            query.progressed();
+            query.stirred();
+        }
+
+        @Override
+        public void stranded() {
+            query.stranded();
+        }
+
+        @Override
+        public boolean hasRoomFor(TaskOutput piece) {
+            return query.hasRoomFor(piece);
+        }
+
+        @Override
+        public void setBack(Setback setback) {
+            query.setBack(setback);
+        }
+
+        @Override
+        public Set<Integer> unfit() {
+            return query.unfit().all();
         }
 
         @Override

@@ -26,13 +26,12 @@ public final class Patience {
      * time. A straggler that is merely slow has been hedged by then.
      */
     static boolean isLongStandstill(Query query) {
-        return !query.isCongested() && query.nanosSinceProgress() > LONG_STANDSTILL + query.ageNanos() / 4;
+        return !query.isCongested() && query.stillNanos() > LONG_STANDSTILL + query.ageNanos() / 4;
     }
 
     /** After a yes, the input gets a longer head start. */
     public boolean hasRunOut() {
-        boolean standstill =
-                query.nanosSinceProgress() > Math.min(STANDSTILL + query.ageNanos() / 4, LONGEST_STANDSTILL);
+        boolean standstill = query.stillNanos() > Math.min(STANDSTILL + query.ageNanos() / 4, LONGEST_STANDSTILL);
         boolean due = !query.isCongested() && (standstill || query.ageNanos() > headStart);
         if (due) {
             headStart = Math.max(headStart, 4 * query.ageNanos());

@@ -2,6 +2,7 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.SqlException;
@@ -12,11 +13,14 @@ import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.outlook.PendingRows;
+import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.roster.SplitSource;
 import dev.tideline.dataflow.schedule.FailureDetector;
 import dev.tideline.dataflow.schedule.JobRegistry;
@@ -35,6 +39,7 @@ public final class Query {
     /** Unwinds the operators of a query that has started over. */
     private static final class Superseded extends RuntimeException {}
 
+    private static final long STANDSTILL = 250 * Durations.MILLISECOND;
     private static final long LOOK_FOR_ROOM = 2 * Durations.MILLISECOND;
 
     /** Long enough for every stage to lose patience with a late input. */
@@ -53,9 +58,13 @@ public final class Query {
     private final AtomicLong unmergedBytes = new AtomicLong();
     private final FailedHolders failedHolders = new FailedHolders(this);
     private final RedoBudget redoBudget;
+    private final UnfitNodes unfit;
+    private final Watchdog watchdog;
+    private final GatewayRoom gatewayRoom;
     private final Analysis analysis;
     private final long startedAt;
     private long progressedAt;
+    private long stirredAt;
     private Consumer<RuntimeException> recovery = _ -> {};
     private ReducerPlacement homes;
     private volatile boolean postponesUnreachable;
@@ -66,22 +75,26 @@ public final class Query {
             QueryId id,
             JobRegistry jobRegistry,
             QueryOptions options,
-            MemoryBudget nodeBudget,
+            GatewayRoom gatewayRoom,
             RunningQuery results,
             Analysis analysis,
             Runnable whenOver) {
         this.id = id;
         this.jobRegistry = jobRegistry;
         this.options = options;
-        this.budget = nodeBudget
+        this.gatewayRoom = gatewayRoom;
+        this.budget = results.budget()
                 .spillingTo(this::newSpillFile, sizes().memory().mostStateBytes())
                 .forQuery(id);
         this.redoBudget = new RedoBudget(sizes().memory().mostReducerBytes());
+        this.unfit = new UnfitNodes(host().self(), nodeCount());
+        this.watchdog = new Watchdog(this);
         this.whenOver = whenOver;
         this.strand = new Strand(host(), results::throwIfFailed, this::recoverOrFail);
         this.results = results;
         this.startedAt = host().nanos();
         this.progressedAt = startedAt;
+        this.stirredAt = startedAt;
         this.analysis = analysis;
         results.follow(analysis);
         results.onCancel(this::end);
@@ -120,6 +133,11 @@ public final class Query {
      */
     public void ifSetBack(Consumer<RuntimeException> recovery) {
         this.recovery = recovery;
+    }
+
+    /** On the strand: lets go of everything, and tries again after a pause. Returns only if too many rows have left for that. */
+    void startOverIfPossible() {
+        recovery.accept(new CrowdedOutException());
     }
 
     /** Runs something on the control thread after a random part of this time, even though the query is over. */
@@ -198,12 +216,19 @@ public final class Query {
                 if (!over) {
                     decision.run();
                 }
-            } catch (CrowdedOutException noRoom) {
-                fail(noRoom);
             } catch (RuntimeException | Error failure) {
-                failNow(failure);
+                abort(failure);
             }
         });
+    }
+
+    /** Call on the control thread, when a decision has been left half made. Nothing decided after it can make the answer final. */
+    public void abort(Throwable failure) {
+        if (failure instanceof CrowdedOutException noRoom) {
+            fail(noRoom);
+        } else {
+            failNow(failure);
+        }
     }
 
     /** Like {@link #decide}, after so long. */
@@ -225,6 +250,14 @@ public final class Query {
 
     RedoBudget redoBudget() {
         return redoBudget;
+    }
+
+    UnfitNodes unfit() {
+        return unfit;
+    }
+
+    GatewayRoom gatewayRoom() {
+        return gatewayRoom;
     }
 
     FailedHolders failedHolders() {
@@ -281,21 +314,93 @@ public final class Query {
         coordinators.remove(coordinator);
     }
 
-    /** Like {@link #later}, for an event that keeps rows alive until it has run. */
+    /** Whether to take a piece now. One that is refused is made again, which is no sign of a fault. */
+    boolean hasRoomFor(TaskOutput piece) {
+        if (piece.content() instanceof TaskOutput.Sent sent
+                && sent.bytes() > 0
+                && !gatewayRoom.hasRoomForPiece(sent.bytes(), budget.occupiedOnNode())) {
+            watchdog.forgive();
+            return false;
+        }
+        return true;
+    }
+
+    /** Like {@link #later}, for an event that keeps rows alive until it has run. They are counted already, so they stay, room or not. */
     void merge(long bytes, Runnable event) {
+        Runnable release;
         try {
             budget.reserve(bytes);
+            release = () -> budget.reserve(-bytes);
+        } catch (CrowdedOutException _) {
+            RevocableMemory overdraft = budget.revocable();
+            overdraft.resize(bytes);
+            release = () -> overdraft.resize(0);
         } catch (SqlException noRoom) {
             // The pieces ahead of it may yet show that the query should start over.
             fail(noRoom);
             return;
         }
-        unmergedBytes.addAndGet(bytes);
+        countUnmerged(bytes);
+        Runnable giveBack = release;
         later(() -> {
-            unmergedBytes.addAndGet(-bytes);
-            budget.reserve(-bytes);
+            countUnmerged(-bytes);
+            giveBack.run();
             event.run();
         });
+    }
+
+    /** The strand drops its events when it stops, so from then on the node no longer counts them. */
+    private void countUnmerged(long bytes) {
+        synchronized (unmergedBytes) {
+            if (!over) {
+                unmergedBytes.addAndGet(bytes);
+                gatewayRoom.countUnmerged(bytes);
+            }
+        }
+    }
+
+    /** Whether it waits for its client or its own operators, and not for its workers. */
+    boolean hasRowsInHand() {
+        return unmergedBytes.get() > 0 || isCongested();
+    }
+
+    /** Whether it keeps anything, here or on workers, that only its end would free. */
+    boolean holdsMemory() {
+        return budget.usedBytes() > 0 || redoBudget.hasEarned();
+    }
+
+    long oldestAttemptNanos() {
+        return coordinators.stream()
+                .mapToLong(StageScheduler::oldestAttemptNanos)
+                .max()
+                .orElse(0);
+    }
+
+    void attempted(Counts counts) {
+        results.count(counts);
+        if (counts.retries() > 0) {
+            watchdog.setBack();
+        }
+    }
+
+    void setBack(Setback setback) {
+        boolean isNews = switch (setback) {
+            case Setback.CrowdedOut _ -> {
+                watchdog.crowdedOut();
+                yield false;
+            }
+            case Setback.CannotSpill(int node, var _) -> unfit.cannotSpill(node);
+            case Setback.Unreached(int _, int reader, List<Integer> holders) ->
+                unfit.unreached(
+                        reader,
+                        holders.stream()
+                                .filter(holder -> !suspicion().isDown(holder))
+                                .toList());
+        };
+        if (isNews) {
+            // Relays must hear of it.
+            List.copyOf(coordinators).forEach(StageScheduler::rerouted);
+        }
     }
 
     /** While this holds no more work is handed out, so a slow client slows only its own query. */
@@ -307,12 +412,30 @@ public final class Query {
         return over;
     }
 
+    /** It has come nearer to its end, as it can only so often: a piece is accepted or given, or a pass launched. */
     void progressed() {
         progressedAt = host().nanos();
+        stirredAt = progressedAt;
+        watchdog.forgive();
+        results.markStranded(false);
+    }
+
+    /** Told again and again while a job has only splits left that no replica can do. Other jobs may still be at work. */
+    void stranded() {
+        results.markStranded(stillNanos() > STANDSTILL && oldestAttemptNanos() < STANDSTILL);
+    }
+
+    /** Some work is under way, though it may come to nothing. */
+    void stirred() {
+        stirredAt = host().nanos();
     }
 
     long nanosSinceProgress() {
         return host().nanos() - progressedAt;
+    }
+
+    long stillNanos() {
+        return host().nanos() - stirredAt;
     }
 
     public long ageNanos() {
@@ -371,9 +494,13 @@ public final class Query {
         strand.stop();
         results.outlookKeeper().stop();
         decide(() -> {
-            over = true;
+            synchronized (unmergedBytes) {
+                countUnmerged(-unmergedBytes.get());
+                over = true;
+            }
             List.copyOf(coordinators).forEach(StageScheduler::stop);
             budget.close();
+            gatewayRoom.release(this);
             whenOver.run();
         });
     }

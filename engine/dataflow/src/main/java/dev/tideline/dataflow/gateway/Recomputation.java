@@ -109,6 +109,7 @@ final class Recomputation {
                 .filter(piece -> piece.beingRemade()
                         || query.suspicion().isDown(piece.node())
                         || throttled.contains(piece.node())
+                        || query.unfit().isCutOff(piece.node())
                         || query.failedHolders().nodes().contains(piece.node()))
                 .map(TaskOutput.Location::id)
                 .collect(Collectors.toSet());
@@ -125,7 +126,7 @@ final class Recomputation {
     /** If it takes long the reducers are told, so that they keep what they have fetched and go on waiting. */
     private void remake(MapOutput holding, boolean lost) {
         if (holding.remake(lost, reroute)) {
-            query.host().controlAfter(ANNOUNCE_AFTER, () -> {
+            query.decideAfter(ANNOUNCE_AFTER, () -> {
                 if (holding.isBeingRemade()) {
                     reroute();
                 }

@@ -24,6 +24,7 @@ final class RedoBudget {
     private final Map<Integer, Complaints> complaints = new HashMap<>();
     private long heldBytes;
     private long redoneBytes;
+    private boolean hasEarned;
 
     /** @param smallBytes a shuffle of less than this is cheap to redo, however often */
     RedoBudget(long smallBytes) {
@@ -32,6 +33,12 @@ final class RedoBudget {
 
     void earn(long bytes) {
         heldBytes += bytes;
+        hasEarned = true;
+    }
+
+    /** Whether workers hold any of the query's output. */
+    boolean hasEarned() {
+        return hasEarned;
     }
 
     void spend(long bytes) {

@@ -173,6 +173,7 @@ final class ReducerPlacement {
     private static boolean isAvailable(Query query, int node) {
         return node != query.host().self()
                 && !query.host().isLeaving(node)
+                && !query.unfit().all().contains(node)
                 && !query.suspicion().isDown(node);
     }
 

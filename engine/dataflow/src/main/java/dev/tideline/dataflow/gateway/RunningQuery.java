@@ -25,6 +25,12 @@ public final class RunningQuery implements AutoCloseable {
     private final MemoryBudget budget;
     private final UnreadRows unread;
     private final OutlookKeeper outlookKeeper = new OutlookKeeper();
+    // What the watchdogs of its runs have done, one after another.
+    volatile int timesMadeWay;
+    volatile boolean wasStuck;
+
+    private volatile boolean stranded;
+
     private int unreadBatches;
     private volatile long batchesTaken;
     private volatile long aheadBytes;
@@ -99,6 +105,15 @@ public final class RunningQuery implements AutoCloseable {
     /** Until the client reads again, so many bytes of unread rows hold no work back. So the query can end, and let go of its state. */
     public void runAhead(long bytes) {
         aheadBytes = bytes;
+    }
+
+    /** Whether it has done all that it can until some partition comes back. */
+    public boolean isStranded() {
+        return stranded;
+    }
+
+    void markStranded(boolean now) {
+        stranded = now;
     }
 
     /** Whether {@link #next} would return at once. */
@@ -194,6 +209,7 @@ public final class RunningQuery implements AutoCloseable {
     /** Says how to stop the work, which changes if the query starts over. */
     synchronized void onCancel(Runnable stop) {
         stopWork = stop;
+        stranded = false;
         passes.clear();
         if (error != null) {
             stop.run();

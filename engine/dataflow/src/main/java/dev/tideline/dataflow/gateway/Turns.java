@@ -61,7 +61,7 @@ public final class Turns {
     /** Branches that wait for an unreachable partition send nothing, and must not hold the others' rows back. */
     private void watch() {
         watching = false;
-        quietNanos = query.isCongested() ? 0 : Math.min(quietNanos + WATCH_INTERVAL, query.nanosSinceProgress());
+        quietNanos = query.isCongested() ? 0 : Math.min(quietNanos + WATCH_INTERVAL, query.stillNanos());
         if (quietNanos >= STANDSTILL) {
             quietNanos = 0;
             allowed = taken + AT_ONCE;

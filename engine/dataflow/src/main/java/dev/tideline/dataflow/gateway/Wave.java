@@ -6,6 +6,7 @@ import dev.tideline.dataflow.measure.JobMeter;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.schedule.StageScheduler;
@@ -104,7 +105,7 @@ final class Wave implements StageScheduler.Client {
 
     @Override
     public void attempted(Counts counts) {
-        query.results().count(counts);
+        query.attempted(counts);
         meter.attempted(counts);
     }
 
@@ -120,7 +121,27 @@ final class Wave implements StageScheduler.Client {
 
     @Override
     public void progressed() {
-        query.progressed();
+        query.stirred();
+    }
+
+    @Override
+    public void stranded() {
+        query.stranded();
+    }
+
+    @Override
+    public boolean hasRoomFor(TaskOutput piece) {
+        return query.hasRoomFor(piece);
+    }
+
+    @Override
+    public void setBack(Setback setback) {
+        query.setBack(setback);
+    }
+
+    @Override
+    public Set<Integer> unfit() {
+        return query.unfit().all();
     }
 
     /** Every derived row passes through the gateway, so a wide wave leaves it out. */

@@ -6,7 +6,18 @@ import java.util.List;
 
 /** All that nodes say to one another about queries. Any message may be lost, late or repeated. */
 public sealed interface Message {
-    sealed interface ToWorker extends Message {}
+    sealed interface ToWorker extends Message {
+        QueryId query();
+    }
+
+    sealed interface ToJob extends ToWorker {
+        JobId job();
+
+        @Override
+        default QueryId query() {
+            return job().query();
+        }
+    }
 
     sealed interface ToRelay extends Message {
         JobId job();
@@ -35,13 +46,13 @@ public sealed interface Message {
             ShuffleInputs shuffled,
             boolean rollCall,
             @Ignorable List<Integer> throttled)
-            implements ToWorker {}
+            implements ToJob {}
 
     /** A large definition goes ahead of the first assignment, so that one copy of it serves every worker. */
-    record Define(JobId job, byte[] definition) implements ToWorker {}
+    record Define(JobId job, byte[] definition) implements ToJob {}
 
     /** Asks a worker that has been quiet whether it is still at work. */
-    record Poll(JobId job, int sequence) implements ToWorker {}
+    record Poll(JobId job, int sequence) implements ToJob {}
 
     /**
      * Asks a worker for splits that it has not begun, since others could do them sooner.
@@ -49,9 +60,9 @@ public sealed interface Message {
      * @param splits it may give back only these
      * @param all whether it should give back all that it can, or keep half of its queue
      */
-    record Recall(JobId job, int[] splits, boolean all) implements ToWorker {}
+    record Recall(JobId job, int[] splits, boolean all) implements ToJob {}
 
-    record Withdraw(JobId job) implements ToWorker {}
+    record Withdraw(JobId job) implements ToJob {}
 
     /** A recursion is over, so the steps above it may have the memory of its indexes. */
     record DropIndexes(QueryId query, List<Integer> inputs) implements ToWorker {}
@@ -71,6 +82,9 @@ public sealed interface Message {
             public static final long GONE = -2;
         }
     }
+
+    /** The answer to a repeated fetch: it is in line, and the line is moving. */
+    record Queued(long request) implements Message {}
 
     /** A worker is running low, as of the assignment with this sequence number. Rivals are other work waiting there. */
     record Progress(JobId job, int sequence, long remainingWeight, int rivals) implements ToCoordinator {}
@@ -99,6 +113,9 @@ public sealed interface Message {
     /** A reducer's core stood idle this long for want of one holder's rows, while the other holders had delivered. */
     record Starved(JobId job, int holder, long nanos) implements ToCoordinator {}
 
+    /** Relays pass it on to the gateway. */
+    record SetBack(JobId job, Setback setback) implements ToCoordinator {}
+
     /** An error that any attempt would meet, so the query fails. */
     record Failed(JobId job, SqlState state, String message) implements ToCoordinator {}
 
@@ -110,11 +127,12 @@ public sealed interface Message {
             ShuffleInputs shuffled,
             boolean rollCall,
             long queryAgeNanos,
-            List<Integer> shunned)
+            List<Integer> shunned,
+            List<Integer> unfit)
             implements ToRelay {}
 
-    /** Some pieces have been made again elsewhere. */
-    record Reroute(JobId job, ShuffleInputs shuffled) implements ToRelay {}
+    /** Some pieces have been made again elsewhere, or some nodes found unfit. */
+    record Reroute(JobId job, ShuffleInputs shuffled, List<Integer> unfit) implements ToRelay {}
 
     /** The gateway has room for more rows. */
     record Proceed(JobId job, boolean rollCall) implements ToRelay {}
@@ -126,7 +144,13 @@ public sealed interface Message {
 
     /** What a relay has gathered since it last spoke, which may be nothing. */
     record Relayed(
-            JobId job, List<TaskOutput.Packed> pieces, Counts counts, List<Delay> delays, boolean paused, boolean done)
+            JobId job,
+            List<TaskOutput.Packed> pieces,
+            Counts counts,
+            List<Delay> delays,
+            long oldestAttemptNanos,
+            boolean paused,
+            boolean done)
             implements ToCoordinator {}
 
     /** A relay can reach no copy of any split that it has left, which may be its own fault. */
@@ -134,6 +158,9 @@ public sealed interface Message {
 
     /** Neither a relay nor its reducers hear from these pieces' holders.  */
     record Unserved(JobId job, List<Long> pieces, boolean lost) implements ToCoordinator {}
+
+    /** Tells the gateway that a decision about its query threw on this node. */
+    record Aborted(QueryId query, SqlState state, String message) implements Message {}
 
     /** The query is over: forget it. */
     record Close(QueryId query) implements Message {}

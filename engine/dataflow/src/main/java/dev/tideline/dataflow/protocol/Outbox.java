@@ -1,11 +1,17 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.dataflow.host.Host;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** Sends messages from any thread. Those to this node itself skip the encoding. */
-public record Outbox(Host host, Consumer<Message> ownInbox) {
+/**
+ * Sends messages from any thread. Those to this node itself skip the encoding.
+ *
+ * @param abort fails a query, on the control thread and before anything else is decided there
+ */
+public record Outbox(Host host, Consumer<Message> ownInbox, BiConsumer<QueryId, Throwable> abort) {
     public static final Codec<Message> MESSAGES = Codec.of(Message.class);
     public static final Codec<Job> JOBS = Codec.of(Job.class);
 
@@ -19,5 +25,24 @@ public record Outbox(Host host, Consumer<Message> ownInbox) {
 
     public void reply(Message.ToCoordinator message) {
         send(message.job().coordinator(), message);
+    }
+
+    /** Runs a decision now, on the control thread. Half of one could count a split and lose its rows, so if it throws, its query fails. */
+    public void decide(QueryId query, Runnable decision) {
+        try {
+            decision.run();
+        } catch (RuntimeException | Error failure) {
+            Heap.haltIfOutOfMemory(failure);
+            abort.accept(query, failure);
+        }
+    }
+
+    /** Likewise from any thread, once the control thread is free. */
+    public void decideSoon(QueryId query, Runnable decision) {
+        host.control(() -> decide(query, decision));
+    }
+
+    public void decideAfter(long delayNanos, QueryId query, Runnable decision) {
+        host.controlAfter(delayNanos, () -> decide(query, decision));
     }
 }

@@ -2,6 +2,7 @@ package dev.tideline.dataflow.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Work, and the nodes that can do it. */
 public record Split(SplitData work, List<Integer> replicas) {
@@ -20,5 +21,13 @@ public record Split(SplitData work, List<Integer> replicas) {
             nodes.add(coordinator);
         }
         return new Split(work, nodes);
+    }
+
+    /** The same work with one more node to do it, unless it needs that node to have a copy. */
+    public Split alsoOn(int node) {
+        return work instanceof SplitData.Scan || replicas.contains(node)
+                ? this
+                : new Split(
+                        work, Stream.concat(replicas.stream(), Stream.of(node)).toList());
     }
 }

@@ -12,11 +12,15 @@ final class AwakeClock {
     private static final long GRACE = 3 * MILLISECOND;
 
     private final Host host;
+    private final long mostCountedPause;
+    private long briefPauses;
     private long origin;
     private long tickDueAt;
 
-    AwakeClock(Host host) {
+    /** @param mostCountedPause how much of each pause {@link #elapsed} counts */
+    AwakeClock(Host host, long mostCountedPause) {
         this.host = host;
+        this.mostCountedPause = mostCountedPause;
         this.origin = host.nanos();
         this.tickDueAt = origin;
     }
@@ -26,11 +30,21 @@ final class AwakeClock {
         return Math.min(host.nanos(), tickDueAt + GRACE) - origin;
     }
 
+    /** The time for deadlines. It goes on through brief pauses, or a throttled node would stretch them as it does its work. */
+    long elapsed() {
+        return now() + briefPauses + currentPause();
+    }
+
+    private long currentPause() {
+        return Math.clamp(host.nanos() - tickDueAt - GRACE, 0, mostCountedPause);
+    }
+
     /** Asks for the next tick. They come less often as the work ages, since less then depends on a millisecond. */
     void scheduleTick(Runnable tick) {
         long awake = now();
         long real = host.nanos();
         long delay = Math.clamp(awake / 16, 2 * MILLISECOND, 20 * MILLISECOND);
+        briefPauses += currentPause();
         origin = real - awake;
         tickDueAt = real + delay;
         host.controlAfter(delay, tick);

@@ -6,6 +6,7 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
+import dev.tideline.dataflow.protocol.QueryId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -217,7 +218,7 @@ public final class FailureDetector {
     }
 
     /** Asks a node for a sign of life, and says after so long whether it has given one. */
-    public void challenge(int node, long patienceNanos, Consumer<Boolean> verdict) {
+    public void challenge(int node, long patienceNanos, QueryId asker, Consumer<Boolean> verdict) {
         long sentAt = host.nanos();
 
         for (int attempt = 0; attempt < CHALLENGE_PINGS; attempt++) {
@@ -227,7 +228,7 @@ public final class FailureDetector {
                 }
             });
         }
-        host.controlAfter(patienceNanos, () -> verdict.accept(hasAnswered(node, sentAt)));
+        post.decideAfter(patienceNanos, asker, () -> verdict.accept(hasAnswered(node, sentAt)));
     }
 
     public void answered(int node, Message.Pong pong) {

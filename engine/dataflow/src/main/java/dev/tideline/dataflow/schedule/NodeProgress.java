@@ -4,6 +4,9 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
 
 /** What a scheduler knows of one node's part in its job. Times are on the job's own clock. */
 final class NodeProgress {
@@ -19,7 +22,16 @@ final class NodeProgress {
     final BitSet given = new BitSet();
 
     int sequence;
+    /** Of the latest assignment that had any splits. */
+    int workSequence;
+
     boolean knowsJob;
+    /** It has dropped the job for want of memory, and has delivered nothing since. */
+    boolean crowdedOut;
+    /** Its share of the backlog has been dealt to others, since the query found it unfit. */
+    boolean unfit;
+    /** It waits for a piece, and has had no list of them since it said so. */
+    boolean stalled;
 
     /** It is overdue, so what it owes is also given to others. */
     boolean straggling;
@@ -49,6 +61,10 @@ final class NodeProgress {
     /** How much other work it last said was waiting for its cores. */
     int rivals;
 
+    /** When it was given each split, the earliest first. Those that it no longer owes are left out in passing. */
+    private final LinkedHashMap<Integer, Long> givenAt = new LinkedHashMap<>();
+
+    private long blockedAt;
     private long assignedWeight;
     private long remainingWeight;
     private long firstAssignedAt;
@@ -58,6 +74,32 @@ final class NodeProgress {
 
     NodeProgress(int node) {
         this.node = node;
+    }
+
+    void give(int split, long now) {
+        if (!owed.get(split)) {
+            givenAt.putLast(split, now);
+        }
+        owed.set(split);
+        given.set(split);
+        // Only new work puts off the poll, which alone finds out that a node never got the job.
+        polledAt = now;
+    }
+
+    /** It has said that it cannot get on, so the time until now was not spent working. */
+    void blocked(long now) {
+        blockedAt = now;
+    }
+
+    /** For how long it has been at the oldest of its splits that are still wanted. */
+    long oldestAttemptNanos(IntPredicate isCounted, long now) {
+        while (givenAt.firstEntry() instanceof Map.Entry<Integer, Long> oldest) {
+            if (owed.get(oldest.getKey()) && !isCounted.test(oldest.getKey())) {
+                return now - Math.max(oldest.getValue(), blockedAt);
+            }
+            givenAt.pollFirstEntry();
+        }
+        return 0;
     }
 
     void assigned(long weight, long now) {
@@ -76,7 +118,6 @@ final class NodeProgress {
 
     void restartTimer(long now) {
         lastAssignedAt = now;
-        polledAt = now;
         weightAtLastAssignment = remainingWeight;
     }
 

@@ -4,7 +4,10 @@ package dev.tideline.dataflow.schedule;
 final class Rank {
     static final int GOOD = 0;
     static final int LAST_RESORT = 1;
-    static final int UNUSABLE = 2;
+    /** It is more likely to fail than to be slow. */
+    static final int UNFIT = 2;
+
+    static final int UNUSABLE = 3;
 
     private Rank() {}
 }

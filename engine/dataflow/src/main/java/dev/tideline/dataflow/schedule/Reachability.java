@@ -23,7 +23,9 @@ final class Reachability {
     private static final long ASK_AGAIN = 500 * MILLISECOND;
     private static final int MOST_PARTITIONS_NAMED = 400;
 
-    private record Heard(long messages, long at) {}
+    private static final long MOST_COUNTED_PAUSE = 250 * MILLISECOND;
+
+    private record Heard(long messages, long at, long awakeAt) {}
 
     private record Copy(int split, int node) {}
 
@@ -35,11 +37,19 @@ final class Reachability {
     private final Map<Integer, Heard> heard = new HashMap<>();
     private final Map<Copy, Refusal> refusals = new HashMap<>();
     private final BitSet refusers = new BitSet();
+    private final BitSet refusedSplits = new BitSet();
+    private final AwakeClock clock;
 
-    Reachability(JobRegistry jobRegistry, Job job) {
+    Reachability(JobRegistry jobRegistry, Job job, AwakeClock clock) {
+        this.clock = clock;
         this.jobRegistry = jobRegistry;
         this.job = job;
         this.deadline = job.policy().deadlineNanos();
+    }
+
+    /** So little that one pause of the coordinator's own never makes a peer miss the deadline. */
+    static long mostCountedPause(Job job) {
+        return Math.min(MOST_COUNTED_PAUSE, job.policy().deadlineNanos() / 8);
     }
 
     long checkInterval() {
@@ -47,16 +57,17 @@ final class Reachability {
     }
 
     /** Asks a quiet node for a sign of life, and gives it up if it has shown none for long. */
-    void check(int node, long now) {
+    void check(int node) {
         long messages = jobRegistry.suspicion().messagesHeard(node);
         Heard last = heard.get(node);
+        Heard latest = new Heard(messages, clock.elapsed(), clock.now());
         if (last != null && last.messages() != messages) {
-            heard.put(node, new Heard(messages, now));
+            heard.put(node, latest);
             return;
         }
-        heard.putIfAbsent(node, new Heard(messages, now));
+        heard.putIfAbsent(node, latest);
         jobRegistry.suspicion().pingUnlessWithin(node, checkInterval() * 3 / 4);
-        if (silence(node, now) > Math.min(SECOND, deadline / 3)) {
+        if (last != null && latest.awakeAt() - last.awakeAt() > Math.min(SECOND, deadline / 3)) {
             jobRegistry.suspicion().lost(node);
         }
     }
@@ -65,20 +76,35 @@ final class Reachability {
         return refusers.get(node);
     }
 
-    void refused(int split, int node, long now) {
+    /** The splits that some replica has refused. */
+    BitSet refusedSplits() {
+        return refusedSplits;
+    }
+
+    void refused(int split, int node) {
+        long now = clock.elapsed();
         refusers.set(node);
+        refusedSplits.set(split);
         refusals.merge(new Copy(split, node), new Refusal(now, now), (old, _) -> new Refusal(old.firstAt(), now));
     }
 
-    boolean refusedLately(int split, int node, long now) {
-        Refusal refusal = refusals.isEmpty() ? null : refusals.get(new Copy(split, node));
-        return refusal != null && now - refusal.lastAt() < ASK_AGAIN;
+    /** When the node last refused the split, or the least of all times if it never has. */
+    long refusedAt(int split, int node) {
+        return refusedSplits.get(split) && refusals.get(new Copy(split, node)) instanceof Refusal refusal
+                ? refusal.lastAt()
+                : Long.MIN_VALUE;
     }
 
-    boolean isPastDeadline(int split, int node, long now) {
-        return silence(node, now) > deadline
-                || refusedLately(split, node, now)
-                        && now - refusals.get(new Copy(split, node)).firstAt() > deadline;
+    boolean refusedLately(int split, int node) {
+        return refusedAt(split, node) > clock.elapsed() - ASK_AGAIN;
+    }
+
+    /** A copy that is still refused a deadline after it first was stays so, however long the next attempt takes to say it. */
+    boolean isPastDeadline(int split, int node) {
+        long now = clock.elapsed();
+        return heard.get(node) instanceof Heard last && now - last.at() > deadline
+                || refusals.get(new Copy(split, node)) instanceof Refusal refusal
+                        && (refusedLately(split, node) ? now : refusal.lastAt()) - refusal.firstAt() > deadline;
     }
 
     SqlException error(List<Split> unreachable) {
@@ -115,10 +141,5 @@ final class Reachability {
                                 + "Rows already delivered are correct, but the result is incomplete. "
                                 + "Retry when a replica is back, or raise tideline.partition_deadline.")
                         .formatted(subject, deadline / MILLISECOND, nodes));
-    }
-
-    private long silence(int node, long now) {
-        Heard last = heard.get(node);
-        return last == null ? 0 : now - last.at();
     }
 }

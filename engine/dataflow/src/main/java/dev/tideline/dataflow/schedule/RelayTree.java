@@ -12,6 +12,7 @@ import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.roster.SplitSource;
@@ -35,6 +36,7 @@ public final class RelayTree implements StageScheduler {
     private static final int MOST_BRANCHES = 16;
     private static final int MOST_RELAYS_TRIED = 3;
     private static final long SLACK = 10 * MILLISECOND;
+    private static final int MOST_UNHEEDED = 16;
 
     private static final class Branch {
         final int cell;
@@ -47,6 +49,11 @@ public final class RelayTree implements StageScheduler {
 
         final long startedAt;
         long heardAt;
+        long oldestAttemptNanos;
+        /** How often it has been told to proceed since it last did, and since when. */
+        int unheeded;
+
+        long unheededSince;
         List<Delay> delays = List.of();
         boolean replaced;
         boolean stranded;
@@ -83,7 +90,7 @@ public final class RelayTree implements StageScheduler {
         this.splits = splits;
         this.client = client;
         this.ledger = new Ledger(splits.size(), job.idempotent());
-        this.clock = new AwakeClock(jobRegistry.host());
+        this.clock = new AwakeClock(jobRegistry.host(), 0);
         this.nodeCount = jobRegistry.host().nodeCount();
     }
 
@@ -115,7 +122,7 @@ public final class RelayTree implements StageScheduler {
                     SplitSource.union(cells.stream().map(byCell::get).toList());
             delegate(cells.get(query.gateway() % cells.size()), 0, theirs, shuffled);
         }
-        clock.scheduleTick(this::tick);
+        scheduleTick();
     }
 
     @Override
@@ -123,6 +130,7 @@ public final class RelayTree implements StageScheduler {
         switch (message) {
             case Message.Relayed relayed -> receive(branches.get(message.job()), relayed);
             case Message.Unserved unserved -> client.unserved(unserved.pieces(), unserved.lost());
+            case Message.SetBack(var _, Setback setback) -> client.setBack(setback);
             case Message.Lacking lacking -> {
                 Branch branch = branches.get(lacking.job());
                 IntStream.of(lacking.firstSplits()).forEach(branch.lacking::set);
@@ -153,7 +161,16 @@ public final class RelayTree implements StageScheduler {
         ShuffleInputs shuffled = client.shuffled();
         branches.forEach((id, branch) -> jobRegistry
                 .post()
-                .send(branch.relay, new Message.Reroute(id, shuffled.neededBy(branch.splits.spelledWork()))));
+                .send(branch.relay, new Message.Reroute(id, shuffled.neededBy(branch.splits.spelledWork()), unfit())));
+    }
+
+    @Override
+    public long oldestAttemptNanos() {
+        return branches.values().stream()
+                .filter(branch -> !branch.replaced || clock.now() - branch.heardAt < SECOND)
+                .mapToLong(branch -> branch.oldestAttemptNanos)
+                .max()
+                .orElse(0);
     }
 
     @Override
@@ -165,14 +182,24 @@ public final class RelayTree implements StageScheduler {
 
     private void receive(Branch branch, Message.Relayed relayed) {
         branch.heardAt = clock.now();
+        branch.oldestAttemptNanos = relayed.oldestAttemptNanos();
         client.attempted(relayed.counts());
         noteDelays(branch, relayed.delays());
         if (relayed.counts().tasks() > 0) {
             branch.stranded = false;
+        }
+        if (relayed.counts().tasks() > relayed.counts().retries()) {
             client.progressed();
+        }
+        if (!relayed.paused() || relayed.counts().tasks() > 0) {
+            branch.unheeded = 0;
         }
         for (TaskOutput.Packed packed : relayed.pieces()) {
             TaskOutput piece = packed.unpacked();
+            if (!client.hasRoomFor(piece)) {
+                // Once the relay is done, another is given what is missing.
+                continue;
+            }
             int[] counted = ledger.offer(piece.splits());
             if (counted.length > 0) {
                 client.accepted(piece, counted);
@@ -183,6 +210,7 @@ public final class RelayTree implements StageScheduler {
         if (relayed.done() || ledger.isComplete()) {
             finish(relayed.job(), branch);
         } else if (relayed.paused() && !client.congested()) {
+            branch.unheededSince = branch.unheeded++ == 0 ? clock.now() : branch.unheededSince;
             jobRegistry.post().send(branch.relay, new Message.Proceed(relayed.job(), rollCall));
         }
     }
@@ -229,6 +257,10 @@ public final class RelayTree implements StageScheduler {
         }
     }
 
+    private void scheduleTick() {
+        clock.scheduleTick(() -> jobRegistry.post().decide(query, this::tick));
+    }
+
     private void tick() {
         if (stopped) {
             return;
@@ -240,11 +272,13 @@ public final class RelayTree implements StageScheduler {
                     : SECOND;
             boolean gone =
                     now - branch.heardAt > patience || jobRegistry.suspicion().isDown(branch.relay);
-            if (gone && !branch.replaced) {
+            boolean deaf = branch.unheeded > MOST_UNHEEDED
+                    && now - branch.unheededSince > SECOND << Math.min(branch.attempt, 5);
+            if ((gone || deaf) && !branch.replaced) {
                 replace(branch);
             }
         }
-        clock.scheduleTick(this::tick);
+        scheduleTick();
     }
 
     private void replace(Branch branch) {
@@ -279,7 +313,12 @@ public final class RelayTree implements StageScheduler {
                         shuffled.neededBy(branch.splits.spelledWork()),
                         rollCall,
                         client.queryAgeNanos(),
-                        List.copyOf(new TreeSet<>(client.shunned()))));
+                        List.copyOf(new TreeSet<>(client.shunned())),
+                        unfit()));
+    }
+
+    private List<Integer> unfit() {
+        return List.copyOf(new TreeSet<>(client.unfit()));
     }
 
     /** If three fail it, this node does the job itself. A relay for several cells is not also its own cell's. */
@@ -291,7 +330,8 @@ public final class RelayTree implements StageScheduler {
             if (!jobRegistry.host().isLeaving(node)
                     && !suspicion.isDown(node)
                     && !suspicion.isSlow(node)
-                    && !client.shunned().contains(node)) {
+                    && !client.shunned().contains(node)
+                    && !client.unfit().contains(node)) {
                 return node;
             }
         }

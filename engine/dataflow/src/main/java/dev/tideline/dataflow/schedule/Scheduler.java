@@ -3,6 +3,7 @@ package dev.tideline.dataflow.schedule;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Job;
@@ -11,6 +12,7 @@ import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.QueryId;
+import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.TaskOutput;
@@ -20,6 +22,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -60,6 +63,11 @@ public final class Scheduler implements StageScheduler {
 
     private final long[] weights;
     private final int[] failures;
+    /** How often each was dropped for want of memory. That is no failure, but the next replica should be tried. */
+    private final int[] crowdings;
+    /** How often each was given up, since its input could not be fetched. */
+    private final int[] unfetched;
+
     private final Client client;
     private final Ledger ledger;
     private final Backlog backlog;
@@ -76,6 +84,9 @@ public final class Scheduler implements StageScheduler {
     private final StoreFailures storeFailures;
     private final TreeMap<Integer, NodeProgress> assignees = new TreeMap<>();
     private final BitSet uncovered = new BitSet();
+    /** By node, the error of each that has neither room for the job nor a disk. */
+    private final Map<Integer, String> shortages = new TreeMap<>();
+
     private final List<NodeProgress> justHedged = new ArrayList<>();
     private Set<Integer> stuttering = Set.of();
 
@@ -101,19 +112,21 @@ public final class Scheduler implements StageScheduler {
                 .mapToLong(split -> Math.max(1, split.work().weight()))
                 .toArray();
         this.failures = new int[splits.size()];
+        this.crowdings = new int[splits.size()];
+        this.unfetched = new int[splits.size()];
         this.client = client;
         this.ledger = new Ledger(splits.size(), job.idempotent());
         this.affinity = new RangeAffinity(job, this.splits);
         this.backlog = new Backlog(this.splits, affinity, weights, job.prefersFirstReplica(), jobRegistry.host());
-        this.reachability = new Reachability(jobRegistry, job);
+        this.clock = new AwakeClock(jobRegistry.host(), Reachability.mostCountedPause(job));
+        this.reachability = new Reachability(jobRegistry, job, clock);
         this.stragglers = new Stragglers(jobRegistry, weights, client::leastPatienceNanos);
         this.sparesCoordinators = id.coordinator() != query.gateway()
                 && jobRegistry.host().cores() <= 2
                 && job.fragment().table().isPresent();
-        this.stalls = new Stalls(suspicion, job.policy().hedging(), client);
+        this.stalls = new Stalls(suspicion, query, job.policy().hedging(), client);
         this.recalls = new Recalls(jobRegistry.post(), id, splits, affinity);
         this.storeFailures = new StoreFailures(job.policy().deadlineNanos());
-        this.clock = new AwakeClock(jobRegistry.host());
     }
 
     @Override
@@ -131,7 +144,7 @@ public final class Scheduler implements StageScheduler {
         }
         // Everyone gets a first portion before anyone may take over another's.
         assignees.values().forEach(nodeProgress -> feed(nodeProgress, false));
-        clock.scheduleTick(this::tick);
+        scheduleTick();
         completeIfCounted();
     }
 
@@ -140,7 +153,10 @@ public final class Scheduler implements StageScheduler {
         NodeProgress nodeProgress = assignees.get(from);
         switch (message) {
             case Message.Progress progress -> {
-                client.progressed();
+                // One that takes the same splits again and again, only to refuse them, is getting nowhere.
+                if (!reachability.hasRefusedAny(from) && !nodeProgress.crowdedOut) {
+                    client.progressed();
+                }
                 nodeProgress.rivals = progress.rivals();
                 if (progress.sequence() == nodeProgress.sequence) {
                     noteProgress(nodeProgress, progress.remainingWeight());
@@ -151,14 +167,17 @@ public final class Scheduler implements StageScheduler {
             case Message.Returned returned -> takeBack(nodeProgress, returned);
             case Message.Recalled recalled -> takeBack(nodeProgress, recalled);
             case Message.Idle idle -> {
-                if (idle.sequence() == nodeProgress.sequence) {
+                if (idle.sequence() >= nodeProgress.workSequence) {
                     writeOff(nodeProgress);
                 }
             }
             case Message.Stalled stalled -> {
+                nodeProgress.stalled = true;
+                nodeProgress.polledAt = clock.now();
                 stalls.giveUpIfThrottled(stalled.pieces());
                 if (stalls.report(stalled.pieces(), stalled.gone())) {
                     nodeProgress.restartTimer(clock.now());
+                    nodeProgress.blocked(clock.now());
                 }
             }
             case Message.Starved starved -> {
@@ -167,6 +186,7 @@ public final class Scheduler implements StageScheduler {
                         .count();
                 stalls.starved(starved.holder(), starved.nanos() / Math.max(1, reducers));
             }
+            case Message.SetBack(var _, Setback setback) -> setBack(nodeProgress, setback);
             case Message.Failed failed -> fail(new SqlException(failed.state(), failed.message()));
             case Message.Relayed _, Message.Stranded _, Message.Unserved _, Message.Lacking _ ->
                 throw new IllegalStateException("This job has no relays");
@@ -183,10 +203,21 @@ public final class Scheduler implements StageScheduler {
     @Override
     public void rerouted() {
         for (NodeProgress nodeProgress : assignees.values()) {
-            if (!stopped && !nodeProgress.owed.isEmpty()) {
+            // One that was written off may still be fetching, and would complain for ever of a list that is out of
+            // date.
+            if (!stopped && (!nodeProgress.owed.isEmpty() || nodeProgress.stalled)) {
                 assign(nodeProgress, List.of(), false);
             }
         }
+    }
+
+    @Override
+    public long oldestAttemptNanos() {
+        long now = clock.now();
+        return assignees.values().stream()
+                .mapToLong(each -> stopped ? 0 : each.oldestAttemptNanos(ledger::isCounted, now))
+                .max()
+                .orElse(0);
     }
 
     @Override
@@ -210,7 +241,10 @@ public final class Scheduler implements StageScheduler {
     }
 
     private void deliver(NodeProgress sender, TaskOutput piece) {
-        boolean turnedAway = client.congested() && client.isShortOfMemory() || wouldBeMadeAgain(sender, piece);
+        sender.crowdedOut = false;
+        boolean turnedAway = client.congested() && client.isShortOfMemory()
+                || !client.hasRoomFor(piece)
+                || wouldBeMadeAgain(sender, piece);
         int[] counted = turnedAway ? new int[0] : ledger.offer(piece.splits());
         LOG.trace(
                 "Job {} counts {} of {} splits from node {}",
@@ -283,7 +317,7 @@ public final class Scheduler implements StageScheduler {
                     }
                 }
                 case NO_COPY -> {
-                    reachability.refused(split, sender.node, clock.now());
+                    reachability.refused(split, sender.node);
                     uncovered.set(split);
                 }
                 case NOT_STORED -> notStored(split, sender.node);
@@ -346,7 +380,7 @@ public final class Scheduler implements StageScheduler {
     }
 
     private void notStored(int split, int node) {
-        reachability.refused(split, node, clock.now());
+        reachability.refused(split, node);
         storeFailures.failed(node, clock.now());
         uncovered.set(split);
         failures[split]++;
@@ -356,6 +390,50 @@ public final class Scheduler implements StageScheduler {
         if (!ledger.isCounted(split) && storeFailures.isHopeless(live)) {
             fail(reachability.error(List.of(splits.get(split))));
         }
+    }
+
+    /** A dropped job is handed out again when a poll finds its node idle, which gives the node time to make room. */
+    private void setBack(NodeProgress sender, Setback setback) {
+        client.setBack(setback);
+        switch (setback) {
+            case Setback.CrowdedOut _ -> {
+                sender.crowdedOut = true;
+                sender.blocked(clock.now());
+                sender.owed.stream().forEach(split -> crowdings[split]++);
+            }
+            case Setback.CannotSpill(int _, String shortage) -> {
+                sender.blocked(clock.now());
+                if (!shortage.isEmpty()) {
+                    cannotSpill(sender, shortage);
+                }
+            }
+            case Setback.Unreached(int split, int _, var _) -> {
+                if (++unfetched[split] > 1) {
+                    addGateway(split);
+                }
+            }
+        }
+    }
+
+    /** It is the client's error only once every node that could do a split has met it. */
+    private void cannotSpill(NodeProgress sender, String shortage) {
+        shortages.put(sender.node, shortage);
+        for (int split : sender.owed.stream().toArray()) {
+            reachability.refused(split, sender.node);
+            if (shortages.keySet().containsAll(splits.get(split).replicas())) {
+                addGateway(split);
+            }
+            if (!ledger.isCounted(split)
+                    && shortages.keySet().containsAll(splits.get(split).replicas())) {
+                fail(new SqlException(SqlState.RESOURCE_LIMIT, shortage));
+            }
+        }
+        writeOff(sender);
+    }
+
+    private void addGateway(int split) {
+        splits.set(split, splits.get(split).alsoOn(id.query().gateway()));
+        enlistReplicas(splits.get(split));
     }
 
     /** Stops waiting for what a node owes. Should it deliver after all, the ledger decides. */
@@ -406,20 +484,42 @@ public final class Scheduler implements StageScheduler {
             return;
         }
         SecondAttempts attempts = new SecondAttempts(justFailed);
-        long now = clock.now();
         for (int split : uncovered.stream().toArray()) {
             List<NodeProgress> replicas = new ArrayList<>();
             splits.get(split).replicas().forEach(node -> replicas.add(assignees.get(node)));
             // Among equals, each failure moves on to another, so that all get tried.
             boolean inOrder = job.prefersFirstReplica() && failures[split] <= RETRIES_IN_PLACE;
-            Collections.rotate(replicas, inOrder ? 0 : -failures[split]);
-            ToIntFunction<NodeProgress> rank =
-                    replica -> reachability.refusedLately(split, replica.node, now) ? Rank.UNUSABLE : rank(replica);
+            Collections.rotate(replicas, inOrder ? 0 : -failures[split] - crowdings[split]);
+            ToIntFunction<NodeProgress> rank = rankFor(split, replicas);
             uncovered.set(
                     split, !ledger.isCounted(split) && !attempts.place(split, weights[split], replicas, inOrder, rank));
         }
         client.attempted(attempts.counts());
         attempts.forEachPortion((node, portion) -> assign(assignees.get(node), portion, true));
+    }
+
+    private ToIntFunction<NodeProgress> rankFor(int split, List<NodeProgress> replicas) {
+        // The gateway reaches every holder that it has heard from. If it gives up too, the trouble is not a cut link.
+        if (unfetched[split] > 0
+                && unfetched[split] % 2 == 0
+                && assignees.get(id.query().gateway()) instanceof NodeProgress gateway
+                && replicas.contains(gateway)
+                && rank(gateway) < Rank.UNFIT) {
+            return replica -> replica == gateway ? Rank.GOOD : Rank.UNUSABLE;
+        }
+        if (!reachability.refusedSplits().get(split)) {
+            return this::rank;
+        }
+        // Replicas take turns at a split that has been refused, or two slow refusers would keep it from the third.
+        long turn = replicas.stream()
+                .filter(replica -> rank(replica) != Rank.UNUSABLE)
+                .mapToLong(replica -> reachability.refusedAt(split, replica.node))
+                .min()
+                .orElse(Long.MIN_VALUE);
+        return replica ->
+                reachability.refusedLately(split, replica.node) || reachability.refusedAt(split, replica.node) > turn
+                        ? Rank.UNUSABLE
+                        : rank(replica);
     }
 
     private void assign(NodeProgress nodeProgress, List<Integer> portion, boolean apart) {
@@ -432,9 +532,11 @@ public final class Scheduler implements StageScheduler {
         long weight = 0;
         for (int split : portion) {
             weight += weights[split];
-            nodeProgress.owed.set(split);
-            nodeProgress.given.set(split);
+            nodeProgress.give(split, clock.now());
         }
+        nodeProgress.sequence++;
+        nodeProgress.workSequence = portion.isEmpty() ? nodeProgress.workSequence : nodeProgress.sequence;
+        nodeProgress.stalled = false;
         nodeProgress.assigned(weight, clock.now());
         nodeProgress.allowFor(passWeight);
         LOG.trace(
@@ -450,7 +552,7 @@ public final class Scheduler implements StageScheduler {
                 id.query(),
                 new Message.Assign(
                         id,
-                        ++nodeProgress.sequence,
+                        nodeProgress.sequence,
                         nodeProgress.knowsJob ? ALREADY_SENT : definition,
                         places,
                         work,
@@ -474,6 +576,10 @@ public final class Scheduler implements StageScheduler {
             host.send(nodeProgress.node, encodedDefine);
             nodeProgress.knowsJob = true;
         }
+    }
+
+    private void scheduleTick() {
+        clock.scheduleTick(() -> jobRegistry.post().decide(id.query(), this::tick));
     }
 
     private void tick() {
@@ -501,22 +607,24 @@ public final class Scheduler implements StageScheduler {
                 nodeProgress.polledAt = now;
                 jobRegistry.post().send(nodeProgress.node, new Message.Poll(id, nodeProgress.sequence));
             }
-            if (nodeProgress.straggling) {
+            boolean isNewlyUnfit = !nodeProgress.unfit && client.unfit().contains(nodeProgress.node);
+            nodeProgress.unfit |= isNewlyUnfit;
+            if (nodeProgress.straggling || isNewlyUnfit) {
                 backlog.takeWholeShare(nodeProgress.node).forEach(this::deal);
             }
         }
         cover(null);
         stealForIdle();
         justHedged.forEach(straggler -> recalls.fromStraggler(straggler, assignees.values(), now));
-        if (!justHedged.isEmpty() || now - checkedAt > reachability.checkInterval()) {
+        if (!justHedged.isEmpty() || clock.elapsed() - checkedAt > reachability.checkInterval()) {
             justHedged.clear();
             client.delayed(new Delays(splits, ledger, assignees.values(), suspicion).find(uncovered, now));
         }
-        if (now - checkedAt > reachability.checkInterval()) {
-            checkedAt = now;
-            checkDeadline(now);
+        if (clock.elapsed() - checkedAt > reachability.checkInterval()) {
+            checkedAt = clock.elapsed();
+            checkDeadline();
         }
-        clock.scheduleTick(this::tick);
+        scheduleTick();
     }
 
     /** Finds a throttled node while the others still have work, so that nobody need stand idle to find it out. */
@@ -598,26 +706,38 @@ public final class Scheduler implements StageScheduler {
         uncovered.or(straggler.owed);
     }
 
-    private void checkDeadline(long now) {
-        assignees.keySet().forEach(node -> reachability.check(node, now));
-        if (uncovered.isEmpty() || client.congested()) {
+    private void checkDeadline() {
+        assignees.keySet().forEach(reachability::check);
+        // A refused split may never be seen uncovered, if each replica takes a while to refuse it.
+        BitSet doubtful = (BitSet) uncovered.clone();
+        reachability.refusedSplits().stream()
+                .filter(split -> !ledger.isCounted(split))
+                .forEach(doubtful::set);
+        if (doubtful.isEmpty() || client.congested()) {
             return;
         }
         MovedCopies moved = new MovedCopies(job, jobRegistry.host().latestSnapshot());
         List<Split> unreachable = new ArrayList<>();
-        boolean pastDeadline = false;
-        for (int number : uncovered.stream().toArray()) {
+        Split overdue = null;
+        for (int number : doubtful.stream().toArray()) {
             Split split = moved.widen(splits.get(number));
             splits.set(number, split);
             enlistReplicas(split);
-            pastDeadline |= split.replicas().stream().allMatch(node -> reachability.isPastDeadline(number, node, now));
-            if (split.replicas().stream()
-                    .allMatch(node -> suspicion.isDown(node) || reachability.refusedLately(number, node, now))) {
+            if (split.replicas().stream().allMatch(node -> reachability.isPastDeadline(number, node))) {
+                overdue = split;
+            }
+            if (split == overdue
+                    || split.replicas().stream()
+                            .allMatch(node -> suspicion.isDown(node) || reachability.refusedLately(number, node))) {
                 unreachable.add(split);
             }
         }
-        if (pastDeadline) {
-            fail(reachability.error(unreachable));
+        if (overdue != null) {
+            fail(overdue.replicas().stream()
+                    .filter(shortages::containsKey)
+                    .findFirst()
+                    .map(node -> new SqlException(SqlState.RESOURCE_LIMIT, shortages.get(node)))
+                    .orElseGet(() -> reachability.error(unreachable)));
         } else if (unreachable.size() == ledger.missing()) {
             client.stranded();
         }
@@ -633,6 +753,9 @@ public final class Scheduler implements StageScheduler {
         if (nodeProgress.straggling || suspicion.isDown(nodeProgress.node)) {
             return Rank.UNUSABLE;
         }
+        if (client.unfit().contains(nodeProgress.node)) {
+            return Rank.UNFIT;
+        }
         boolean slow = job.policy().hedging()
                 && suspicion.isSlow(nodeProgress.node)
                 && (!job.prefersFirstReplica() || suspicion.isStandingStill(nodeProgress.node));
@@ -641,6 +764,7 @@ public final class Scheduler implements StageScheduler {
                         || nodeProgress.node == id.query().gateway());
         return slow
                         || spared
+                        || nodeProgress.crowdedOut
                         || storeFailures.hasFailed(nodeProgress.node)
                         || client.shunned().contains(nodeProgress.node)
                 ? Rank.LAST_RESORT

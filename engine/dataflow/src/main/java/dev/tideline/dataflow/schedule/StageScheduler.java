@@ -4,6 +4,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import java.util.List;
 import java.util.Set;
@@ -29,8 +30,18 @@ public interface StageScheduler {
             return false;
         }
 
+        /** Whether the piece can be kept now. If not it is turned away, and made again. */
+        default boolean hasRoomFor(TaskOutput piece) {
+            return true;
+        }
+
         /** Some split has advanced, though nothing may have been delivered. */
         default void progressed() {}
+
+        void setBack(Setback setback);
+
+        /** Nodes that cannot spill, or are cut off from their peers. They come after even the {@link #shunned}. */
+        Set<Integer> unfit();
 
         /** The nodes that the job is now waiting for, in place of those told before. */
         default void delayed(List<Delay> delays) {}
@@ -64,6 +75,9 @@ public interface StageScheduler {
 
     /** {@link Client#shuffled} has changed. */
     void rerouted();
+
+    /** For how long some worker has been at a split without a word of trouble. Zero if none is at any. */
+    long oldestAttemptNanos();
 
     void stop();
 }

@@ -3,6 +3,7 @@ package dev.tideline.dataflow.schedule;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
+import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import java.util.HashMap;
@@ -60,6 +61,7 @@ public final class Stalls {
 
     private final FailureDetector suspicion;
 
+    private final QueryId query;
     private final boolean hedging;
     private final Client client;
     private final Set<Integer> beingAsked = new HashSet<>();
@@ -68,7 +70,8 @@ public final class Stalls {
     private long firstSilenceAt = Long.MAX_VALUE;
     private boolean stopped;
 
-    public Stalls(FailureDetector suspicion, boolean hedging, Client client) {
+    public Stalls(FailureDetector suspicion, QueryId query, boolean hedging, Client client) {
+        this.query = query;
         this.suspicion = suspicion;
 
         this.hedging = hedging;
@@ -145,7 +148,7 @@ public final class Stalls {
         long excused = Math.max(now / 16, suspicion.excusedNanos(now));
         long usual = HEDGE_AFTER + Math.max(excused / 8, excused - suspicion.watchedSilence(holder));
         long patience = hedging ? Math.min(usual + Math.max(0, now - firstSilenceAt), SECOND) : SECOND;
-        suspicion.challenge(holder, patience, prompt -> {
+        suspicion.challenge(holder, patience, query, prompt -> {
             beingAsked.remove(holder);
             if (prompt) {
                 answered.add(holder);

@@ -8,8 +8,10 @@ import java.util.function.Consumer;
 
 /** This node's requests for held rows that have yet to be answered. Lives on the control thread. */
 public final class FetchRequests {
+    private record Asker(Consumer<Message.Fetched> whenAnswered, Runnable whenQueued) {}
+
     private final Outbox post;
-    private final Map<Long, Consumer<Message.Fetched>> open = new HashMap<>();
+    private final Map<Long, Asker> open = new HashMap<>();
 
     public FetchRequests(Outbox post) {
         this.post = post;
@@ -17,9 +19,14 @@ public final class FetchRequests {
 
     /** Only the first answer to a request counts. */
     public void receive(Message.Fetched answer) {
-        Consumer<Message.Fetched> asker = open.remove(answer.request());
-        if (asker != null) {
-            asker.accept(answer);
+        if (open.remove(answer.request()) instanceof Asker asker) {
+            asker.whenAnswered().accept(answer);
+        }
+    }
+
+    public void receive(Message.Queued news) {
+        if (open.get(news.request()) instanceof Asker asker) {
+            asker.whenQueued().run();
         }
     }
 
@@ -27,8 +34,8 @@ public final class FetchRequests {
         return post;
     }
 
-    void send(int holder, Message.Fetch request, Consumer<Message.Fetched> whenAnswered) {
-        open.put(request.request(), whenAnswered);
+    void send(int holder, Message.Fetch request, Consumer<Message.Fetched> whenAnswered, Runnable whenQueued) {
+        open.put(request.request(), new Asker(whenAnswered, whenQueued));
         post.send(holder, request);
     }
 

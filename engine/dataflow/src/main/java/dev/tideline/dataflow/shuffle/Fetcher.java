@@ -32,6 +32,9 @@ public final class Fetcher {
         /** Since the given time, this holder has kept the fetch waiting far longer than the others did. */
         default void lagged(int holder, long since) {}
 
+        /** It is about to give up, for want of any word from these holders. */
+        default void unreached(List<Integer> holders) {}
+
         /** Nothing has come for long. Perhaps only this node cannot reach the holders. */
         void gaveUp();
 
@@ -89,6 +92,9 @@ public final class Fetcher {
     private int holders;
     private long waited;
     private long lastArrivalAt;
+    /** When a holder last said that it is serving others first. To give up and ask again would only lengthen its line. */
+    private long queuedAt;
+
     private boolean storing;
     private boolean mustStartOver;
     private boolean over;
@@ -207,13 +213,22 @@ public final class Fetcher {
     }
 
     private void send(Request request) {
-        requests.send(request.holder(), request.message(), answer -> {
-            try {
-                receive(request, answer.parts());
-            } catch (SqlException noRoom) {
-                fail(noRoom);
+        requests.send(
+                request.holder(),
+                request.message(),
+                answer -> requests.post().decide(query, () -> orFail(() -> receive(request, answer.parts()))),
+                () -> queuedAt = waited);
+    }
+
+    private void orFail(Runnable step) {
+        try {
+            step.run();
+        } catch (SqlException noRoom) {
+            if (over) {
+                throw noRoom;
             }
-        });
+            fail(noRoom);
+        }
     }
 
     private void receive(Request request, List<Part> parts) {
@@ -247,12 +262,12 @@ public final class Fetcher {
         host.read(() -> {
             try {
                 work.run();
-                host.control(() -> {
+                requests.post().decideSoon(query, () -> {
                     storing = false;
-                    advance();
+                    orFail(this::advance);
                 });
             } catch (RuntimeException | Error failure) {
-                host.control(() -> fail(failure));
+                requests.post().decideSoon(query, () -> fail(failure));
             }
         });
     }
@@ -285,7 +300,7 @@ public final class Fetcher {
 
     private void watchForLag(long age) {
         long delay = Math.clamp(age / 4, FIRST_PATIENCE, ASK_AGAIN);
-        host.controlAfter(delay, () -> {
+        requests.post().decideAfter(delay, query, () -> {
             if (!over) {
                 open.forEach(this::noteIfLagging);
                 watchForLag(age + delay);
@@ -294,7 +309,7 @@ public final class Fetcher {
     }
 
     private void checkAfter(long delay) {
-        host.controlAfter(delay, () -> check(delay));
+        requests.post().decideAfter(delay, query, () -> check(delay));
     }
 
     private void check(long delay) {
@@ -310,9 +325,14 @@ public final class Fetcher {
                         && waited - lastArrivalAt > giveUpNanos) {
             lastArrivalAt = waited;
         }
-        if (waited - lastArrivalAt > giveUpNanos) {
-            // If the holders are few, perhaps only the gateway can reach them.
+        if (waited - Math.max(lastArrivalAt, queuedAt) > giveUpNanos) {
             stop();
+            client.unreached(outstanding.stream()
+                    .filter(transfer -> transfer.cursor != Part.GONE && !transfer.location.beingRemade())
+                    .map(transfer -> transfer.location.node())
+                    .distinct()
+                    .toList());
+            // If the holders are few, perhaps only the gateway can reach them.
             if (holdersOf(outstanding) <= FEW_HOLDERS) {
                 report(outstanding, true);
             }

@@ -3,6 +3,7 @@ package dev.tideline.dataflow.shuffle;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Message.Fetched.Part;
@@ -19,8 +20,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,12 +39,19 @@ public final class ShuffleStore {
     private static final long USUAL_BUCKET_BYTES = 32 << 10;
     private static final int LEAST_BUCKETS_PER_CORE = 4;
 
+    /** Well within the time after which a reader gives up. */
+    private static final long REASSURE_AFTER = Durations.SECOND;
+
+    private record Place(long at, long answers) {}
+
     private final Outbox post;
     private final Host host;
     private final long startedAt;
     private final RunStore runs;
     private final Map<Long, List<Run>> pieces = new ConcurrentHashMap<>();
-    private final Set<Long> beingAnswered = ConcurrentHashMap.newKeySet();
+    private final AtomicLong answers = new AtomicLong();
+    /** For each request that is in line: when its reader last had word, and how many had been answered by then. */
+    private final Map<Long, Place> beingAnswered = new ConcurrentHashMap<>();
 
     /** Closing the budget frees everything. */
     public ShuffleStore(Outbox post, MemoryBudget budget) {
@@ -124,14 +132,23 @@ public final class ShuffleStore {
     public void serve(int reader, Message.Fetch fetch) {
         if (isQuick(fetch)) {
             post.send(reader, answer(fetch, false));
-        } else if (beingAnswered.add(fetch.request())) {
+            return;
+        }
+        Place now = new Place(host.nanos(), answers.get());
+        Place before = beingAnswered.putIfAbsent(fetch.request(), now);
+        if (before == null) {
             host.read(() -> {
                 try {
                     post.send(reader, answer(fetch, hasManyCores() && reader != host.self()));
+                    answers.incrementAndGet();
                 } finally {
                     beingAnswered.remove(fetch.request());
                 }
             });
+        } else if (now.at() - before.at() >= REASSURE_AFTER
+                && now.answers() > before.answers()
+                && beingAnswered.replace(fetch.request(), before, now)) {
+            post.send(reader, new Message.Queued(fetch.request()));
         }
     }
 

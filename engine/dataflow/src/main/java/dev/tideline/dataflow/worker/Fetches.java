@@ -5,6 +5,7 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
+import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.shuffle.FetchRequests;
@@ -59,9 +60,9 @@ final class Fetches {
     void release(Task task) {
         if (task.fetched() != null) {
             task.fetched().close();
-            post.host().control(() -> {
+            post.decideSoon(job.query(), () -> {
                 ready--;
-                startMore();
+                tasks.orFail(this::startMore);
             });
         }
     }
@@ -154,7 +155,7 @@ final class Fetches {
         public void fetched() {
             fetching.remove(this);
             ready++;
-            tasks.enqueue(new Task(split, work, apart, input, claim));
+            tasks.orFail(() -> tasks.enqueue(new Task(split, work, apart, input, claim)));
         }
 
         @Override
@@ -176,10 +177,16 @@ final class Fetches {
         }
 
         @Override
+        public void unreached(List<Integer> holders) {
+            post.reply(new Message.SetBack(
+                    job, new Setback.Unreached(split, post.host().self(), holders)));
+        }
+
+        @Override
         public void gaveUp() {
             abandon();
             tasks.giveUp(split, buckets);
-            startMore();
+            tasks.orFail(Fetches.this::startMore);
         }
 
         @Override

@@ -15,6 +15,7 @@ import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.SplitListing;
 import dev.tideline.dataflow.protocol.TaskOutput;
@@ -25,6 +26,7 @@ import dev.tideline.dataflow.schedule.StageScheduler;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,6 +49,7 @@ final class Relay implements StageScheduler.Client {
     private final long queryStartedAt;
     private final Map<Long, Long> complainedAt = new HashMap<>();
     private final Set<Integer> shunned;
+    private final Set<Integer> unfit;
     private ShuffleInputs shuffled;
     private List<TaskOutput> gathered = new ArrayList<>();
     private Counts counts = Counts.NONE;
@@ -68,6 +71,7 @@ final class Relay implements StageScheduler.Client {
         this.budget = budget;
         this.shuffled = delegate.shuffled();
         this.shunned = Set.copyOf(delegate.shunned());
+        this.unfit = new HashSet<>(delegate.unfit());
         this.coordinator = jobRegistry.coordinate(id.query(), job, delegate.definition(), splits, this);
         this.startedAt = host.nanos();
         this.reroutedAt = startedAt;
@@ -97,7 +101,7 @@ final class Relay implements StageScheduler.Client {
     void start(boolean rollCall) {
         proceed(rollCall);
         coordinator.start();
-        host.controlAfter(RelayTree.reportInterval(0), this::tick);
+        post.decideAfter(RelayTree.reportInterval(0), id.query(), this::tick);
     }
 
     void proceed(boolean rollCall) {
@@ -107,7 +111,13 @@ final class Relay implements StageScheduler.Client {
         }
     }
 
-    void reroute(ShuffleInputs located) {
+    void reroute(Message.Reroute news) {
+        unfit.clear();
+        unfit.addAll(news.unfit());
+        reroute(news.shuffled());
+    }
+
+    private void reroute(ShuffleInputs located) {
         shuffled = located;
         reroutedAt = host.nanos();
         coordinator.rerouted();
@@ -171,6 +181,19 @@ final class Relay implements StageScheduler.Client {
     }
 
     @Override
+    public Set<Integer> unfit() {
+        return unfit;
+    }
+
+    @Override
+    public void setBack(Setback setback) {
+        if (setback instanceof Setback.CannotSpill(int node, var _)) {
+            unfit.add(node);
+        }
+        post.reply(new Message.SetBack(id, setback));
+    }
+
+    @Override
     public ShuffleInputs shuffled() {
         return shuffled;
     }
@@ -208,7 +231,7 @@ final class Relay implements StageScheduler.Client {
             report(List.of(), false);
         }
         passUp();
-        host.controlAfter(RelayTree.reportInterval(host.nanos() - startedAt), this::tick);
+        post.decideAfter(RelayTree.reportInterval(host.nanos() - startedAt), id.query(), this::tick);
     }
 
     private void passUp() {
@@ -229,7 +252,7 @@ final class Relay implements StageScheduler.Client {
         merging = true;
         host.computeFirst(() -> {
             List<TaskOutput> merged = mergeOrBypass(pieces);
-            host.control(() -> {
+            post.decideSoon(id.query(), () -> {
                 merging = false;
                 report(merged, last);
                 if (complete) {
@@ -271,7 +294,13 @@ final class Relay implements StageScheduler.Client {
 
     private void report(List<TaskOutput> pieces, boolean last) {
         post.reply(new Message.Relayed(
-                id, pieces.stream().map(TaskOutput::packed).toList(), counts, delays, congested(), last));
+                id,
+                pieces.stream().map(TaskOutput::packed).toList(),
+                counts,
+                delays,
+                coordinator.oldestAttemptNanos(),
+                congested(),
+                last));
         counts = Counts.NONE;
         stopped |= last;
     }

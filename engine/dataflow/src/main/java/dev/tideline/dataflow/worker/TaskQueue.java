@@ -19,6 +19,7 @@ import dev.tideline.dataflow.protocol.Message.Returned.Reason;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.Readings;
+import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.shuffle.FetchRequests;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -55,6 +57,9 @@ final class TaskQueue {
     private final PartitionPasses passes;
     private final WriteBehind writeBehind;
     private final Siblings siblings;
+    /** A job that halts this node fails its query, or it would halt the other replicas in turn. Made while there is room. */
+    private final Consumer<SqlException> lastWords;
+
     private final boolean alone;
     private final long startedAt;
 
@@ -93,6 +98,7 @@ final class TaskQueue {
         this.host = post.host();
         this.id = id;
         this.definition = definition;
+        this.lastWords = error -> post.reply(new Message.Failed(id, error.state(), error.getMessage()));
         this.readAhead = new ReadAhead(host::read, host.cores(), segments, budget);
         this.budget = budget;
         this.shuffleStore = shuffleStore;
@@ -381,7 +387,7 @@ final class TaskQueue {
         }
     }
 
-    private void orFail(Runnable work) {
+    void orFail(Runnable work) {
         try {
             work.run();
         } catch (RuntimeException | Error failure) {
@@ -404,14 +410,30 @@ final class TaskQueue {
             return;
         }
         stopped = true;
-        Throwable error = failure instanceof OutOfMemoryError fullHeap ? Heap.survive(fullHeap) : failure;
+        Throwable error = failure instanceof OutOfMemoryError fullHeap ? Heap.survive(fullHeap, lastWords) : failure;
         boolean ranShort = error instanceof MemoryShortageException && !alone;
-        if (ranShort || error instanceof CrowdedOutException || error instanceof SpillLostException) {
+        List<Setback> setbacks = setbacksOf(error);
+        if (ranShort || !setbacks.isEmpty() || error instanceof SpillLostException) {
             // To its scheduler this is a node that lost the job, and so the splits are handed out again.
-            host.control(() -> siblings.dropped(ranShort));
+            post.decideSoon(id.query(), () -> {
+                siblings.dropped(ranShort);
+                setbacks.forEach(setback -> post.reply(new Message.SetBack(id, setback)));
+            });
         } else {
             post.reply(Errors.report(id, error));
         }
+    }
+
+    private List<Setback> setbacksOf(Throwable error) {
+        List<Setback> setbacks = new ArrayList<>();
+        boolean isShortage = error instanceof MemoryShortageException;
+        if ((isShortage || error instanceof CrowdedOutException) && budget.hasFailingDisk()) {
+            setbacks.add(new Setback.CannotSpill(host.self(), isShortage && alone ? error.getMessage() : ""));
+        }
+        if (error instanceof CrowdedOutException) {
+            setbacks.add(new Setback.CrowdedOut());
+        }
+        return setbacks;
     }
 
     /** Null if there is none, or another driver has just taken the last that was ready. */

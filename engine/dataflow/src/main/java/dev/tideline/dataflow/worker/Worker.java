@@ -121,7 +121,7 @@ public final class Worker {
         switch (message) {
             case Message.Delegate delegate when relay == null -> startRelay(delegate);
             case Message.Proceed proceed when relay != null -> relay.proceed(proceed.rollCall());
-            case Message.Reroute reroute when relay != null -> relay.reroute(reroute.shuffled());
+            case Message.Reroute reroute when relay != null -> relay.reroute(reroute);
             case Message.Dismiss _ when relay != null -> relay.stop();
             default -> {
                 // A repeat, or news for a relay that is gone.
@@ -155,7 +155,7 @@ public final class Worker {
         TaskQueue assignment = define(assign.job(), assign.definition());
         // Without the definition it stays undone, until a poll finds this node idle.
         if (assignment != null) {
-            assignment.add(assign);
+            assignment.orFail(() -> assignment.add(assign));
         }
     }
 

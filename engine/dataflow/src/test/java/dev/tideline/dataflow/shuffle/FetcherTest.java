@@ -90,7 +90,8 @@ class FetcherTest {
         private final Map<Integer, Message.Fetch> lastRequest = new HashMap<>();
         private final ArrayDeque<Runnable> due = new ArrayDeque<>();
         private final SimulatedDisk disk = new SimulatedDisk();
-        private final FetchRequests requests = new FetchRequests(new Outbox(this, _ -> {}));
+        private final FetchRequests requests =
+                new FetchRequests(new Outbox(this, _ -> {}, (_, failure) -> failed(failure)));
         private final Sizes sizes;
         private final TaskInput input;
         private final Fetcher fetcher;

@@ -60,6 +60,10 @@ public final class Client {
         return query.tactics();
     }
 
+    public boolean isStranded() {
+        return query.isStranded();
+    }
+
     public Progress progress() {
         return query.progress();
     }

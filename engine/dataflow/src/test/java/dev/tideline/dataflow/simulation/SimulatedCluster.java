@@ -4,6 +4,7 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +19,11 @@ public final class SimulatedCluster {
     /** The shares of messages that are lost, repeated, or held up long enough for many others to pass. */
     public record Network(double lost, double repeated, double delayed) {
         public static final Network RELIABLE = new Network(0, 0, 0);
+    }
+
+    /** Picks messages on their way from one node to another. */
+    public interface MessageFilter {
+        boolean matches(int from, int to, Message message);
     }
 
     private static final long MOST_MESSAGES_PER_NODE = 20_000;
@@ -44,6 +50,7 @@ public final class SimulatedCluster {
     private long eventCount;
     private long messageCount;
     private UnaryOperator<byte[]> rewrite = UnaryOperator.identity();
+    private MessageFilter dropped;
     private long trace;
 
     public SimulatedCluster(
@@ -127,12 +134,20 @@ public final class SimulatedCluster {
         rewrite = how;
     }
 
+    /** Loses these messages, and those that the network would anyway. */
+    public void dropMessages(MessageFilter which) {
+        dropped = which;
+    }
+
     void transmit(SimulatedNode from, int to, byte[] sent) {
         byte[] message = rewrite.apply(sent);
         trace = (trace * 31 + now) * 31 + (long) to * message.length;
         if (++messageCount > MOST_MESSAGES_PER_NODE * nodes.size()) {
             throw new AssertionError("A storm of messages after %d ms, such as %s"
                     .formatted(now / MILLISECOND, Outbox.MESSAGES.decode(sent)));
+        }
+        if (dropped != null && dropped.matches(nodes.indexOf(from), to, Outbox.MESSAGES.decode(message))) {
+            return;
         }
         SimulatedNode receiver = nodes.get(to);
         if (random.nextDouble() < network.lost() || from.isMute() || receiver.isDeaf()) {

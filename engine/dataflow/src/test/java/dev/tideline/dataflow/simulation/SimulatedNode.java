@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 
 /** One machine, and the faults that it can suffer. */
 public final class SimulatedNode {
@@ -35,6 +36,8 @@ public final class SimulatedNode {
     private long deafUntil;
     private int slowness = 1;
     private boolean diskLost;
+    private LongPredicate lostSegments = _ -> false;
+    private boolean catalogThrows;
     private boolean cannotStore;
     private Traffic traffic = new Traffic();
 
@@ -103,6 +106,22 @@ public final class SimulatedNode {
 
     public void loseDisk() {
         diskLost = true;
+    }
+
+    public void loseSegments(LongPredicate ids) {
+        lostSegments = ids;
+    }
+
+    /** Stands for any bug that throws on the control thread. */
+    public void breakCatalog() {
+        catalogThrows = true;
+    }
+
+    /** Takes so much of its pool, as another query would, until that is closed. */
+    public MemoryBudget occupy(long bytes) {
+        MemoryBudget other = process.budget.child();
+        other.reserve(bytes);
+        return other;
     }
 
     /** It still reads and computes, but reaches no replica. */
@@ -245,6 +264,9 @@ public final class SimulatedNode {
 
         @Override
         public Snapshot latestSnapshot() {
+            if (catalogThrows) {
+                throw new IllegalStateException("A planted bug");
+            }
             // Some nodes have yet to hear of the tables.
             return number % 7 == 3 && cluster.someCatalogsLag ? new Snapshot(0, Map.of()) : cluster.snapshot;
         }
@@ -325,7 +347,7 @@ public final class SimulatedNode {
 
         private SegmentReader open(long id, long checksum) {
             owedNanos += cluster.costs == null ? 0 : cluster.costs.nanosPerMorsel();
-            if (diskLost) {
+            if (diskLost || lostSegments.test(id)) {
                 throw new SegmentUnavailableException("The disk is gone");
             }
             return cluster.dataset.reader(id);

@@ -1,0 +1,77 @@
+package dev.tideline.dataflow.gateway;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The nodes that answer the gateway, and yet fail a query's work: they cannot spill, or cannot talk to their peers. They
+ * get only the splits that nobody else can do. This is not hedging, and so holds whether that is on or off.
+ */
+final class UnfitNodes {
+    /** If more seem cut off than this, or than a quarter of all, it is the network that is busy. */
+    private static final int MOST_CUT_OFF = 3;
+
+    private final int gateway;
+    private final int mostCutOff;
+    /** For each node, those between which and it a fetch has been given up. */
+    private final Map<Integer, Set<Integer>> strangers = new TreeMap<>();
+
+    private final Set<Integer> diskless = new TreeSet<>();
+    private final Set<Integer> cutOff = new TreeSet<>();
+    private final Set<Integer> all = new TreeSet<>();
+
+    UnfitNodes(int gateway, int nodeCount) {
+        this.gateway = gateway;
+        this.mostCutOff = Math.max(MOST_CUT_OFF, nodeCount / 4);
+    }
+
+    Set<Integer> all() {
+        return all;
+    }
+
+    /** Whether some reducers cannot fetch what the node holds. */
+    boolean isCutOff(int node) {
+        return cutOff.contains(node);
+    }
+
+    /** Returns whether that is news. */
+    boolean cannotSpill(int node) {
+        diskless.add(node);
+        return all.add(node);
+    }
+
+    /** Of two nodes that cannot talk, the one with more such trouble is blamed, or else both. Returns whether that changes who is unfit. */
+    boolean unreached(int reader, List<Integer> holders) {
+        boolean isNews = false;
+        for (int holder : holders) {
+            if (holder != reader) {
+                isNews |=
+                        strangers.computeIfAbsent(reader, _ -> new TreeSet<>()).add(holder);
+                strangers.computeIfAbsent(holder, _ -> new TreeSet<>()).add(reader);
+            }
+        }
+        if (!isNews) {
+            return false;
+        }
+        Set<Integer> before = Set.copyOf(all);
+        cutOff.clear();
+        strangers.keySet().stream()
+                .filter(node -> strangers.get(node).stream().anyMatch(other -> trouble(other) <= trouble(node)))
+                .sorted(Comparator.comparingInt(node -> -trouble(node)))
+                .limit(mostCutOff)
+                .forEach(cutOff::add);
+        all.clear();
+        all.addAll(diskless);
+        all.addAll(cutOff);
+        return !all.equals(before);
+    }
+
+    /** Whoever cannot talk to the gateway is of no use to the query, so the gateway is never the one to blame. */
+    private int trouble(int node) {
+        return node == gateway ? 0 : strangers.get(node).size();
+    }
+}

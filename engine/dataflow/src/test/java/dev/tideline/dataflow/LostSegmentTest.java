@@ -1,0 +1,116 @@
+package dev.tideline.dataflow;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.SqlState;
+import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Memory;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.simulation.Client;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A segment that no replica has fails its query at the deadline, however long each takes to find that out. */
+class LostSegmentTest {
+    private static final QueryOptions HEDGING = new QueryOptions(false, true, 0, Duration.ofSeconds(3));
+    private static final QueryOptions NO_HEDGING = new QueryOptions(false, false, 0, Duration.ofSeconds(3));
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void replicasThatAreSlowToRefuseStillMissTheDeadline(boolean hedging) {
+        Trial trial = new Trial().table("t", 100, 1).on(Trial.BROADCAST);
+        IntStream.of(1, 2, 3).mapToObj(trial.cluster::node).forEach(node -> {
+            node.slowDown(1000);
+            node.loseDisk();
+        });
+
+        Client client = trial.start("SELECT sum(x) FROM t", hedging ? HEDGING : NO_HEDGING);
+
+        assertUnreachable(trial, client, 15 * SECOND);
+        assertThat(trial.cluster.now()).isGreaterThan(3 * SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void twoSlowRefusersDoNotKeepASplitFromTheThirdReplica(int healthy) {
+        Trial trial = new Trial().table("t", 100, 1).on(Trial.BROADCAST);
+        IntStream.of(1, 2, 3)
+                .filter(node -> node != healthy)
+                .mapToObj(trial.cluster::node)
+                .forEach(node -> {
+                    node.slowDown(1000);
+                    node.loseDisk();
+                });
+
+        Client client = trial.start("SELECT max(x) FROM t", NO_HEDGING);
+        trial.cluster.runUntil(client::isOver, 15 * SECOND);
+
+        assertThat(client.rows()).containsExactly(List.of(99L));
+    }
+
+    @Test
+    void aReplicaThatRefusedOnceMayThenTakeLongerThanTheDeadline() {
+        Trial trial = new Trial().table("t", 100, 1).on(Trial.BROADCAST);
+        IntStream.of(1, 2, 3).forEach(node -> trial.cluster.node(node).loseSegments(_ -> true));
+        trial.cluster.after(200 * MILLISECOND, () -> {
+            trial.cluster.node(2).loseSegments(_ -> false);
+            trial.cluster.node(2).slowDown(20_000);
+        });
+
+        Client client = trial.start("SELECT max(x) FROM t", HEDGING);
+        trial.cluster.runUntil(client::isOver, 100 * SECOND);
+
+        assertThat(client.rows()).containsExactly(List.of(99L));
+    }
+
+    @Test
+    void aRecursionGivesWhatItCanProveAndThenFails() {
+        Sizes inWaves = new Sizes(20, 1000, 1000, 0, 0, 0, 1 << 20, 1 << 20, Memory.USUAL);
+        Trial trial = new Trial().table("t", 6400, 64).on(inWaves);
+        trial.cluster.nodes().forEach(node -> node.loseSegments(id -> id % 2 == 0));
+
+        Client client = trial.start(
+                "WITH RECURSIVE r(n) AS (SELECT CAST(1 AS BIGINT) UNION SELECT x FROM r JOIN t ON x - 1 = n) SELECT n FROM r",
+                HEDGING);
+
+        assertUnreachable(trial, client, 15 * SECOND);
+        assertThat(client.rows()).contains(List.of(1L));
+    }
+
+    @Test
+    void aThrottledGatewayKeepsTheDeadline() {
+        Trial trial = new Trial().table("t", 100, 1).on(Trial.BROADCAST);
+        IntStream.of(1, 2, 3).forEach(node -> trial.cluster.node(node).crash());
+        EightNodes.throttle(trial.cluster, trial.cluster.node(0));
+
+        assertUnreachable(trial, trial.start("SELECT sum(x) FROM t", HEDGING), 5 * SECOND);
+    }
+
+    /** The queue then lets other heavy queries start. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 40})
+    void aQuerySaysWhileItOnlyWaitsForAPartition(int nodes) {
+        Trial trial = new Trial().table("t", 6400, 64).onRing(Trial.BROADCAST, nodes, 1 << 30);
+        IntStream.of(2, 3, 4).forEach(node -> trial.cluster.node(node).pause(10 * SECOND));
+
+        Client client = trial.start("SELECT count(DISTINCT x / 2) FROM t", QueryOptions.DEFAULT);
+
+        assertThat(trial.cluster.runUntil(client::isStranded, 4 * SECOND)).isTrue();
+        assertThat(trial.cluster.runUntil(client::isFinal, 10 * SECOND)).isTrue();
+        assertThat(client.isStranded()).isFalse();
+    }
+
+    private static void assertUnreachable(Trial trial, Client client, long withinNanos) {
+        assertThat(trial.cluster.runUntil(client::isOver, withinNanos))
+                .as("ended")
+                .isTrue();
+        assertThat(client.error()).hasMessageContaining("partition_id");
+        assertThat(client.error().state()).isEqualTo(SqlState.UNREACHABLE);
+    }
+}
