@@ -8,9 +8,10 @@
 **Cause.** Nothing bounded the catalog, and all of a snapshot but its pages is encoded into one array, which takes several times its size.
 
 **Fix.** Views, aggregates and names count against [the catalog's budget](many-partitions-stop-cluster-for-good.md) at eight bytes a character, which covers those
-copies. A snapshot is gathered for reading in one array of the right size. A refusal's message, which every node remembers, is cut short. Dropping many views
+copies. Load ids are in the same array, so they have a share too, and are kept short. A snapshot that still finds no room is put off for a minute, and the voter goes on.
+A snapshot is gathered for reading in one array of the right size. A refusal's message, which every node remembers, is cut short. Dropping many views
 no longer takes time that grows with the square of their number.
 
 **Tests.** `CatalogBudgetTest.largeViewsFillTheCatalogAndCanBeDropped` and `BudgetTest`.
 
-**Cost.** Views may have about 8 million characters in all on nodes of 512 MB, and 120 million on nodes of 4 GB.
+**Cost.** Views may have about 4 million characters in all on nodes of 512 MB, and 110 million on nodes of 4 GB.

@@ -15,6 +15,9 @@
 Until every node has been upgraded, the log can carry neither the heaps nor that command. The gateway then checks the same budget against a fresh catalog and its own
 heap, so commits that race can overshoot it.
 
+**A wrong guess.** The shares were first taken of the whole heap. Nodes of 512 MB that were filled to the limit with both segments and views in Chinese then could
+not write a snapshot, since an idle node already uses half of so small a heap. That part is now set aside first.
+
 **Tests.** `CatalogBudgetTest.tablesOfManyPartitionsFillTheCatalogAndTheClusterStillWritesAndRestarts` and `BudgetTest`.
 
 **Cost.** [The limits](../docs/limits.md#the-catalog). Two new commands and a field of `Member`, all of revision 2. One more commit when a node first starts, or changes its memory.

@@ -6,9 +6,11 @@ import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Lineage;
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.wire.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -32,6 +34,7 @@ import org.slf4j.LoggerFactory;
  */
 final class CatalogMachine extends BaseStateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogMachine.class);
+    private static final Duration SNAPSHOT_PUT_OFF = Duration.ofMinutes(1);
 
     /** The version that the log had made of the catalog by an index. The copy may be further on. */
     private record Applied(long index, long version) {}
@@ -42,6 +45,7 @@ final class CatalogMachine extends BaseStateMachine {
     private final Consumer<Throwable> onFailure;
     private volatile LocalCatalog target = new LocalCatalog(Bookmark.NONE);
     private volatile byte[] configuration;
+    private long noSnapshotBeforeNanos = System.nanoTime();
     private volatile Applied applied = new Applied(RaftLog.INVALID_LOG_INDEX, 0);
 
     CatalogMachine(
@@ -192,8 +196,17 @@ final class CatalogMachine extends BaseStateMachine {
 
     @Override
     public long takeSnapshot() throws IOException {
+        if (System.nanoTime() - noSnapshotBeforeNanos < 0) {
+            return RaftLog.INVALID_LOG_INDEX;
+        }
         try {
             return saveSnapshot();
+        } catch (OutOfMemoryError e) {
+            // A voter that stopped here would replay its log and stop here again, and nothing could ever be dropped.
+            Heap.survive(e);
+            noSnapshotBeforeNanos = System.nanoTime() + SNAPSHOT_PUT_OFF.toNanos();
+            LOG.warn("A snapshot of the catalog is put off for lack of memory. Drop something, or add memory.");
+            return RaftLog.INVALID_LOG_INDEX;
         } catch (IOException e) {
             onFailure.accept(e);
             throw e;

@@ -13,6 +13,8 @@ public record Budget(long heapBytes) {
     private static final int MOST_DEFINITIONS_AT_ONCE = 10_000;
 
     private static final long MEGABYTE = 1 << 20;
+    /** For all else that a node holds while it starts or takes a snapshot: the log's tail, buffers, and its reserve. */
+    private static final long IDLE_NODE_BYTES = 128 * MEGABYTE;
 
     /** The same on every node. It has no limits until a node has recorded its heap, as in the logs of earlier builds. */
     static Budget of(List<Member> members) {
@@ -59,16 +61,24 @@ public record Budget(long heapBytes) {
                 || after.views != before.views
                 || after.aggregates() != before.aggregates()
                 || after.users() != before.users();
-        long mostDefinitions = heapBytes / 4;
+        long mostDefinitions = spareBytes() / 4;
         long definitions = defines ? Footprint.definitions(after) : 0;
         if (definitions > mostDefinitions && definitions > Footprint.definitions(before)) {
             throw full("Tables, views, aggregates and users", mostDefinitions, "Drop some");
         }
-        long mostLists = heapBytes / 5 * 2;
+        long mostLists = spareBytes() / 5 * 2;
         long lists = after.tables == before.tables ? 0 : Footprint.segmentLists(after);
         if (lists > mostLists && lists > Footprint.segmentLists(before)) {
             throw full("The tables' lists of segments", mostLists, "Drop a table, wait for compaction");
         }
+        long mostLoadIds = spareBytes() / 3;
+        if (Footprint.loadIds(after) > Math.max(mostLoadIds, Footprint.loadIds(before))) {
+            throw full("The load ids of eight days", mostLoadIds, "Write without an id until some expire");
+        }
+    }
+
+    private long spareBytes() {
+        return Math.max(heapBytes / 2, heapBytes - IDLE_NODE_BYTES);
     }
 
     private static Refusal full(String what, long mostBytes, String remedy) {

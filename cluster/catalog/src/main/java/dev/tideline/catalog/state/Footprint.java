@@ -19,6 +19,11 @@ public final class Footprint {
     private static final long COLUMN = 128;
     private static final long PARTITION = 8;
     private static final long PAGE = 192;
+    private static final long INDEXED_SEGMENT = 12;
+    /** Of one column in one page. */
+    private static final long SUMMARY = 192;
+    /** Sixteen bytes, and their copies on the way to a snapshot. */
+    private static final long LOAD_ID = 64;
     /** Of one column in one segment, before it is packed into a page. */
     private static final long STATISTIC = 96;
     /** Text is copied several times on its way to and from a snapshot. */
@@ -78,9 +83,17 @@ public final class Footprint {
         long bytes = 0;
         for (StoredTable stored : state.tables.byId().values()) {
             TableSnapshot content = stored.snapshot();
-            bytes += PAGE * content.pageCount() + content.pageBytes();
+            bytes += PAGE * content.pageCount()
+                    + INDEXED_SEGMENT * content.segmentCount()
+                    + SUMMARY * content.summaryCount()
+                    + content.pageBytes();
         }
         return bytes;
+    }
+
+    /** Those that are not yet packed are few. */
+    static long loadIds(CatalogState state) {
+        return LOAD_ID * LoadIds.IDS_PER_PACK * state.loads.packs().size();
     }
 
     /** A new view's premises repeat the views that it names, as often as it is made. What is dropped is repeated once. */

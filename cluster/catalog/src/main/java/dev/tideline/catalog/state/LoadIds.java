@@ -6,6 +6,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -85,6 +86,12 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest) {
                 newest.oldestFirst().stream()
                         .map(id -> new Loose(id.key(), id.stamp()))
                         .toList());
+    }
+
+    /** Stands for an id of any length. */
+    static String shortened(String id) {
+        long[] digest = digest(id);
+        return new UUID(digest[0], digest[1]).toString();
     }
 
     private static long[] digest(String id) {

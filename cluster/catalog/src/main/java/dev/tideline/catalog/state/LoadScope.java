@@ -57,9 +57,10 @@ public record LoadScope(String id, long user, List<String> targets) {
         return text.matches("\\d{1,19}") && new BigInteger(text).bitLength() < Long.SIZE;
     }
 
-    /** A table that is dropped and made again is another table. */
+    /** A table that is dropped and made again is another table. Keys are short, since thousands are kept unpacked. */
     private String key(String target, Tables tables) {
         long table = target.startsWith(TABLE) ? tables.ids().getOrDefault(target.substring(TABLE.length()), 0L) : 0;
-        return String.join(SEPARATOR, id, Long.toString(user), target, Long.toString(table));
+        return SEPARATOR
+                + LoadIds.shortened(String.join(SEPARATOR, id, Long.toString(user), target, Long.toString(table)));
     }
 }

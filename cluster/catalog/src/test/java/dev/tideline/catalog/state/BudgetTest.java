@@ -73,7 +73,7 @@ class BudgetTest {
 
     @Test
     void listsOfSegmentsAreBoundedToo() {
-        run(new Command.SetHeap(0, MEGABYTE));
+        run(new Command.SetHeap(0, 4 * MEGABYTE));
         long table = ask(table("t", 10, 1000)).orThrow().id();
         int commits = 0;
         while (commits < 100 && ask(commit(table, 1000, 10)) instanceof Outcome.Saved) {
@@ -85,15 +85,34 @@ class BudgetTest {
         ask(new Command.DropTable("t")).orThrow();
     }
 
+    @Test
+    void loadIdsAreBoundedInLengthAndInNumber() {
+        run(new Command.SetHeap(0, 8 * MEGABYTE));
+        ask(commitUnder("x".repeat(4096), 1000)).orThrow();
+        assertThat(history.encode().stream().mapToLong(part -> part.length).sum())
+                .isLessThan(MEGABYTE / 4);
+
+        int commits = 0;
+        while (commits < 100 && ask(commitUnder("id " + commits, 1000)) instanceof Outcome.Saved) {
+            commits++;
+        }
+        assertThat(commits).isBetween(10, 99);
+        assertIsTooMuch(ask(commitUnder("one more", 1000)));
+        ask(commitUnder("id 0", 1000)).orThrow();
+    }
+
     /** A node of 4 GB has a heap of 3,776 MB. */
     @Test
     void thereIsRoomForThousandsOfWideTablesOf800Partitions() {
         run(new Command.SetHeap(0, 3776 * MEGABYTE));
-        var create = table("t", 100, 800);
+        List<Column> columns = table("t", 100, 800).columns();
+        CatalogState state = history.state();
         for (int n = 0; n < 5000; n++) {
-            ask(new Command.CreateTable("t" + n, create.columns(), List.of(0), 800))
-                    .orThrow();
+            var create = new Command.CreateTable("t" + n, columns, List.of(0), 800);
+            state = state.preview(List.of(new TransactionStep.Define(create, n + 1, List.of())));
         }
+
+        Budget.of(state.members()).checkGrowth(history.state(), state);
     }
 
     @Test
@@ -120,7 +139,7 @@ class BudgetTest {
 
     @Test
     void whileAnUpgradeIsUnfinishedTheGatewayChecksAloneAndLogsNothingNew() {
-        run(new Command.SetHeap(0, 8 * MEGABYTE));
+        run(new Command.SetHeap(0, 16 * MEGABYTE));
         run(new Command.SetRevision(4, 1));
         IntStream.range(0, 2).forEach(n -> run(view("v" + n, 100_000)));
 
@@ -150,6 +169,12 @@ class BudgetTest {
         List<Entry> entries = Entry.of(command, history.version());
         entries.forEach(entry -> history = history.apply(entry));
         return history.outcome(entries.getFirst().id()).orElseThrow();
+    }
+
+    private static Command commitUnder(String loadId, int targets) {
+        List<String> names =
+                IntStream.range(0, targets).mapToObj(n -> "thing " + n).toList();
+        return new Command.CommitTransaction(0, List.of(), new LoadScope(loadId, 1, names).encode());
     }
 
     /** One segment for each of so many partitions. */

@@ -218,6 +218,10 @@ public final class SegmentPage {
         return entries().stream().map(Placed::segment).toList();
     }
 
+    int summaryCount() {
+        return isSmall() ? 0 : columns;
+    }
+
     boolean mayHave(long id) {
         return lowestId <= id && id <= highestId;
     }

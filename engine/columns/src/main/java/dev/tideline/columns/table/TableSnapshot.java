@@ -18,7 +18,7 @@ public final class TableSnapshot implements TableStatistics {
     /** Unpacked, a segment takes ten times the memory, so only a small table keeps its list for the next query. */
     private static final int MOST_KEPT_UNPACKED = 16_384;
 
-    private record Totals(int segments, long rows, long bytes, int pages, long pageBytes) {}
+    private record Totals(int segments, long rows, long bytes, int pages, long pageBytes, long summaries) {}
 
     private final Table table;
     private final List<List<SegmentPage>> partitions;
@@ -122,6 +122,11 @@ public final class TableSnapshot implements TableStatistics {
         return totals().pageBytes();
     }
 
+    /** How many columns' summaries the pages keep beside those bytes. */
+    public long summaryCount() {
+        return totals().summaries();
+    }
+
     /** How many segments have ever been appended. */
     public long arrivals() {
         return arrivals;
@@ -201,16 +206,18 @@ public final class TableSnapshot implements TableStatistics {
             long bytes = 0;
             int pages = 0;
             long pageBytes = 0;
+            long summarised = 0;
             for (List<SegmentPage> partition : partitions) {
                 for (SegmentPage page : partition) {
                     segments += page.size();
                     rows += page.rows();
                     bytes += page.bytes();
                     pages++;
+                    summarised += page.summaryCount();
                     pageBytes += page.encoded().length;
                 }
             }
-            totals = new Totals(segments, rows, bytes, pages, pageBytes);
+            totals = new Totals(segments, rows, bytes, pages, pageBytes, summarised);
         }
         return totals;
     }
