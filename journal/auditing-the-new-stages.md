@@ -16,10 +16,10 @@ No wrong row, and no lost write.
 
 | what | now |
 |---|---|
-| `WorkersWriteTest` had failed on 200 nodes with little memory, and then lost that case and half its seeds. | It is back as first written, under `--long`. **Seeds 300 and 900 still fail**, by exceeding the simulator's cap on messages. |
+| `WorkersWriteTest` had failed on 200 nodes with little memory, and then lost that case and half its seeds. | It is back as first written, under `--long`. Seeds 300 and 900 then exceeded the simulator's cap on messages, until [that storm was ended](a-storm-of-fetches.md). |
 | `RoundsTest` had gone from twelve seeds to six. | Twelve again. They pass. |
 | The fix for a sort that outlives a worker also slowed its test's client, from 100 to 300 ms. `aSortSpills` had been given other thresholds. | Both run both ways, and pass. |
-| With a threshold of zero for broadcasts, a starting node logs a division by zero in `MapOutput.joined`, before it serves. It seems to be the warm-up, on a node that knows no members yet. | Open. No client met it. |
+| With a threshold of zero for broadcasts, a starting node logs a division by zero in `MapOutput.joined`, before it serves. It seems to be the warm-up, on a node that knows no members yet. | Mended in 054410c. No client met it. |
 | Proposals, and a far node's shared reads, have no checksum of their own, though the page on restarts said that all messages naming a version do. They carry no hash, so they cannot pass for a fork. | The page is corrected. Without TLS, only TCP's checksum guards them. |
 
 [The previous review's](attacking-restarts-and-transactions.md) three changes to the catalog were read against [the argument](../docs/restarts.md#why-this-is-safe), and hold. The new wait only ever

@@ -17,6 +17,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Greedy queries on the smallest nodes there are. Each gets its answer or 53200, and every process lives on. */
 class NoQueryKillsANodeTest {
@@ -83,21 +85,22 @@ class NoQueryKillsANodeTest {
         }
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(strings = {"off", "on"})
     @Tag("long")
-    void oneAtATimeAndThenAllAtOnce() throws Exception {
+    void oneAtATimeAndThenAllAtOnce(String waitForMemory) throws Exception {
         try (TestCluster cluster = TestCluster.start(NODES, "512m");
                 ExecutorService clients = Executors.newCachedThreadPool()) {
             Tables.createNumbers(cluster, 5000);
             Tables.createTexts(cluster, 100_000);
             assertThat(cluster.query(0, MANY_WIDE_SCANS)).hasSize(60).containsOnly("t");
-            runAll(cluster, 0, GREEDY);
+            runAll(cluster, waitForMemory, 0, GREEDY);
             List<Callable<Void>> crowd = new ArrayList<>();
             for (int client = 0; client < 4 * NODES; client++) {
                 List<String> queries = new ArrayList<>(GREEDY);
                 Collections.shuffle(queries, new Random(client));
                 int gateway = client % NODES;
-                crowd.add(() -> runAll(cluster, gateway, queries));
+                crowd.add(() -> runAll(cluster, waitForMemory, gateway, queries));
             }
             for (Future<Void> client : clients.invokeAll(crowd)) {
                 client.get();
@@ -106,9 +109,10 @@ class NoQueryKillsANodeTest {
         }
     }
 
-    private static Void runAll(TestCluster cluster, int gateway, List<String> queries) throws SQLException {
+    private static Void runAll(TestCluster cluster, String waitForMemory, int gateway, List<String> queries)
+            throws SQLException {
         try (StreamingClient client = new StreamingClient(cluster.url(gateway))) {
-            client.run("SET statement_timeout = '8s'; SET tideline.wait_for_memory = off");
+            client.run("SET statement_timeout = '8s'; SET tideline.wait_for_memory = " + waitForMemory);
             for (String sql : queries) {
                 try {
                     client.run(sql);
