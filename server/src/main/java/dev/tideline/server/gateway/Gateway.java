@@ -143,7 +143,7 @@ public final class Gateway implements Database {
             if (changes.isEmpty()) {
                 return;
             }
-            // The last chance to cancel. From here on, the client must hear the true outcome.
+            // From here on it stops only while it waits, and only until the commit may be in the log.
             caller.interruption().check();
             Outcome outcome = changes.commit();
             // Each step was allowed when it was taken, so what a rule now objects to is another transaction's doing.

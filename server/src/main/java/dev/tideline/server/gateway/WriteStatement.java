@@ -62,7 +62,7 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
             changes.spillIfMemoryIsFull();
             return added;
         }
-        // The last chance to cancel. From here on, the client must hear the true outcome.
+        // From here on it stops only while it waits, and only until the commit may be in the log.
         caller.interruption().check();
         return changes.commit().orThrow().repeat() ? 0 : added;
     }

@@ -1,5 +1,6 @@
 package dev.tideline.storage.shipping;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
@@ -21,6 +22,7 @@ public final class Confirmation {
     private static final long LEAST_PATIENCE_MILLIS = 300;
     private static final long MOST_PATIENCE_MILLIS = 2000;
     private static final long COPIED_BYTES_PER_MILLI = 100_000;
+    private static final long POLL_MILLIS = 100;
     private static final int BATCH_FILES = 256;
 
     private Confirmation() {}
@@ -60,7 +62,12 @@ public final class Confirmation {
 
     private static void await(CompletableFuture<?> event) {
         try {
-            event.get();
+            while (!event.isDone()) {
+                Cancellation.checkBeforeWaiting();
+                event.copy()
+                        .completeOnTimeout(null, POLL_MILLIS, TimeUnit.MILLISECONDS)
+                        .get();
+            }
         } catch (ExecutionException impossible) {
             throw new IllegalStateException(impossible);
         } catch (InterruptedException interrupted) {

@@ -1,5 +1,6 @@
 package dev.tideline.storage.shipping;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
@@ -320,6 +321,7 @@ final class ReplicationRun {
     }
 
     private Reply awaitReply() {
+        Cancellation.checkBeforeWaiting();
         try {
             Reply reply = replies.poll(POLL_MILLIS, TimeUnit.MILLISECONDS);
             if (reply == null) {

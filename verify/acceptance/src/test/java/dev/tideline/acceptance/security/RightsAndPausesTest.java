@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.Connections;
+import dev.tideline.cli.client.StreamingClient;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -92,10 +93,15 @@ class RightsAndPausesTest {
     void aWriteThatCannotReachTheVotersKeepsToItsTimeout() throws SQLException {
         CLUSTER.execute(0, "CREATE TABLE kept (k INTEGER)");
         try (Connection connection = CLUSTER.connect(0);
-                Statement statement = connection.createStatement()) {
+                Statement statement = connection.createStatement();
+                StreamingClient block = new StreamingClient(CLUSTER.url(1))) {
+            block.run("BEGIN; CREATE TABLE late (k INTEGER); INSERT INTO late VALUES (1)");
+            block.run("SET statement_timeout = '500ms'");
             statement.execute("SET statement_timeout = '500ms'");
             CLUSTER.pause(2, 3, 4);
             try {
+                // Its upload is open, so it waits for copies and not for the voters.
+                assertFails("57014", () -> block.run("COMMIT"));
                 for (String sql : List.of(
                         "CREATE TABLE late (k INTEGER)",
                         "DROP TABLE kept",
