@@ -205,6 +205,14 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 
 ### Rows lost or added by execution
 - [An exception on the control thread was only logged](exceptions-on-the-control-thread.md)
+- [A slow client lost rows of a sorted result](sorted-result-loses-rows-for-a-slow-client.md): rows that never reached its queue counted as sent.
+- [An error above a LIMIT gave no rows and no error](rows-lost-when-an-error-starts-a-query-over.md): the query started over, and left out the rows that had failed.
+- [A HAVING missed groups on a full heap](having-misses-groups-on-a-full-heap.md): it took a shortage of memory for an overflow, and carried on.
+- [An aggregate that was not proved was merged as if it were](unproved-aggregate-merges-out-of-order.md): a grouping gave it laws, to reuse an accumulator.
+- [A recursion in rounds worked out a subquery twice](large-recursion-runs-a-subquery-twice.md): the gateway and the workers could each choose other rows under a `LIMIT`.
+- [Shortest paths failed on a total of only some partitions](shortest-paths-fail-on-a-partial-total.md): the watermark finalized groups that were not complete.
+- [USING KEY gave its distances or 22003, by timing](using-key-overflows-by-timing.md): a value was followed before a better one came.
+- [A proved product gave its value or 53200, by timing](product-fails-by-timing.md): the limit on digits applied to partial products.
 
 ### SQL that was misread
 - [A subquery made LIMIT ignore a sorted view's order](a-subquery-makes-limit-ignore-the-order.md)
@@ -230,6 +238,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Rare forms of SQL gave wrong answers](rare-forms-give-wrong-answers.md): nine small causes, in functions and in the binder.
 
 ### Limits on statements
+- [max of a long text halted nodes](text-aggregates-halt-a-node.md): each group of a batch got a copy before any check.
 
 ### Statements that never ended
 - [A node's first query could freeze it](first-query-freezes-gateway.md): two threads initialised a circle of classes from both ends.
@@ -253,3 +262,6 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Queries refused for their size
 - [One node that could not spill failed large queries everywhere](one-bad-disk-fails-large-queries.md)
 - [A scan that had sent rows was failed by other queries](streaming-scan-is-crowded-out.md)
+- [A stored LIMIT failed after starting over](stored-limit-fails-after-starting-over.md): the second plan moved it off the gateway.
+- [Finite recursions were refused as endless](finite-recursion-gets-53200.md): they were judged by a count of rows.
+- [A wide wave failed its recursion](wide-wave-fails-recursion.md): only the gateway's memory could make it move to rounds.

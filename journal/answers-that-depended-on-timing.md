@@ -1,6 +1,6 @@
 # Two answers that depended on timing
 
-2027-01-05. Replaces what [Windows from merges](windows-from-merges.md) says of how `USING KEY` is checked.
+2027-01-05. Replaces what [Windows from merges](windows-from-merges.md) says of how `USING KEY` is checked. [The product](product-fails-by-timing.md) and [the overflow](using-key-overflows-by-timing.md) that it leaves open have since been fixed.
 
 An independent review found two queries whose final answer changed from run to run. Each relied on a law that holds of ordinary numbers, and not of ours.
 

@@ -1,6 +1,7 @@
 package dev.tideline.algebra;
 
 import dev.tideline.algebra.defined.Definition;
+import dev.tideline.algebra.defined.FoldedInOrder;
 import dev.tideline.algebra.defined.MergedInOrder;
 import dev.tideline.algebra.defined.MergedOnArrival;
 import dev.tideline.columns.SqlException;
@@ -50,6 +51,21 @@ public final class Aggregates {
                 });
             case AggregateFunction.Defined defined -> bindDefined(defined, argumentTypes);
         };
+    }
+
+    /**
+     * Likewise, for a caller that gives each group's rows in ascending order of their arguments. An aggregate that was not
+     * proved then need not keep them.
+     */
+    public static Aggregate bindForSortedRows(AggregateFunction function, List<Type> argumentTypes, Type resultType) {
+        Aggregate usual = bind(function, argumentTypes, resultType);
+        return function instanceof AggregateFunction.Defined defined && !defined.isMergeable()
+                ? new ProvedAggregate(
+                        usual.resultType(),
+                        usual.stateTypes(),
+                        Set.copyOf(defined.laws()),
+                        () -> new FoldedInOrder(defined.definition(), argumentTypes))
+                : usual;
     }
 
     private static Aggregate bindDefined(AggregateFunction.Defined function, List<Type> argumentTypes) {

@@ -46,7 +46,16 @@ class ProvedProductTest {
     @Property(tries = 10, shrinking = ShrinkingMode.OFF)
     void aProductThatIsTooLargeAlwaysFailsAlike(@ForAll Random random) {
         assertThat(product(random, copies(3000, 997), copies(1, 3))).isEqualTo(SqlState.OVERFLOW);
-        assertThat(product(random, copies(20_000, 997), copies(1, 3))).isEqualTo(SqlState.RESOURCE_LIMIT);
+        assertThat(product(random, copies(20_000, 997), copies(1, 3))).isEqualTo(SqlState.OVERFLOW);
+    }
+
+    /** In most orders the product passes 40,000 digits on the way. */
+    @Property(tries = 10, shrinking = ShrinkingMode.OFF)
+    void veryManyFactorsMayCancel(@ForAll Random random) {
+        assertThat(product(random, copies(12_001, -0x1p20), copies(12_000, 0x1p-20)))
+                .isEqualTo(-1L << 20);
+        assertThat(product(random, copies(20_000, 0.997), copies(1, -3))).isEqualTo(0L);
+        assertThat(product(random, copies(20_000, 1.0001), copies(1, 1000))).isEqualTo(7388L);
     }
 
     private static List<Double> copies(int count, double value) {

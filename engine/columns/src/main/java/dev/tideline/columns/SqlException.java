@@ -30,6 +30,12 @@ public class SqlException extends RuntimeException {
         return position;
     }
 
+    /** Whether the same values would raise it again, unlike a cancel, a shortage or a fault: the classes 53, 57, 58 and XX. */
+    public boolean isCausedByValues() {
+        return this instanceof ValueTooLargeException
+                || !SqlState.isTrouble(state.code()) && !state.code().startsWith("57");
+    }
+
     public SqlState state() {
         return state;
     }

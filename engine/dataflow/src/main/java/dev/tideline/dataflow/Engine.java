@@ -27,6 +27,7 @@ import dev.tideline.dataflow.schedule.SelfWatch;
 import dev.tideline.dataflow.worker.Worker;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalPlan;
 import dev.tideline.plan.placement.Capacity;
@@ -51,7 +52,22 @@ import java.util.concurrent.Future;
  */
 public final class Engine {
     private record Request(
-            long number, Certificate certificate, Snapshot snapshot, QueryOptions options, MemoryAdmission admission) {}
+            long number,
+            Certificate certificate,
+            Snapshot snapshot,
+            QueryOptions options,
+            MemoryAdmission admission,
+            boolean defersErrors) {
+        Request deferringErrors(Plan plan) {
+            return new Request(
+                    number,
+                    Certifier.certify(plan, snapshot, options.allBarriers()),
+                    snapshot,
+                    options,
+                    admission,
+                    true);
+        }
+    }
 
     private final Host host;
     private final Outbox post;
@@ -85,7 +101,7 @@ public final class Engine {
         // Rows that wait for the client cannot be made again, so unlike an operator's state they spill only for want of
         // room.
         RunningQuery results = new RunningQuery(budget.spillingTo(host::newSpillFile, budget.limitBytes() / 2));
-        run(new Request(number, certificate, snapshot, options, admission), results, Replanning.Past.none());
+        run(new Request(number, certificate, snapshot, options, admission, false), results, Replanning.Past.none());
         return results;
     }
 
@@ -121,6 +137,12 @@ public final class Engine {
                 }));
             }
             GatewayOperators.run(query, plan, request.snapshot, replanning);
+            if (!request.defersErrors) {
+                replanning.deferErrorsIfNeeded(request.certificate.plan(), plan, deferring -> {
+                    Request careful = request.deferringErrors(deferring);
+                    return more -> run(careful, results, more);
+                });
+            }
         });
     }
 

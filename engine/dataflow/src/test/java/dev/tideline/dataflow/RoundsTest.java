@@ -120,6 +120,16 @@ class RoundsTest {
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> play(seed, sql, everyPath));
     }
 
+    /** Each seed also comes with a value that overflows if it is followed before the better one has come. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT origin, n, total FROM r", "SELECT origin, n FROM r"})
+    void anOverflowInAValueThatIsReplacedSurvivesFaults(String select) {
+        String dear = "src = 1000 UNION ALL SELECT src, dst, 9223372036854775807 FROM edges WHERE src + 0 < 6";
+        String sql = SHORTEST.formatted("USING KEY (origin, n, min(total))").replace("src = 1000", dear) + select;
+        String everyPath = SHORTEST.formatted("") + select.replace("total", "min(total)") + " GROUP BY origin, n";
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> play(seed, sql, everyPath));
+    }
+
     /** Most pairs end at one vertex. A join may share a hot key among reducers, but the grouping above this one needs it whole. */
     @Test
     void aHotKeyIsGroupedWhereItLies() {

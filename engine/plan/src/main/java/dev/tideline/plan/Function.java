@@ -82,6 +82,8 @@ public enum Function {
 
     /** A correlated subquery's value, then how many rows it had: an error if more than one. */
     ONLY_VALUE,
+    /** Whether its argument can be worked out for the row without an error. It never fails itself. */
+    SUCCEEDS,
 
     ABS,
     SIGN,

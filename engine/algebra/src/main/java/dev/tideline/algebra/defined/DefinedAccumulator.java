@@ -100,6 +100,14 @@ abstract class DefinedAccumulator<State> implements Accumulator {
         return false;
     }
 
+    static long bytesOf(Ratio[] fields) {
+        long bytes = 48;
+        for (Ratio field : fields) {
+            bytes += 8 + (field == null ? 0 : field.retainedBytes());
+        }
+        return bytes;
+    }
+
     static String write(Ratio[] numbers) {
         return Arrays.stream(numbers)
                 .map(number -> number == null ? NULL : number.toString())

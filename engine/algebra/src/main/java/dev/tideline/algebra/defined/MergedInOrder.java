@@ -46,10 +46,7 @@ public final class MergedInOrder extends DefinedAccumulator<List<Ratio[]>> {
         rows.sort(Arrays::compare);
         Ratio[] state = null;
         for (Ratio[] row : rows) {
-            state = interpreter.merge(state, interpreter.lift(row));
-            if (isLong(state)) {
-                throw Ratio.tooLong(Ratio.USUAL_DIGITS);
-            }
+            state = FoldedInOrder.next(interpreter, state, row);
         }
         return state;
     }

@@ -11,7 +11,8 @@ import java.util.stream.Collectors;
  *
  * <p>The laws hold of unbounded numbers. A product can grow very long before it meets a zero, or meet the zero first,
  * so failing when a state grows long would make the outcome depend on timing. Such a state is set aside instead, and
- * merged only at the end, when all that could shrink it has arrived.
+ * merged only at the end, when all that could shrink it has arrived. That last merge has no limit on length, for the
+ * same reason: factors that cancel may come in any order.
  */
 public final class MergedOnArrival extends DefinedAccumulator<MergedOnArrival.Parts> {
     /**
@@ -21,7 +22,7 @@ public final class MergedOnArrival extends DefinedAccumulator<MergedOnArrival.Pa
      */
     record Parts(Ratio[] newest, Parts earlier, long bytes) {
         Parts(Ratio[] newest, Parts earlier) {
-            this(newest, earlier, bytes(newest) + (earlier == null ? 0 : earlier.bytes));
+            this(newest, earlier, bytesOf(newest) + (earlier == null ? 0 : earlier.bytes));
         }
 
         List<Ratio[]> newestFirst() {
@@ -31,14 +32,6 @@ public final class MergedOnArrival extends DefinedAccumulator<MergedOnArrival.Pa
             }
             return states;
         }
-
-        private static long bytes(Ratio[] state) {
-            long bytes = 48;
-            for (Ratio field : state) {
-                bytes += 8 + (field == null ? 0 : field.retainedBytes());
-            }
-            return bytes;
-        }
     }
 
     public MergedOnArrival(Definition definition, List<Type> argumentTypes) {
@@ -47,7 +40,11 @@ public final class MergedOnArrival extends DefinedAccumulator<MergedOnArrival.Pa
 
     @Override
     Parts withRow(Parts parts, Ratio[] row) {
-        return with(parts, interpreter.lift(row));
+        Ratio[] lifted = interpreter.lift(row);
+        if (isHuge(lifted)) {
+            throw Ratio.tooLong(Ratio.MOST_DIGITS);
+        }
+        return with(parts, lifted);
     }
 
     @Override
@@ -63,9 +60,19 @@ public final class MergedOnArrival extends DefinedAccumulator<MergedOnArrival.Pa
         if (parts == null || isLong(parts.newest)) {
             return new Parts(state, parts);
         }
-        return isLong(state)
+        Ratio[] merged = isLong(state) ? null : interpreter.merge(parts.newest, state);
+        return merged == null || isHuge(merged)
                 ? new Parts(parts.newest, new Parts(state, parts.earlier))
-                : new Parts(interpreter.merge(parts.newest, state), parts.earlier);
+                : new Parts(merged, parts.earlier);
+    }
+
+    private static boolean isHuge(Ratio[] state) {
+        for (Ratio field : state) {
+            if (field != null && field.isHuge()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override
@@ -76,12 +83,23 @@ public final class MergedOnArrival extends DefinedAccumulator<MergedOnArrival.Pa
     /** Begins with the short state, which is the one that a zero has made small. */
     @Override
     Ratio[] fields(Parts parts) {
-        Ratio[] whole = null;
-        for (Ratio[] state : parts.newestFirst()) {
+        List<Ratio[]> states = parts.newestFirst();
+        Ratio[] whole = states.getFirst();
+        int next = 1;
+        for (; next < states.size() && !isLong(whole); next++) {
             Cancellation.check();
-            whole = interpreter.merge(whole, state);
+            whole = interpreter.merge(whole, states.get(next));
         }
-        return whole;
+        return next == states.size() ? whole : interpreter.merge(whole, inHalves(states.subList(next, states.size())));
+    }
+
+    /** Merging one at a time would take time by the square of their number. */
+    private Ratio[] inHalves(List<Ratio[]> states) {
+        Cancellation.check();
+        int half = states.size() / 2;
+        return half == 0
+                ? states.getFirst()
+                : interpreter.merge(inHalves(states.subList(0, half)), inHalves(states.subList(half, states.size())));
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.tideline.algebra.state.Rounding;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.ValueTooLargeException;
 import dev.tideline.columns.Vector;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -18,19 +19,44 @@ public final class Ratio implements Comparable<Ratio> {
     static final int USUAL_DIGITS = 2000;
 
     /** Reducing a fraction of this size takes a good part of a second, and cannot be interrupted. */
-    private static final int MOST_DIGITS = 40_000;
+    static final int MOST_DIGITS = 40_000;
+
+    /** No type holds two to this power, and every type rounds its inverse to zero. */
+    private static final int BITS_BEYOND_ANY_TYPE = 1200;
 
     private final BigDecimal numerator;
     /** Positive. */
     private final BigDecimal denominator;
 
-    private Ratio(BigDecimal numerator, BigDecimal denominator) {
+    /** It has passed {@link #MOST_DIGITS}. Both parts are then integers, and only {@link LongFraction} works on them. */
+    private final boolean huge;
+
+    private Ratio(BigDecimal numerator, BigDecimal denominator, boolean huge) {
         this.numerator = numerator;
         this.denominator = denominator;
+        this.huge = huge;
     }
 
     public static Ratio of(BigDecimal number) {
-        return new Ratio(bounded(number), BigDecimal.ONE);
+        BigDecimal trimmed = trimmed(number);
+        if (exceeds(trimmed, MOST_DIGITS)) {
+            throw tooLong(MOST_DIGITS);
+        }
+        return new Ratio(trimmed, BigDecimal.ONE, false);
+    }
+
+    private static Ratio of(LongFraction fraction) {
+        return fraction.above().signum() == 0
+                ? ZERO
+                : new Ratio(new BigDecimal(fraction.above()), new BigDecimal(fraction.below()), true);
+    }
+
+    /** The outcome of one operation on numbers that are not huge. */
+    private static Ratio outcome(BigDecimal numerator, BigDecimal denominator) {
+        Ratio ratio = new Ratio(trimmed(numerator), trimmed(denominator), false);
+        return exceeds(ratio.numerator, MOST_DIGITS) || exceeds(ratio.denominator, MOST_DIGITS)
+                ? of(ratio.fraction())
+                : ratio;
     }
 
     /** A double counts as the decimal that it prints as. */
@@ -55,8 +81,11 @@ public final class Ratio implements Comparable<Ratio> {
     }
 
     Ratio plus(Ratio other) {
+        if (huge || other.huge) {
+            return of(fraction().plus(other.fraction()));
+        }
         if (isDecimal() && other.isDecimal()) {
-            return of(numerator.add(other.numerator));
+            return outcome(numerator.add(other.numerator), BigDecimal.ONE);
         }
         return reduced(
                 numerator.multiply(other.denominator).add(other.numerator.multiply(denominator)),
@@ -64,13 +93,16 @@ public final class Ratio implements Comparable<Ratio> {
     }
 
     Ratio negated() {
-        return new Ratio(numerator.negate(), denominator);
+        return new Ratio(numerator.negate(), denominator, huge);
     }
 
     Ratio times(Ratio other) {
+        if (huge || other.huge) {
+            return of(fraction().times(other.fraction()));
+        }
         BigDecimal product = numerator.multiply(other.numerator);
         return isDecimal() && other.isDecimal()
-                ? of(product)
+                ? outcome(product, BigDecimal.ONE)
                 : reduced(product, denominator.multiply(other.denominator));
     }
 
@@ -78,7 +110,9 @@ public final class Ratio implements Comparable<Ratio> {
         if (other.sign() == 0) {
             throw new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero");
         }
-        return reduced(numerator.multiply(other.denominator), denominator.multiply(other.numerator));
+        return huge || other.huge
+                ? of(fraction().times(other.fraction().inverse()))
+                : reduced(numerator.multiply(other.denominator), denominator.multiply(other.numerator));
     }
 
     int sign() {
@@ -87,8 +121,8 @@ public final class Ratio implements Comparable<Ratio> {
 
     /** The nearest double. */
     double toDouble() {
-        BigInteger[] fraction = integers(numerator, denominator);
-        return Rounding.quotient(fraction[0], fraction[1]);
+        LongFraction fraction = clamped().fraction();
+        return Rounding.quotient(fraction.above(), fraction.below());
     }
 
     /** The nearest value of the type, boxed as its layout says. */
@@ -96,7 +130,8 @@ public final class Ratio implements Comparable<Ratio> {
         if (type.kind() == Type.Kind.DOUBLE) {
             return toDouble();
         }
-        BigDecimal rounded = numerator.divide(denominator, type.scale(), RoundingMode.HALF_UP);
+        Ratio near = clamped();
+        BigDecimal rounded = near.numerator.divide(near.denominator, type.scale(), RoundingMode.HALF_UP);
         BigInteger unscaled = rounded.unscaledValue();
         boolean fits = switch (type.kind()) {
             case SMALLINT -> unscaled.bitLength() < Short.SIZE;
@@ -110,13 +145,29 @@ public final class Ratio implements Comparable<Ratio> {
         return type.layout() == Type.Layout.WIDE ? unscaled : (Object) unscaled.longValue();
     }
 
+    /** A number that every type rounds as it does this one, and whose parts give a short quotient. */
+    private Ratio clamped() {
+        int magnitude = huge ? fraction().magnitude() : 0;
+        if (Math.abs(magnitude) <= BITS_BEYOND_ANY_TYPE) {
+            return this;
+        }
+        LongFraction vast =
+                new LongFraction(BigInteger.valueOf(sign()).shiftLeft(BITS_BEYOND_ANY_TYPE), BigInteger.ONE);
+        return of(magnitude > 0 ? vast : vast.inverse());
+    }
+
     long retainedBytes() {
         return 64 + (numerator.precision() > Type.MAX_LONG_PRECISION || !isDecimal() ? 192 + digits() / 2 : 0);
     }
 
     /** Whether either part of the fraction has more than the usual digits. */
     boolean isLong() {
-        return exceeds(numerator, USUAL_DIGITS) || exceeds(denominator, USUAL_DIGITS);
+        return huge || exceeds(numerator, USUAL_DIGITS) || exceeds(denominator, USUAL_DIGITS);
+    }
+
+    /** A huge number can be neither kept in a state nor sent. */
+    boolean isHuge() {
+        return huge;
     }
 
     private int digits() {
@@ -125,7 +176,9 @@ public final class Ratio implements Comparable<Ratio> {
 
     @Override
     public int compareTo(Ratio other) {
-        return numerator.multiply(other.denominator).compareTo(other.numerator.multiply(denominator));
+        return huge || other.huge
+                ? fraction().compareTo(other.fraction())
+                : numerator.multiply(other.denominator).compareTo(other.numerator.multiply(denominator));
     }
 
     @Override
@@ -140,9 +193,12 @@ public final class Ratio implements Comparable<Ratio> {
     private static Ratio reduced(BigDecimal numerator, BigDecimal denominator) {
         BigInteger[] fraction = integers(numerator, denominator);
         BigInteger common = fraction[0].gcd(fraction[1]).multiply(BigInteger.valueOf(denominator.signum()));
-        return new Ratio(
-                bounded(new BigDecimal(fraction[0].divide(common))),
-                bounded(new BigDecimal(fraction[1].divide(common))));
+        return outcome(new BigDecimal(fraction[0].divide(common)), new BigDecimal(fraction[1].divide(common)));
+    }
+
+    private LongFraction fraction() {
+        BigInteger[] parts = integers(numerator, denominator);
+        return new LongFraction(parts[0], parts[1]);
     }
 
     private static BigInteger[] integers(BigDecimal numerator, BigDecimal denominator) {
@@ -153,20 +209,12 @@ public final class Ratio implements Comparable<Ratio> {
         };
     }
 
-    private static BigDecimal bounded(BigDecimal number) {
-        if (!exceeds(number, USUAL_DIGITS)) {
-            return number;
-        }
-        BigDecimal stripped = number.stripTrailingZeros();
-        if (exceeds(stripped, MOST_DIGITS)) {
-            throw tooLong(MOST_DIGITS);
-        }
-        return stripped;
+    private static BigDecimal trimmed(BigDecimal number) {
+        return exceeds(number, USUAL_DIGITS) ? number.stripTrailingZeros() : number;
     }
 
     static SqlException tooLong(int digits) {
-        return new SqlException(
-                SqlState.RESOURCE_LIMIT,
+        return new ValueTooLargeException(
                 "An exact number in an aggregate has passed %d digits. A DOUBLE PRECISION state would round it."
                         .formatted(digits));
     }

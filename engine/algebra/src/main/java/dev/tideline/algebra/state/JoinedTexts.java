@@ -1,5 +1,6 @@
 package dev.tideline.algebra.state;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
@@ -70,6 +71,8 @@ public final class JoinedTexts implements Accumulator {
     }
 
     private void append(int group, String rows) {
+        // A batch has a repeated text only once, so its copies can fill the heap before any budget is asked.
+        Cancellation.check();
         if (bags.get(group) == null) {
             bags.set(group, new StringBuilder());
         }
@@ -81,6 +84,7 @@ public final class JoinedTexts implements Accumulator {
     private Vector texts(int[] groups, int count, java.util.function.Function<StringBuilder, String> text) {
         VectorBuilder texts = new VectorBuilder(Type.TEXT);
         for (int i = 0; i < count; i++) {
+            Cancellation.check();
             StringBuilder bag = bags.get(groups[i]);
             texts.add(bag == null ? null : text.apply(bag));
         }

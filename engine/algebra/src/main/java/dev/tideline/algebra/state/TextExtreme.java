@@ -1,5 +1,6 @@
 package dev.tideline.algebra.state;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
@@ -8,19 +9,31 @@ import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * MIN, MAX, ARG_MIN or ARG_MAX where some argument is text, which no fixed number of words can hold.
  * The state is the best row so far, with its last argument compared first.
  */
 public final class TextExtreme implements Accumulator {
+    /** A text in the dictionary of one argument of the batch in hand. */
+    private record Entry(int argument, int code) {}
+
     private static final int OBJECT_BYTES = 24;
+
+    /** A batch has a repeated text only once. If it is this long, the groups that keep it share one copy too. */
+    private static final int LEAST_SHARED_BYTES = 1024;
 
     private final boolean greatest;
     private final List<Type> types;
     /** By argument, then by group: UTF-8 bytes for text, a boxed value otherwise, null for no row. */
     private final Object[][] best;
+
+    /** For each long text, how many groups keep it. */
+    private final Map<byte[], Integer> keepers = new IdentityHashMap<>();
 
     private long heldBytes;
 
@@ -46,10 +59,11 @@ public final class TextExtreme implements Accumulator {
     @Override
     public void add(int[] groups, int count, List<Vector> arguments) {
         Vector[] columns = arguments.toArray(Vector[]::new);
+        Map<Entry, byte[]> copies = new HashMap<>();
         for (int row = 0; row < count; row++) {
             if (wins(columns, row, groups[row])) {
                 for (int argument = 0; argument < columns.length; argument++) {
-                    keep(argument, groups[row], copy(columns[argument], row));
+                    keep(argument, groups[row], copy(columns, argument, row, copies));
                 }
             }
         }
@@ -114,34 +128,54 @@ public final class TextExtreme implements Accumulator {
                 : Values.compare(column.get(row), held);
     }
 
-    private static Object copy(Vector column, int row) {
-        if (column
-                instanceof
-                TextVector(int[] codes, Dictionary(byte[] bytes, int[] offsets, int _), boolean[] _, int _)) {
-            return Arrays.copyOfRange(bytes, offsets[codes[row]], offsets[codes[row] + 1]);
+    private static Object copy(Vector[] columns, int argument, int row, Map<Entry, byte[]> copies) {
+        if (!(columns[argument] instanceof TextVector text)) {
+            return columns[argument].get(row);
         }
-        return column.get(row);
+        int code = text.codes()[row];
+        return text.dictionary().length(code) < LEAST_SHARED_BYTES
+                ? copy(text.dictionary(), code)
+                : copies.computeIfAbsent(new Entry(argument, code), _ -> {
+                    Cancellation.check();
+                    return copy(text.dictionary(), code);
+                });
+    }
+
+    private static byte[] copy(Dictionary texts, int code) {
+        return Arrays.copyOfRange(texts.bytes(), texts.offsets()[code], texts.offsets()[code + 1]);
     }
 
     private void keep(int argument, int group, Object value) {
-        heldBytes += bytes(value) - bytes(best[argument][group]);
+        heldBytes += bytes(value, 1) - bytes(best[argument][group], -1);
         best[argument][group] = value;
     }
 
-    private static long bytes(Object value) {
+    /** What it takes or frees for one group more, or one fewer, to keep the value. */
+    private long bytes(Object value, int change) {
+        if (value instanceof byte[] text && text.length >= LEAST_SHARED_BYTES) {
+            Integer after = keepers.merge(text, change, (before, _) -> before + change == 0 ? null : before + change);
+            boolean isFirstOrLast = after == null || change > 0 && after == 1;
+            return isFirstOrLast ? 3 * OBJECT_BYTES + text.length : 0;
+        }
         return value == null ? 0 : OBJECT_BYTES + (value instanceof byte[] text ? text.length : 0);
     }
 
     private Vector column(int argument, int[] groups, int count) {
         VectorBuilder builder = new VectorBuilder(types.get(argument));
+        Map<byte[], Integer> added = new IdentityHashMap<>();
+        int[] positions = new int[count];
         for (int i = 0; i < count; i++) {
             Object value = best[argument][groups[i]];
-            if (value instanceof byte[] text) {
-                builder.addText(text, 0, text.length);
-            } else {
+            positions[i] = builder.size();
+            if (!(value instanceof byte[] text)) {
                 builder.add(value);
+            } else if (text.length >= LEAST_SHARED_BYTES
+                    && added.putIfAbsent(text, builder.size()) instanceof Integer at) {
+                positions[i] = at;
+            } else {
+                builder.addText(text, 0, text.length);
             }
         }
-        return builder.build();
+        return builder.size() == count ? builder.build() : builder.build().gather(positions, count);
     }
 }

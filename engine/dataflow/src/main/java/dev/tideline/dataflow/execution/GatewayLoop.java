@@ -93,7 +93,7 @@ final class GatewayLoop {
     void schedule() {
         if (!scheduled) {
             scheduled = true;
-            query.later(this::advance);
+            query.whenThereIsRoom(this::advance);
         }
     }
 

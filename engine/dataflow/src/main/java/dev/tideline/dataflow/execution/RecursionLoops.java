@@ -107,6 +107,7 @@ final class RecursionLoops {
             // A table that doubles beside the pieces that are arriving can fill a small node before the next check.
             long blamedBytes = query.sizes().memory().mostGatewayBytes() / 4;
             query.ifOutOfRoom(() -> moveIfStepIsOver(blamedBytes, loop, (Plan.Recursion) recursion));
+            query.ifOutOfRoom(() -> giveUpWaves(loop, (Plan.Recursion) recursion));
         }
         return loop;
     }
@@ -126,6 +127,14 @@ final class RecursionLoops {
 
     private void moveIfStepIsOver(long bytes, GatewayLoop loop, Plan.Recursion recursion) {
         if (loop.stepMemory.usedBytes() > bytes) {
+            replanning.startOverIfLarge(List.of(recursion, recursion.step()));
+        }
+    }
+
+    /** The rows that a wave derives cannot spill, and a round's can. So it moves to rounds, and then stops running ahead. */
+    private void giveUpWaves(GatewayLoop loop, Plan.Recursion recursion) {
+        if (!loop.lookups.isEmpty()) {
+            replanning.startOverIfLarge(List.of(recursion));
             replanning.startOverIfLarge(List.of(recursion, recursion.step()));
         }
     }

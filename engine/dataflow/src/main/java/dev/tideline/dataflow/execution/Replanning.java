@@ -14,11 +14,13 @@ import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
 import dev.tideline.plan.placement.LargeSteps;
+import dev.tideline.plan.rewrite.DeferStepErrors;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -74,7 +76,7 @@ public final class Replanning {
     }
 
     void follow(PhysicalPlan plan) {
-        point = ResumePoint.of(plan);
+        point = ResumePoint.of(plan, past.sent().kind());
         if (past.hasSentRows() && !point.isRepeatable()) {
             throw new SqlException(
                     SqlState.RESOURCE_LIMIT,
@@ -165,8 +167,7 @@ public final class Replanning {
                     if (!point.isOrdered()) {
                         keepOrForgetSentRows(remembered, batch);
                     }
-                    past.sent().add(batch, point.isOrdered());
-                    out.accept(batch);
+                    past.sent().send(batch, point.kind(), out);
                 },
                 out::finish);
         return point.isOrdered()
@@ -186,6 +187,24 @@ public final class Replanning {
         Plan step = window.origin().step().orElseThrow();
         if (!past.large().isSkewed(step) && canStartOver()) {
             startOver(past.knowing(past.large().plusSkewed(step)));
+        }
+    }
+
+    /**
+     * Call while wiring. An error may come from a value that USING KEY would have replaced, and the query then starts over
+     * with {@link DeferStepErrors}. It does so at once if it may by then have sent too many rows to leave out.
+     */
+    public void deferErrorsIfNeeded(Plan steps, PhysicalPlan plan, Function<Plan, Consumer<Past>> prepare) {
+        Runnable defer = () -> DeferStepErrors.in(steps)
+                .filter(_ -> canStartOver())
+                .map(prepare)
+                .ifPresent(run -> query.startOver(() -> run.accept(past)));
+        query.ifValueFails(defer);
+        if (plan.root().subtree().stream()
+                .anyMatch(node -> node.operation() instanceof Operation.Rounds(var recursion, var _, boolean early)
+                        && early
+                        && recursion.best().isPresent())) {
+            defer.run();
         }
     }
 
@@ -252,7 +271,6 @@ public final class Replanning {
     }
 
     private boolean canStartOver() {
-        return past.sent().count() == 0
-                || point.isRepeatable() && (point.isOrdered() || past.sent().areRemembered());
+        return past.sent().count() == 0 || point.isRepeatable() && past.sent().canBeLeftOut();
     }
 }

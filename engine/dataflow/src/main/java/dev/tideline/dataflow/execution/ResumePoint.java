@@ -5,22 +5,43 @@ import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
+import java.util.Optional;
 
 /**
  * The node of a plan at which a query that starts over drops the rows that it has sent already: its root, or the input
  * of its last LIMIT, if that has no order and so may choose other rows each time.
  *
- * @param isOrdered its rows come in one total order, so those that were sent are the first so many
  * @param isRepeatable every run gives it the same rows
  */
-record ResumePoint(PhysicalNode node, boolean isOrdered, boolean isRepeatable) {
-    static ResumePoint of(PhysicalPlan plan) {
+record ResumePoint(PhysicalNode node, Kind kind, boolean isRepeatable) {
+    enum Kind {
+        /** The root's rows come in one total order, so those that were sent are the first so many. */
+        IN_ORDER,
+        IN_ANY_ORDER,
+        BENEATH_LIMIT
+    }
+
+    /** @param earlier how an earlier run noted the rows that it sent, if any. Only a point of that kind can drop them. */
+    static ResumePoint of(PhysicalPlan plan, Optional<Kind> earlier) {
         PhysicalNode top = plan.root();
         while (top.operation() instanceof Operation.Project) {
             top = top.input();
         }
-        PhysicalNode node = top.operation() instanceof Operation.Limit && !top.isSorted() ? top.input() : plan.root();
-        return new ResumePoint(node, node.isSorted(), node.subtree().stream().allMatch(ResumePoint::isRepeatable));
+        boolean endsInLimit = top.operation() instanceof Operation.Limit;
+        boolean isSorted = plan.root().isSorted();
+        Kind kind = earlier.orElse(
+                endsInLimit && !top.isSorted() ? Kind.BENEATH_LIMIT : isSorted ? Kind.IN_ORDER : Kind.IN_ANY_ORDER);
+        boolean fitsPlan = switch (kind) {
+            case IN_ORDER -> isSorted;
+            case IN_ANY_ORDER -> true;
+            case BENEATH_LIMIT -> endsInLimit;
+        };
+        PhysicalNode node = kind == Kind.BENEATH_LIMIT && fitsPlan ? top.input() : plan.root();
+        return new ResumePoint(node, kind, fitsPlan && node.subtree().stream().allMatch(ResumePoint::isRepeatable));
+    }
+
+    boolean isOrdered() {
+        return kind == Kind.IN_ORDER;
     }
 
     private static boolean isRepeatable(PhysicalNode node) {

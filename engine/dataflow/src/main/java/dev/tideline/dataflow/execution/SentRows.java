@@ -12,6 +12,7 @@ import dev.tideline.operators.join.SetOperator;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The rows that a query has let go, over all its runs. None is ever taken back, and every one is in the answer, so a
@@ -24,15 +25,32 @@ public final class SentRows {
     private long bytes;
     private long count;
     private long digest;
+    private ResumePoint.Kind kind;
+    private boolean inDoubt;
 
-    void add(Batch rows, boolean ordered) {
+    /** Notes the rows, and passes them on. If either throws, nobody can say which of them have been sent. */
+    void send(Batch rows, ResumePoint.Kind from, Sink out) {
+        inDoubt = true;
+        kind = from;
         count += rows.size();
-        if (ordered) {
+        if (from == ResumePoint.Kind.IN_ORDER) {
             digest += digest(rows);
         } else if (batches != null) {
             batches.add(rows);
             bytes += Batches.bytes(rows);
         }
+        out.accept(rows);
+        inDoubt = false;
+    }
+
+    /** Whether exactly the rows that have been sent can be left out of another run that gives the same rows. */
+    boolean canBeLeftOut() {
+        return !inDoubt && (kind == ResumePoint.Kind.IN_ORDER || areRemembered());
+    }
+
+    /** Where they were noted. Empty if there are none. */
+    Optional<ResumePoint.Kind> kind() {
+        return count == 0 ? Optional.empty() : Optional.of(kind);
     }
 
     long count() {

@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.Tentative;
 import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.outlook.Hop;
@@ -118,7 +119,8 @@ final class Watermark {
         if (exposedMemory.isRevoked()) {
             forgetExposed();
         }
-        Range next = oneHopAway().union(pending.toCome(recursion.input(), distance));
+        Range next = Tentative.value(() -> oneHopAway().union(pending.toCome(recursion.input(), distance)))
+                .orElse(Range.ANY);
         if (!next.hasValues() || next.low() != null) {
             for (Batch queued : loop.fixpoint.queued()) {
                 next = next.union(Hop.hull(queued.column(distance)));

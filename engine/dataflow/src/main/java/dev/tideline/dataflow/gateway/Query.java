@@ -66,6 +66,7 @@ public final class Query {
     private long progressedAt;
     private long stirredAt;
     private Consumer<RuntimeException> recovery = _ -> {};
+    private Runnable afterValueError = () -> {};
     private ReducerPlacement homes;
     private volatile boolean postponesUnreachable;
     private boolean over;
@@ -138,6 +139,11 @@ public final class Query {
     /** On the strand: lets go of everything, and tries again after a pause. Returns only if too many rows have left for that. */
     void startOverIfPossible() {
         recovery.accept(new CrowdedOutException());
+    }
+
+    /** Call while wiring. If a value raises an error, such as an overflow, this may start the query over before it fails. */
+    public void ifValueFails(Runnable fallback) {
+        afterValueError = fallback;
     }
 
     /** Runs something on the control thread after a random part of this time, even though the query is over. */
@@ -474,8 +480,12 @@ public final class Query {
         try {
             if (failure instanceof SpillLostException || failure instanceof CrowdedOutException) {
                 recovery.accept((RuntimeException) failure);
-            } else if (failure instanceof SqlException error && error.state() == SqlState.RESOURCE_LIMIT) {
+            } else if (failure instanceof SqlException error
+                    && error.state() == SqlState.RESOURCE_LIMIT
+                    && !error.isCausedByValues()) {
                 fallbacks.forEach(Runnable::run);
+            } else if (failure instanceof SqlException error && error.isCausedByValues()) {
+                afterValueError.run();
             }
             failNow(failure);
         } catch (RuntimeException instead) {

@@ -1,12 +1,8 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.OutputSpec;
-import dev.tideline.operators.recursion.Fixpoint;
-import dev.tideline.plan.Plan;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,13 +18,7 @@ import java.util.Set;
  * over when no stage has anything new, and all that feeds the circle is complete. Lives on the control thread.
  */
 public final class Rounds {
-    /** A cycle of negative cost improves a few keys for ever, and so would never reach a limit on rows. */
-    private static final int MOST_IMPROVING_ROUNDS = 10_000;
-
-    private static final int IMPROVEMENTS_PER_ROW_LIMIT = 5;
-
     private final Query query;
-    private final Plan.Recursion recursion;
     private final Shuffle found;
     private final Patience patience;
 
@@ -40,15 +30,13 @@ public final class Rounds {
     private final List<Side> fixedInputs = new ArrayList<>();
     private RunAhead runAhead;
     private long rowsBeforeRound;
-    private int rounds;
     private boolean inRound;
     private boolean impatient;
     private boolean watching;
     private boolean stopped;
 
-    public Rounds(Query query, Plan.Recursion recursion, OutputSpec heldAs) {
+    public Rounds(Query query, OutputSpec heldAs) {
         this.query = query;
-        this.recursion = recursion;
         this.found = new Shuffle(1, heldAs).keptInPlace();
         this.patience = new Patience(query);
         withinCircle.add(found);
@@ -132,8 +120,6 @@ public final class Rounds {
 
     private void endRound(boolean fed) {
         inRound = false;
-        rounds++;
-        failIfEndless();
         found.announceGrowth();
         if (runAhead != null && fed) {
             runAhead.roundEnded(found.rows() - rowsBeforeRound);
@@ -146,20 +132,6 @@ public final class Rounds {
                 circle.stream().flatMap(stage -> stage.indexedInput().stream()).toList();
         Outbox post = query.fetchRequests().post();
         query.homes().nodes().forEach(node -> post.send(node, new Message.DropIndexes(query.id(), inputs)));
-    }
-
-    private void failIfEndless() {
-        long mostRows = Fixpoint.MAX_DERIVED_ROWS * query.nodeCount();
-        if (!recursion.distinct() && found.rows() > mostRows) {
-            throw Fixpoint.tooManyRows(mostRows);
-        }
-        if (recursion.best().isPresent()
-                && (rounds > MOST_IMPROVING_ROUNDS || found.rows() > IMPROVEMENTS_PER_ROW_LIMIT * mostRows)) {
-            throw new SqlException(
-                    SqlState.RESOURCE_LIMIT,
-                    "The recursion has improved its keys %,d times in %,d rounds. Does going round a cycle make a value better?"
-                            .formatted(found.rows(), rounds));
-        }
     }
 
     /** While a partition is late, rounds go on with the rows that the others have given. */

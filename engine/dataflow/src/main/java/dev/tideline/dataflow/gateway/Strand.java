@@ -46,7 +46,7 @@ final class Strand {
                 if (event == null) {
                     return;
                 }
-                Cancellation.run(signal, event);
+                Cancellation.run(host.stopping(signal), event);
             }
             host.compute(this::run);
         } catch (RuntimeException | Error failure) {

@@ -67,9 +67,10 @@ final class UnreadRows {
     synchronized void spill() {
         for (Batch batch; (batch = held.peek()) != null; held.poll()) {
             store = store == null ? new BlockStore(budget) : store;
-            spilled.add(new Spilled(store.write(batch), Batches.bytes(batch)));
+            long size = Batches.bytes(batch);
+            spilled.add(new Spilled(store.write(batch), size));
+            heldBytes -= size;
         }
-        heldBytes = 0;
         memory.resize(0);
     }
 

@@ -1,6 +1,7 @@
 package dev.tideline.dataflow.host;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.table.Snapshot;
 import java.io.IOException;
@@ -63,6 +64,11 @@ public interface Host {
 
     /** Call on a compute thread. */
     SpillFile newSpillFile() throws IOException;
+
+    /** What stops a piece of work at its checks. A full heap may stop it at any of them, so a simulation adds that. */
+    default Cancellation.Signal stopping(Cancellation.Signal signal) {
+        return signal;
+    }
 
     /** A task's fetched rows, as it is to see them. No task may count on their order, so a simulation jumbles it. */
     default Iterable<Batch> asArrived(Iterable<Batch> rows) {

@@ -347,7 +347,8 @@ final class TaskQueue {
                     return;
                 }
                 try (MemoryBudget grant = driver.grant().take()) {
-                    next = Cancellation.call(Cancellation.when(() -> stopped), () -> runOne(driver, grant));
+                    next = Cancellation.call(
+                            host.stopping(Cancellation.when(() -> stopped)), () -> runOne(driver, grant));
                 }
             } while (next != null && !stopped && (driver.isYoungLookup() || !host.isTurnOver(startedAt)));
             if (next != null || !retire(driver)) {

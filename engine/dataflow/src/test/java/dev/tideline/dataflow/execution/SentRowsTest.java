@@ -17,7 +17,7 @@ class SentRowsTest {
     @Test
     void aRunThatStartsOverKeepsTheSignsOfZeros() {
         SentRows sent = new SentRows();
-        sent.add(rows(0.0, Double.NaN, null), false);
+        sent.send(rows(0.0, Double.NaN, null), ResumePoint.Kind.IN_ANY_ORDER, Sink.of(_ -> {}, () -> {}));
         List<Object> passed = new ArrayList<>();
         Sink client = Sink.of(
                 batch -> IntStream.range(0, batch.size())

@@ -3,6 +3,7 @@ package dev.tideline.dataflow.simulation;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.segment.SegmentReader;
@@ -19,6 +20,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongPredicate;
 
 /** One machine, and the faults that it can suffer. */
@@ -35,6 +37,8 @@ public final class SimulatedNode {
     private long muteUntil;
     private long deafUntil;
     private int slowness = 1;
+    private long checkCount;
+    private long heapFullAt = -1;
     private boolean diskLost;
     private LongPredicate lostSegments = _ -> false;
     private boolean catalogThrows;
@@ -127,6 +131,16 @@ public final class SimulatedNode {
     /** It still reads and computes, but reaches no replica. */
     public void cutOffFromReplicas() {
         cannotStore = true;
+    }
+
+    /** After so many more checks for cancellation, the piece of work in hand finds the heap full until it ends. */
+    public void fillHeapAfter(long checks) {
+        heapFullAt = checkCount + checks;
+    }
+
+    /** How many checks for cancellation its work has made. */
+    public long checkCount() {
+        return checkCount;
     }
 
     boolean isMute() {
@@ -274,6 +288,19 @@ public final class SimulatedNode {
         @Override
         public SpillFile newSpillFile() {
             return spills.newFile();
+        }
+
+        @Override
+        public Cancellation.Signal stopping(Cancellation.Signal signal) {
+            AtomicBoolean blamed = new AtomicBoolean();
+            return () -> {
+                signal.throwIfCancelled();
+                if (checkCount++ == heapFullAt || blamed.get()) {
+                    blamed.set(true);
+                    // Only a pool can make the exception.
+                    new MemoryBudget(1).reserve(2);
+                }
+            };
         }
 
         /** Another order each time, so that a task whose rows depend on it gives other rows when it is done again. */

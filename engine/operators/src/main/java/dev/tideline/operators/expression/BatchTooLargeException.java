@@ -1,14 +1,13 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
+import dev.tideline.columns.ValueTooLargeException;
 
 /** No budget is charged for values in passing, so they are bounded instead. Whoever can tries again with fewer rows. */
-public final class BatchTooLargeException extends SqlException {
+public final class BatchTooLargeException extends ValueTooLargeException {
     private static final long MOST_BYTES = 16 << 20;
 
     private BatchTooLargeException() {
-        super(SqlState.RESOURCE_LIMIT, "The values of one batch of rows take too much memory.");
+        super("The values of one batch of rows take too much memory.");
     }
 
     /** One row cannot be cut, and is left to the limits on each value. */

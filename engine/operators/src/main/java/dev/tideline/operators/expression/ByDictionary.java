@@ -3,7 +3,7 @@ package dev.tideline.operators.expression;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.LongVector;
-import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Tentative;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Vector;
 import java.util.Collections;
@@ -76,12 +76,9 @@ final class ByDictionary extends Evaluator {
         codes[size - 1] = 0;
         nulls[size - 1] = true;
         Vector entries = new TextVector(codes, dictionary, nulls, size);
-        try {
-            return direct.evaluate(new Batch(size, Collections.nCopies(column + 1, entries)));
-        } catch (SqlException _) {
-            // Perhaps no row uses the entry that failed. The rows will tell.
-            return null;
-        }
+        // Perhaps no row uses an entry that fails. The rows will tell.
+        return Tentative.value(() -> direct.evaluate(new Batch(size, Collections.nCopies(column + 1, entries))))
+                .orElse(null);
     }
 
     private int[] entries(ActiveRows input) {

@@ -72,6 +72,7 @@ final class Compiler {
                 PlainDefault.suits(call, arguments) ? new PlainDefault(arguments) : new Choice(call, arguments);
             case GREATEST, LEAST -> new GreatestOrLeast(call, arguments);
             case ONLY_VALUE -> new OnlyValue(arguments.get(0), arguments.get(1));
+            case SUCCEEDS -> new Success(arguments.getFirst());
             case DATE_TRUNC, EXTRACT, ADD_MONTHS, MAKE_DATE, TO_CHAR, TO_TIMESTAMP -> TimeFunctions.of(call, arguments);
             case MAKE_INTERVAL,
                     ELAPSED,

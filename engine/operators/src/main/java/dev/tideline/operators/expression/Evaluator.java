@@ -5,7 +5,7 @@ import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Scratchpad;
-import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.plan.Expression;
@@ -52,15 +52,11 @@ public abstract class Evaluator {
         if (!Compiler.references(folded).isEmpty()) {
             return isSurelyNull(folded) ? new Literal(null, call.type()) : folded;
         }
-        try {
-            Object value = of(folded).evaluate(ONE_ROW).get(0);
-            return value instanceof String text && text.length() > Math.max(LONGEST_FOLDED, textLength(arguments))
-                    ? folded
-                    : new Literal(value, call.type());
-        } catch (SqlException _) {
-            Cancellation.check();
-            return folded;
-        }
+        long longest = Math.max(LONGEST_FOLDED, textLength(arguments));
+        return Tentative.<Expression>value(
+                        () -> new Literal(of(folded).evaluate(ONE_ROW).get(0), call.type()))
+                .filter(value -> !(value instanceof Literal(String text, Type _) && text.length() > longest))
+                .orElse(folded);
     }
 
     private static long textLength(List<Expression> arguments) {

@@ -1,9 +1,8 @@
 package dev.tideline.operators.expression;
 
 import dev.tideline.columns.Cancellation;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.ValueTooLargeException;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
 import java.util.List;
@@ -55,8 +54,7 @@ final class RowByRow extends Evaluator {
 
     static void checkGrowth(long addedCharacters) {
         if (addedCharacters > MOST_ADDED_CHARACTERS) {
-            throw new SqlException(
-                    SqlState.RESOURCE_LIMIT,
+            throw new ValueTooLargeException(
                     "A function may add at most %,d characters to a text.".formatted(MOST_ADDED_CHARACTERS));
         }
     }

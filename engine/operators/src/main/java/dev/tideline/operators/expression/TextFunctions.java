@@ -5,6 +5,7 @@ import static dev.tideline.operators.expression.InterruptibleText.indexOf;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.ValueTooLargeException;
 import dev.tideline.plan.Function;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -183,8 +184,7 @@ final class TextFunctions {
             return "";
         }
         if (times > LONGEST_GENERATED / text.length()) {
-            throw new SqlException(
-                    SqlState.RESOURCE_LIMIT,
+            throw new ValueTooLargeException(
                     "Repeated or padded text may have at most " + LONGEST_GENERATED + " characters");
         }
         return text.repeat((int) times);

@@ -3,7 +3,7 @@ package dev.tideline.operators.group;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Sink;
-import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.spill.SpillableTable;
@@ -11,6 +11,7 @@ import dev.tideline.operators.state.Room;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -104,7 +105,7 @@ final class GroupTable implements SpillableTable {
                 keep(test, onlyKeys ? groups.keys(chosen, count) : groups.compared(chosen, count), chosen));
     }
 
-    /** Sends the keys of those of the given groups that meet the condition now. An error leaves its group undecided. */
+    /** Sends the keys of those of the given groups that meet the condition now. An error in a value leaves its group undecided. */
     void sendPassingAmong(int[] groupOfRow, int count) {
         int open = listOpen(groupOfRow, count);
         sendPassing(touched, open);
@@ -152,19 +153,15 @@ final class GroupTable implements SpillableTable {
         if (count == 0) {
             return;
         }
-        int passed;
-        try {
-            passed = keepPassing(chosen, count);
-        } catch (SqlException _) {
+        Optional<Integer> passed = Tentative.value(() -> keepPassing(chosen, count));
+        if (passed.isPresent()) {
+            mark(chosen, passed.get(), SENT_EARLY);
+            send(groups.keys(chosen, passed.get()));
+        } else if (count > 1) {
             // Halve until the failing groups stand alone. They stay open, and are tried again when their values move.
-            if (count > 1) {
-                sendPassing(Arrays.copyOfRange(chosen, 0, count / 2), count / 2);
-                sendPassing(Arrays.copyOfRange(chosen, count / 2, count), count - count / 2);
-            }
-            return;
+            sendPassing(Arrays.copyOfRange(chosen, 0, count / 2), count / 2);
+            sendPassing(Arrays.copyOfRange(chosen, count / 2, count), count - count / 2);
         }
-        mark(chosen, passed, SENT_EARLY);
-        send(groups.keys(chosen, passed));
     }
 
     /** Narrows {@code chosen} to the groups that meet the condition and have not left yet. */

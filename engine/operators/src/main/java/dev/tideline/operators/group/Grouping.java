@@ -3,6 +3,7 @@ package dev.tideline.operators.group;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.Tentative;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.spill.SpillingTable;
 import dev.tideline.operators.state.Room;
@@ -12,6 +13,7 @@ import dev.tideline.plan.Plan;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 
 /**
  * Merges rows and partial states by key, and lets each group leave once: as soon as it is certain,
@@ -39,11 +41,11 @@ public final class Grouping {
         streamsNewKeys = atOnce && condition == null && plan.calls().isEmpty();
         streamsPassingKeys = atOnce && condition != null;
         folds = plan.unmergeable().isPresent() ? new OrderedFolds(plan, budget, this::addPartials) : null;
-        Plan.Grouped merged = folds == null ? plan : folds.rest();
+        Supplier<Groups> first = folds == null ? Groups.factory(plan) : Groups.folding(folds.rest());
         groups = new SpillingTable<>(
                 keyColumns,
-                new GroupTable(Groups.factory(merged).get(), condition, out),
-                () -> new GroupTable(Groups.factory(merged, false).get(), condition, out),
+                new GroupTable(first.get(), condition, out),
+                () -> new GroupTable((folds == null ? Groups.factory(plan, false) : first).get(), condition, out),
                 budget);
     }
 
@@ -81,11 +83,11 @@ public final class Grouping {
         }
     }
 
-    /** See {@link dev.tideline.operators.Operator#peek}. */
+    /** See {@link dev.tideline.operators.Operator#peek}. A total of only some rows may be out of range, and is then not at hand. */
     public Optional<List<Batch>> peek(int mostGroups) {
         return folds != null || groups.hasSpilled() || groups.current().size() > mostGroups
                 ? Optional.empty()
-                : Optional.of(groups.current().peek());
+                : Tentative.value(groups.current()::peek);
     }
 
     public void finish() {

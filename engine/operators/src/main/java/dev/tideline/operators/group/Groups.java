@@ -1,6 +1,7 @@
 package dev.tideline.operators.group;
 
 import dev.tideline.algebra.Aggregate;
+import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.Aggregates;
 import dev.tideline.algebra.state.Accumulator;
 import dev.tideline.columns.Batch;
@@ -51,11 +52,24 @@ final class Groups {
 
     /** @param onlyKeys whether nobody will ask which group a row is in */
     static Supplier<Groups> factory(Plan.Grouped plan, boolean onlyKeys) {
+        return factory(plan, onlyKeys, Aggregates::bind);
+    }
+
+    /** For {@link OrderedFolds}, which sorts the rows of the aggregates that were not proved. */
+    static Supplier<Groups> folding(Plan.Grouped plan) {
+        return factory(plan, false, Aggregates::bindForSortedRows);
+    }
+
+    private interface Binder {
+        Aggregate bind(AggregateFunction function, List<Type> argumentTypes, Type resultType);
+    }
+
+    private static Supplier<Groups> factory(Plan.Grouped plan, boolean onlyKeys, Binder binder) {
         List<Column> input = plan.input().columns();
         List<Type> keyTypes = types(input, plan.keys());
         List<Aggregate> aggregates = new ArrayList<>();
         for (AggregateCall call : plan.calls()) {
-            aggregates.add(Aggregates.bind(
+            aggregates.add(binder.bind(
                     call.function(),
                     types(input, call.arguments()),
                     call.result().type()));

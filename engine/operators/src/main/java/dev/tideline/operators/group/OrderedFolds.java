@@ -2,7 +2,6 @@ package dev.tideline.operators.group;
 
 import dev.tideline.algebra.Aggregate;
 import dev.tideline.algebra.AggregateFunction;
-import dev.tideline.algebra.Law;
 import dev.tideline.algebra.state.Accumulator;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
@@ -40,13 +39,11 @@ final class OrderedFolds {
         List<AggregateCall> calls = new ArrayList<>();
         for (AggregateCall call : plan.calls()) {
             if (call.function() instanceof AggregateFunction.Defined defined && !defined.isMergeable()) {
-                AggregateFunction onArrival =
-                        new AggregateFunction.Defined(defined.definition(), List.copyOf(Law.MERGEABLE), null);
-                folds.add(new Fold(plan, calls.size(), onArrival, budget));
+                folds.add(new Fold(plan, calls.size(), budget));
                 List<Integer> nulls =
                         positions(input.size() + blanks.size(), call.arguments().size());
                 call.arguments().forEach(argument -> blanks.add(input.get(argument)));
-                calls.add(new AggregateCall(onArrival, nulls, call.result()));
+                calls.add(new AggregateCall(defined, nulls, call.result()));
             } else {
                 calls.add(call);
             }
@@ -86,7 +83,7 @@ final class OrderedFolds {
         /** The state so far of the last group that the sort has reached. */
         private Batch open;
 
-        Fold(Plan.Grouped plan, int call, AggregateFunction function, MemoryBudget budget) {
+        Fold(Plan.Grouped plan, int call, MemoryBudget budget) {
             this.call = call;
             AggregateCall original = plan.calls().get(call);
             int keys = plan.keys().size();
@@ -95,8 +92,8 @@ final class OrderedFolds {
             Plan input = new Plan.RemoteSource(
                     0, columns.stream().map(plan.input().columns()::get).toList());
             AggregateCall alone =
-                    new AggregateCall(function, positions(keys, columns.size() - keys), original.result());
-            empty = Groups.factory(new Plan.Aggregate(input, positions(0, keys), List.of(alone)));
+                    new AggregateCall(original.function(), positions(keys, columns.size() - keys), original.result());
+            empty = Groups.folding(new Plan.Aggregate(input, positions(0, keys), List.of(alone)));
             List<SortKey> order = positions(0, columns.size()).stream()
                     .map(column -> new SortKey(column, false, false))
                     .toList();

@@ -2,10 +2,9 @@ package dev.tideline.operators.recursion;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.plan.Plan;
@@ -23,9 +22,6 @@ import java.util.stream.Stream;
  * #advance}, and ends it once the queue is empty and every other input of the step is complete.
  */
 public final class Fixpoint {
-    /** UNION ALL over a cycle never ends, and may need no memory to go on. */
-    public static final long MAX_DERIVED_ROWS = 20_000_000;
-
     private final Sink out;
     private final Reservation memory;
     private final Plan.Recursion recursion;
@@ -35,7 +31,6 @@ public final class Fixpoint {
     private long aheadBytes;
     private Worklist worklist;
     private Sink found;
-    private long derivedRows;
 
     public Fixpoint(Plan.Recursion recursion, MemoryBudget budget, Sink out) {
         this.out = out;
@@ -46,12 +41,12 @@ public final class Fixpoint {
 
     /** Where the seed's rows go. Only queues them. */
     public Sink seed() {
-        return new Entrance(false);
+        return new Entrance();
     }
 
     /** Where the step's rows go. Only queues them, so the step may call it during {@link #advance}. */
     public Sink derived() {
-        return new Entrance(true);
+        return new Entrance();
     }
 
     /** Says where the step reads the rows found. Call this before {@link #advance}. */
@@ -61,6 +56,8 @@ public final class Fixpoint {
 
     /** Pushes one batch of queued rows to the result and through the step. Returns false if there was none. */
     public boolean advance() {
+        // Nothing else ends a UNION ALL over a cycle, which may need no memory to go on.
+        Cancellation.checkBetweenBatches();
         Batch batch = ahead.isEmpty() ? worklist.poll() : ahead.remove();
         if (batch == null) {
             return false;
@@ -109,13 +106,6 @@ public final class Fixpoint {
         return queued;
     }
 
-    public static SqlException tooManyRows(long most) {
-        return new SqlException(
-                SqlState.RESOURCE_LIMIT,
-                "The recursion derived more than %,d rows. If the data has a cycle, use UNION rather than UNION ALL."
-                        .formatted(most));
-    }
-
     private Stream<Batch> takeQueued() {
         return Stream.generate(worklist::poll).takeWhile(Objects::nonNull);
     }
@@ -133,20 +123,10 @@ public final class Fixpoint {
     }
 
     private final class Entrance implements Sink {
-        private final boolean fromStep;
-
-        Entrance(boolean fromStep) {
-            this.fromStep = fromStep;
-        }
-
         @Override
         public void accept(Batch batch) {
             if (batch.size() == 0) {
                 return;
-            }
-            derivedRows += fromStep ? batch.size() : 0;
-            if (!recursion.distinct() && derivedRows > MAX_DERIVED_ROWS) {
-                throw tooManyRows(MAX_DERIVED_ROWS);
             }
             worklist.add(batch);
             memory.resizeTable(worklist.retainedBytes() + (ahead.isEmpty() ? 0 : aheadBytes));

@@ -2,8 +2,6 @@ package dev.tideline.operators.recursion;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.key.GroupHashTable;
@@ -66,9 +64,6 @@ sealed interface Worklist permits Worklist.NewRows, NewNumbers, Worklist.BetterR
 
     /** For USING KEY. A key is queued when its value improves, and is followed with its best value by then. */
     final class BetterRows implements Worklist {
-        /** A cycle of negative cost improves for ever. */
-        private static final long MAX_IMPROVEMENTS = 20_000_000;
-
         private static final int BYTES_PER_QUEUED_KEY = 24;
 
         private final GroupHashTable keys;
@@ -76,7 +71,6 @@ sealed interface Worklist permits Worklist.NewRows, NewNumbers, Worklist.BetterR
         private final Deque<Integer> queue = new ArrayDeque<>();
         private boolean[] queued = Room.NO_BOOLEANS;
         private int[] groups = Room.NO_INTS;
-        private long improvements;
 
         BetterRows(List<Type> types, Plan.Recursion.Best best) {
             values = new BestValues(types, best);
@@ -96,21 +90,16 @@ sealed interface Worklist permits Worklist.NewRows, NewNumbers, Worklist.BetterR
             Vector offered = values.of(batch);
             for (int row = 0; row < batch.size(); row++) {
                 if (values.offer(groups[row], offered, row) > 0) {
-                    improvements += enqueue(groups[row]) ? 1 : 0;
+                    enqueue(groups[row]);
                 }
-            }
-            if (improvements > MAX_IMPROVEMENTS) {
-                throw new SqlException(
-                        SqlState.RESOURCE_LIMIT,
-                        "The recursion improved its keys more than %,d times. Does going round a cycle make a value better?"
-                                .formatted(MAX_IMPROVEMENTS));
             }
         }
 
-        private boolean enqueue(int key) {
-            boolean isNew = !queued[key];
-            queued[key] = true;
-            return isNew && queue.add(key);
+        private void enqueue(int key) {
+            if (!queued[key]) {
+                queued[key] = true;
+                queue.add(key);
+            }
         }
 
         @Override

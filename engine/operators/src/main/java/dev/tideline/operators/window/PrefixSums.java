@@ -4,7 +4,7 @@ import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.state.Accumulator;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
-import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
@@ -38,8 +38,12 @@ final class PrefixSums {
         }
         List<Addend> addends;
         try {
-            addends = addends(call, types, gaps, rows.size());
-        } catch (SqlException | ArithmeticException _) {
+            addends = Tentative.value(() -> addends(call, types, gaps, rows.size()))
+                    .orElse(null);
+        } catch (ArithmeticException _) {
+            addends = null;
+        }
+        if (addends == null) {
             // A gap's own total is out of range, and yet each frame's may not be.
             return Optional.empty();
         }

@@ -1,7 +1,7 @@
 package dev.tideline.operators.witness;
 
 import dev.tideline.columns.Interval;
-import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.text.ValueText;
 import dev.tideline.plan.Expression.Literal;
@@ -102,10 +102,6 @@ final class LikelyValues {
     private static Stream<Object> number(Type type, BigDecimal value) {
         BigDecimal rounded =
                 type.layout() == Type.Layout.DOUBLE ? value : value.setScale(type.scale(), RoundingMode.HALF_UP);
-        try {
-            return Stream.of(ValueText.parse(type, rounded.toPlainString()));
-        } catch (SqlException _) {
-            return Stream.empty();
-        }
+        return Tentative.value(() -> ValueText.parse(type, rounded.toPlainString())).stream();
     }
 }

@@ -2,9 +2,7 @@ package dev.tideline.operators.witness;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
-import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.MemoryBudget;
-import dev.tideline.columns.MemoryShortageException;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -82,7 +80,7 @@ public final class TinyRun {
     /** A value that is too large, or SQL's classes of cardinality and data errors. A cancel or a full node ends the search. */
     private static boolean isCausedByRows(SqlException error) {
         if (error.state() == SqlState.RESOURCE_LIMIT) {
-            return !(error instanceof MemoryShortageException || error instanceof CrowdedOutException);
+            return error.isCausedByValues();
         }
         return Stream.of("21", "22").anyMatch(error.state().code()::startsWith);
     }

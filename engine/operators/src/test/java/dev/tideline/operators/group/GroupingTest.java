@@ -14,6 +14,7 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.ValueTooLargeException;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.samples.Arrivals;
@@ -197,6 +198,56 @@ class GroupingTest {
             expected.add(row);
         });
         assertThat(out.bag()).isEqualTo(RandomRows.bag(expected));
+    }
+
+    /** A moving average gains a digit with each row. Set aside and merged later, its stretches would give another number. */
+    @Example
+    void anUnprovedStateThatGrowsLongIsNeverMergedInStretches() {
+        assertThat(movingAverageUpTo(1500)).isEqualTo(1491L);
+        assertThatThrownBy(() -> movingAverageUpTo(2500)).isInstanceOf(ValueTooLargeException.class);
+        assertThatThrownBy(() -> movingAverageUpTo(10_000)).isInstanceOf(ValueTooLargeException.class);
+    }
+
+    /** The two zeros are one key, so their rows must be folded as one run. */
+    @Example
+    void anUnprovedAggregateFoldsAcrossBothZeros() {
+        List<Column> columns = List.of(new Column("k", Type.DOUBLE, true), NUMBER, NUMBER);
+        AggregateCall call = new AggregateCall(movingAverage(), List.of(2), NUMBER);
+        Grouping grouping = new Grouping(
+                new Plan.Aggregate(new Plan.RemoteSource(0, columns), List.of(0, 1), List.of(call)),
+                false,
+                budget,
+                out);
+        grouping.addRows(Batch.ofRows(
+                List.of(Type.DOUBLE, Type.BIGINT, Type.BIGINT),
+                List.of(List.of(-0.0, 1L, 2000L), List.of(-0.0, 2L, 5L), List.of(0.0, 1L, 1000L))));
+        grouping.finish();
+        assertThat(out.rows().stream().map(List::getLast)).containsExactlyInAnyOrder(1100L, 5L);
+    }
+
+    private Object movingAverageUpTo(long last) {
+        Recording result = new Recording();
+        AggregateCall call = new AggregateCall(movingAverage(), List.of(1), NUMBER);
+        Grouping grouping = new Grouping(
+                new Plan.Aggregate(RandomRows.input(PAIR), List.of(), List.of(call)), false, budget, result);
+        for (long value = 1; value <= last; value++) {
+            grouping.addRows(pairs(0L, value));
+        }
+        grouping.finish();
+        return result.rows().getFirst().getFirst();
+    }
+
+    private static AggregateFunction movingAverage() {
+        Formula first = new Formula.Variable(0);
+        Formula merge = Formula.apply(
+                Formula.Operation.ADD,
+                Formula.apply(Formula.Operation.MULTIPLY, first, new Formula.Constant("0.9")),
+                Formula.apply(Formula.Operation.MULTIPLY, new Formula.Variable(1), new Formula.Constant("0.1")));
+        return new AggregateFunction.Defined(
+                new Definition(
+                        "ema", List.of(NUMBER), List.of(NUMBER), List.of(first), List.of(merge), first, Type.BIGINT),
+                List.of(),
+                "not so");
     }
 
     @Example

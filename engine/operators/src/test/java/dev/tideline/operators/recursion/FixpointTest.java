@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.SqlException;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
@@ -68,14 +70,15 @@ class FixpointTest {
     }
 
     @Example
-    void unionAllOverACycleRunsOutOfRows() {
-        Fixpoint fixpoint = new Fixpoint(recursion(false), new MemoryBudget(1L << 20), new Recording());
+    void unionAllOverACycleGoesOnUntilItIsCancelled() {
+        AtomicLong rows = new AtomicLong();
+        Fixpoint fixpoint = new Fixpoint(
+                recursion(false), new MemoryBudget(1L << 20), Sink.of(batch -> rows.addAndGet(batch.size()), () -> {}));
         fixpoint.feed(fixpoint.derived());
         fixpoint.seed().accept(new Batch(10_000, List.of(Batches.constant(Type.BIGINT, 0L, 10_000))));
-        assertThatThrownBy(fixpoint::finish)
-                .hasMessageContaining("UNION ALL")
+        assertThatThrownBy(() -> Cancellation.run(Cancellation.when(() -> rows.get() > 50_000_000), fixpoint::finish))
                 .isInstanceOfSatisfying(
-                        SqlException.class, error -> assertThat(error.state()).isEqualTo(SqlState.RESOURCE_LIMIT));
+                        SqlException.class, error -> assertThat(error.state()).isEqualTo(SqlState.CANCELLED));
     }
 
     /** The nodes that node 0 leads to. */

@@ -48,7 +48,8 @@ record MotionCheck(List<Motion> claimed, boolean finite, boolean neverNull) {
     }
 
     private Motion motion(Call call, List<Motion> arguments) {
-        if (arguments.stream().allMatch(Motion.FIXED::equals)) {
+        // Only a USING KEY skips rows that fail, and its query fails after all if a row that it keeps is one of them.
+        if (call.function() == Function.SUCCEEDS || arguments.stream().allMatch(Motion.FIXED::equals)) {
             return Motion.FIXED;
         }
         Motion first = arguments.getFirst();

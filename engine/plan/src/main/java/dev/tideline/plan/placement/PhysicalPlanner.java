@@ -38,6 +38,9 @@ public final class PhysicalPlanner {
     /** What the filters placed so far ask of the windows beneath them. */
     final Map<Plan, RankLimit> rankLimits = new IdentityHashMap<>();
 
+    /** The last step, if an earlier run has given rows to the gateway. Should it be a LIMIT, it must go on from those. */
+    Optional<Plan> resumed = Optional.empty();
+
     final RecursionPlacement recursions = new RecursionPlacement(this);
 
     PhysicalPlanner(Snapshot snapshot, Capacity capacity, boolean allBarriers, LargeSteps large, boolean cautious) {

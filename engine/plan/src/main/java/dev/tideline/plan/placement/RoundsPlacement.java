@@ -42,7 +42,10 @@ final class RoundsPlacement {
     PhysicalNode place() {
         Plan.Recursion detached = Plans.detached(recursion);
         List<PhysicalNode> sources = new ArrayList<>(List.of(planner.place(step.input(0)), derived(step.input(1))));
-        if (readsFound(recursion.step()) && !planner.large.contains(recursion.step())) {
+        // The gateway's copy of the step works out its other inputs anew, and must get what the workers have.
+        if (readsFound(recursion.step())
+                && !planner.large.contains(recursion.step())
+                && Plans.hasOneAnswer(recursion.step())) {
             runAhead(detached).ifPresent(sources::add);
         }
         PhysicalNode rows =

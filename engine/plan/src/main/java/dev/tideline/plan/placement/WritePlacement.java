@@ -2,6 +2,7 @@ package dev.tideline.plan.placement;
 
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.plan.Plan;
 import dev.tideline.plan.estimate.Partitioning;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
@@ -36,10 +37,11 @@ final class WritePlacement {
     }
 
     PhysicalNode place(Step step, boolean gatewayHasRows) {
-        PhysicalNode input = planner.place(step);
         if (gatewayHasRows) {
-            return planner.nodes.gather(input, OutputForm.Rows.ALL, false);
+            planner.resumed = Optional.of(beneathProjections(step.plan()));
+            return planner.nodes.gather(planner.place(step), OutputForm.Rows.ALL, false);
         }
+        PhysicalNode input = planner.place(step);
         if (input.isOnGateway()) {
             return mayStreamAndThenProveLarge(input) ? planner.nodes.barrier(input) : input;
         }
@@ -52,6 +54,10 @@ final class WritePlacement {
                     .thinkingSmall(List.of(step.plan()));
         }
         return byWorkers(input, provedLarge ? Math.max(rows, rowsOfLargestStep(input)) : rows);
+    }
+
+    private static Plan beneathProjections(Plan plan) {
+        return plan instanceof Plan.Project project ? beneathProjections(project.input()) : plan;
     }
 
     /** Its first row would commit the gateway to storing them all. */

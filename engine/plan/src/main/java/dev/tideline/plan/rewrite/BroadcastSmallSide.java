@@ -1,5 +1,7 @@
 package dev.tideline.plan.rewrite;
 
+import static dev.tideline.plan.Plans.hasOneAnswer;
+
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
@@ -158,17 +160,5 @@ record BroadcastSmallSide(Estimates estimates) {
             case Plan.Recursion _ when beneath > 0 -> Double.MAX_VALUE;
             default -> beneath;
         };
-    }
-
-    /**
-     * Whether any two plans for it give the same rows, so that it may be read twice. That is more than that one plan is
-     * repeatable, since each copy is planned apart, and may settle a tie or a limit in its own way.
-     */
-    private static boolean hasOneAnswer(Plan plan) {
-        boolean chooses = plan instanceof Plan.Limit
-                || plan instanceof Plan.Sort sort && sort.limit() != Plan.Sort.ALL
-                || plan instanceof Plan.Window window && !window.isRepeatable()
-                || plan instanceof Plan.Recursion recursion && recursion.best().isPresent();
-        return !chooses && plan.inputs().stream().allMatch(BroadcastSmallSide::hasOneAnswer);
     }
 }

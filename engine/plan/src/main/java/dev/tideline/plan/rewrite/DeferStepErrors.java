@@ -1,0 +1,135 @@
+package dev.tideline.plan.rewrite;
+
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.AggregateCall;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Under USING KEY, timing decides which values are followed before a better one comes, and following one may overflow.
+ * Such an error counts only if the value is still its key's best at the end. So the step is made to skip the rows that
+ * fail, and the step as written then runs once more, over the best values alone.
+ *
+ * <p>If that succeeds, the best values were followed in full, so they are the true fixpoint, and the rows that it adds
+ * are no better than those found. It costs a second copy of the recursion, and so is kept for a query that has met an error.
+ */
+public final class DeferStepErrors {
+    private DeferStepErrors() {}
+
+    /** Takes a plan that has been rewritten already, since no column of the last step may be pruned. Empty if nothing changes. */
+    public static Optional<Plan> in(Plan plan) {
+        Plan deferring = Plans.transformUp(
+                plan,
+                step -> step instanceof Plan.Recursion recursion && suits(recursion) ? deferring(recursion) : step);
+        return Optional.of(deferring).filter(it -> !it.equals(plan)).map(Plans::unshared);
+    }
+
+    /** Whether its step computes anything. Its inputs are read several times, and so must give the same rows each time. */
+    private static boolean suits(Plan.Recursion recursion) {
+        return recursion.best().isPresent()
+                && recursion.inputs().stream().allMatch(DeferStepErrors::isRepeatable)
+                && !skipping(recursion.step(), recursion).equals(recursion.step());
+    }
+
+    /** The copies are not rewritten, so their sorts have the same columns, and settle ties alike. */
+    private static boolean isRepeatable(Plan step) {
+        boolean chooses = switch (step) {
+            case Plan.Limit limit -> Plans.width(limit) > 0 && !isSorted(limit.input());
+            case Plan.Window window -> !window.isRepeatable();
+            case Plan.Recursion inner -> inner.best().isPresent();
+            default -> false;
+        };
+        return !chooses && step.inputs().stream().allMatch(DeferStepErrors::isRepeatable);
+    }
+
+    private static boolean isSorted(Plan rows) {
+        return rows instanceof Plan.Sort || rows instanceof Plan.Project project && isSorted(project.input());
+    }
+
+    private static Plan deferring(Plan.Recursion strict) {
+        Plan lenient = new Plan.Recursion(
+                strict.id(), strict.seed(), skipping(strict.step(), strict), true, strict.columns(), strict.best());
+        Plan best = bestRows(lenient, strict);
+        Plan once = Plans.transformUp(strict.step(), step -> isFound(step, strict) ? best : step);
+        return new Plan.Union(List.of(lenient, once), strict.columns());
+    }
+
+    private static Plan skipping(Plan step, Plan.Recursion recursion) {
+        if (!readsFound(step, recursion)) {
+            return step;
+        }
+        return switch (Plans.mapInputs(step, input -> skipping(input, recursion))) {
+            case Plan.Filter(Plan input, Expression condition) -> new Plan.Filter(input, guarded(condition));
+            case Plan.Project(Plan input, List<Expression> values, List<Column> columns) ->
+                new Plan.Project(Plans.filter(input, guards(values)), values, columns);
+            // The other kinds may not look at the value, so they fail on all of a key's values or on none.
+            case Plan.Join join
+            when join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI ->
+                new Plan.Join(join.kind(), join.left(), join.right(), join.keys(), guarded(join.residual()));
+            case Plan other -> other;
+        };
+    }
+
+    private static Expression guarded(Expression condition) {
+        List<Expression> guards = guards(List.of(condition));
+        return guards.isEmpty() ? condition : Expressions.test(Function.AND, guards.getFirst(), condition);
+    }
+
+    private static List<Expression> guards(List<Expression> values) {
+        return values.stream()
+                .filter(value -> value instanceof Call)
+                .map(value -> Expressions.test(Function.SUCCEEDS, value))
+                .toList();
+    }
+
+    /** The rows that nothing replaces. As in {@link Plan.Recursion.Best}, NaN and each infinity stand apart. */
+    private static Plan bestRows(Plan found, Plan.Recursion recursion) {
+        Plan.Recursion.Best best = recursion.best().orElseThrow();
+        List<Column> columns = new ArrayList<>(recursion.columns());
+        List<Expression> values = new ArrayList<>(Expressions.references(columns));
+        List<Integer> keys = new ArrayList<>(recursion.keys());
+        Column compared = columns.get(best.column());
+        if (compared.type().layout() == Type.Layout.DOUBLE) {
+            keys.add(columns.size());
+            values.add(unlessFinite(values.get(best.column())));
+            columns.add(compared.orNull());
+        }
+        Plan groups = new Plan.Aggregate(
+                new Plan.Project(found, values, columns),
+                keys,
+                List.of(new AggregateCall(best.least() ? BuiltIn.MIN : BuiltIn.MAX, List.of(best.column()), compared)));
+        List<Integer> order =
+                new ArrayList<>(Plans.positions(0, recursion.keys().size()));
+        order.add(best.column(), keys.size());
+        return Plans.select(groups, order);
+    }
+
+    /** NULL for an ordinary number. */
+    private static Expression unlessFinite(Expression number) {
+        Type type = number.type();
+        Expression isFinite = Expressions.test(
+                Function.LESS,
+                new Call(Function.ABS, List.of(number), type),
+                new Literal(Double.POSITIVE_INFINITY, type));
+        return new Call(Function.CASE, List.of(isFinite, new Literal(null, type), number), type);
+    }
+
+    private static boolean readsFound(Plan step, Plan.Recursion recursion) {
+        return isFound(step, recursion) || step.inputs().stream().anyMatch(input -> readsFound(input, recursion));
+    }
+
+    private static boolean isFound(Plan step, Plan.Recursion recursion) {
+        return step instanceof Plan.WorkTable found && found.id() == recursion.id();
+    }
+}

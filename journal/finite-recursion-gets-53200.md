@@ -1,0 +1,15 @@
+# Finite recursions were refused as endless
+
+2027-01-05.
+
+**How it showed.** A `UNION ALL` of 1,000 rows for 25,000 steps got 53200, and the advice to look for a cycle.
+
+**Cause.** `UNION ALL` could derive 20 million rows, and `USING KEY` could improve its keys as often, in at most 10,000 rounds. The limits were higher in rounds, and
+timing decides when a recursion moves, so one query could get its answer or the error.
+
+**Fix.** The counts are gone. As in PostgreSQL, an endless recursion runs until it is cancelled or meets `statement_timeout`. On the gateway it now waits for a client that is
+behind. In rounds it gets 53200 when it can spill no more, which is while each disk still has a gigabyte free for saved data.
+
+**Tests.** `RecursionByTimingTest.aFiniteRecursionMayBeOfAnyLength` and `FixpointTest.unionAllOverACycleGoesOnUntilItIsCancelled`.
+
+**Cost.** A `UNION ALL` over a cycle, or a cycle of negative cost, no longer fails by itself within seconds.
