@@ -17,4 +17,4 @@ Each gateway keeps four times its broadcast until the query ends, and together t
 `FullNodesTest`: `broadcastsOnEveryGatewayLeaveRoomForTheirJobs`, `soDoThoseOfQueriesThatStreamAndCannotStartOver` and `aQueryThatIsCrowdedOutOfEveryWorkerLetsGoOfWhatItHolds`.
 
 ## Cost
-Large broadcast joins through one gateway take turns sooner. Waiting is by random pauses of up to 5 s, and so is not in order of arrival.
+Large broadcast joins through one gateway take turns sooner. Waiting is by random pauses of up to 5 s, and so is not in order of arrival, but a query that has waited for 6 s keeps its place (`aLargeBroadcastIsNotPassedForEver`).

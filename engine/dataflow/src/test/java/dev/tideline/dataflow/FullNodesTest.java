@@ -51,6 +51,28 @@ class FullNodesTest {
                 .allSatisfy(client -> assertThat(client.rows().size()).isEqualTo(ROWS));
     }
 
+    @Test
+    void aLargeBroadcastIsNotPassedForEver() {
+        Trial trial = trial(ROWS);
+        trial.cluster.nodes().forEach(node -> node.slowDown(10));
+        String smaller = "SELECT count(a.x + b.x) FROM t a JOIN (SELECT x FROM t WHERE x < 4500) b ON a.x / 16 = b.x";
+        List<Client> stream = new ArrayList<>();
+        IntStream.range(0, 6).forEach(_ -> stream.add(trial.start(smaller, QueryOptions.DEFAULT)));
+        trial.cluster.runUntil(() -> false, 300 * MILLISECOND);
+
+        Client large = trial.start(
+                "SELECT count(a.x + b.x) FROM t a JOIN (SELECT x FROM t WHERE x < 12500) b ON a.x / 2 = b.x",
+                QueryOptions.DEFAULT);
+        trial.cluster.runUntil(
+                () -> {
+                    stream.replaceAll(each -> each.isOver() ? trial.start(smaller, QueryOptions.DEFAULT) : each);
+                    return large.isOver();
+                },
+                30 * SECOND);
+
+        assertThat(large.rows()).containsExactly(List.of(25_000L));
+    }
+
     /** The other query stands for one that can end only when this one has let go. */
     @Test
     void aQueryThatIsCrowdedOutOfEveryWorkerLetsGoOfWhatItHolds() {

@@ -55,6 +55,29 @@ class LostSegmentTest {
     }
 
     @Test
+    void aRelayWithOnlySlowRefusersLeavesTheSplitToTheGateway() {
+        Trial trial = new Trial()
+                .table("t", 6400, 64)
+                .on(
+                        Trial.BROADCAST,
+                        33,
+                        segment -> segment.partition() == 0
+                                ? List.of(5, 6, 7)
+                                : segment.partition() < 32 ? List.of(8, 9) : List.of(24, 25));
+        IntStream.range(1, 33).forEach(trial.cluster.node(5)::cutLinkTo);
+        IntStream.of(6, 7).mapToObj(trial.cluster::node).forEach(node -> {
+            node.slowDown(1000);
+            node.loseDisk();
+        });
+
+        Client client = trial.start("SELECT count(x + 1) FROM t", NO_HEDGING);
+        trial.cluster.runUntil(client::isOver, 30 * SECOND);
+
+        assertThat(client.error()).isNull();
+        assertThat(client.rows()).containsExactly(List.of(6400L));
+    }
+
+    @Test
     void aReplicaThatRefusedOnceMayThenTakeLongerThanTheDeadline() {
         Trial trial = new Trial().table("t", 100, 1).on(Trial.BROADCAST);
         IntStream.of(1, 2, 3).forEach(node -> trial.cluster.node(node).loseSegments(_ -> true));

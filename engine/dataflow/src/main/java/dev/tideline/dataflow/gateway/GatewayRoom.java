@@ -2,7 +2,6 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.dataflow.host.Durations;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -21,14 +20,34 @@ public final class GatewayRoom {
     /** Pieces may take this part of the pool however full it is, so that what others hold never stops a query's rows. */
     private static final int PIECES_SHARES = 16;
 
+    /** Longer than any pause between a query's runs. One that has been turned back for this long keeps its place in line. */
+    private static final long LONG_WAIT = 6 * Durations.SECOND;
+
+    /** One query's broadcasts, over all its runs. */
     private static final class Holder {
+        /** Null between runs. */
+        Query run;
+
         long bytes;
-        long batchesTaken;
+        long firstAskedAt;
         long activeAt;
+        long batchesTaken;
+        boolean keepsPlace;
+        /** The most that any run has asked for. */
+        long wantedBytes;
+
+        /** What those behind it must leave free. */
+        long claimedBytes(long now) {
+            if (run != null && (!run.isCongested() || run.results().batchesTaken() != batchesTaken)) {
+                batchesTaken = run.results().batchesTaken();
+                activeAt = now;
+            }
+            return run != null && now - activeAt > IDLE ? 0 : keepsPlace ? wantedBytes : bytes;
+        }
     }
 
     private final long poolBytes;
-    private final Map<Query, Holder> holders = new LinkedHashMap<>();
+    private final LinkedHashMap<RunningQuery, Holder> holders = new LinkedHashMap<>();
 
     private final AtomicLong unmergedBytes = new AtomicLong();
 
@@ -49,30 +68,49 @@ public final class GatewayRoom {
         if (query.budget().isClosed()) {
             return true;
         }
-        Holder own = holders.computeIfAbsent(query, _ -> new Holder());
+        long now = query.nanos();
+        forgetAbsent(now);
+        Holder own = holderFor(query, now);
         own.bytes += bytes;
-        own.activeAt = query.nanos();
-        long ahead = 0;
-        for (Map.Entry<Query, Holder> other : holders.entrySet()) {
-            if (other.getKey() == query) {
-                break;
+        own.wantedBytes = Math.max(own.wantedBytes, own.bytes);
+        own.activeAt = now;
+        long ahead = holders.values().stream()
+                .takeWhile(other -> other != own)
+                .mapToLong(other -> other.claimedBytes(now))
+                .sum();
+        return Math.min(own.bytes, ahead) < poolBytes / SMALL_SHARES || ahead + own.bytes <= poolBytes / 2;
+    }
+
+    /** A run has ended. Unless that ends its query, another will follow. */
+    synchronized void release(Query query, boolean startsOver) {
+        if (!startsOver) {
+            holders.remove(query.results());
+        } else if (holders.get(query.results()) instanceof Holder own && own.run == query) {
+            own.run = null;
+            own.bytes = 0;
+            own.activeAt = query.nanos();
+        }
+    }
+
+    private Holder holderFor(Query query, long now) {
+        Holder own = holders.get(query.results());
+        if (own == null) {
+            own = new Holder();
+            own.firstAskedAt = now;
+        }
+        if (own.run != query) {
+            own.run = query;
+            own.bytes = 0;
+            if (!own.keepsPlace) {
+                holders.putLast(query.results(), own);
+                own.keepsPlace = now - own.firstAskedAt > LONG_WAIT;
             }
-            ahead += isActive(other.getKey(), other.getValue()) ? other.getValue().bytes : 0;
         }
-        return own.bytes < poolBytes / SMALL_SHARES
-                || ahead < poolBytes / SMALL_SHARES
-                || ahead + own.bytes <= poolBytes / 2;
+        return own;
     }
 
-    synchronized void release(Query query) {
-        holders.remove(query);
-    }
-
-    private static boolean isActive(Query query, Holder holder) {
-        if (!query.isCongested() || query.results().batchesTaken() != holder.batchesTaken) {
-            holder.batchesTaken = query.results().batchesTaken();
-            holder.activeAt = query.nanos();
-        }
-        return query.nanos() - holder.activeAt < IDLE;
+    /** One that does not come back has a new plan, or waits for something else, perhaps for those behind it. */
+    private void forgetAbsent(long now) {
+        holders.values().removeIf(holder -> holder.run == null && now - holder.activeAt > LONG_WAIT);
     }
 }

@@ -202,7 +202,7 @@ public final class Lookup implements Sink {
         if (!watching && !isSettled()) {
             watching = true;
             query.host().controlAfter(WATCH_INTERVAL, () -> {
-                long queryQuietNanos = query.nanosSinceProgress();
+                long queryQuietNanos = query.quietNanos();
                 // The strand goes ahead of scans, so a look first waits its turn, or on a slow node looks would starve
                 // them.
                 query.host().compute(() -> query.later(() -> watch(queryQuietNanos)));

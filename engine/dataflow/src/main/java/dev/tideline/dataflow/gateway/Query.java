@@ -39,6 +39,7 @@ public final class Query {
     /** Unwinds the operators of a query that has started over. */
     private static final class Superseded extends RuntimeException {}
 
+    private static final int MOST_STRETCH = 4;
     private static final long STANDSTILL = 250 * Durations.MILLISECOND;
     private static final long LOOK_FOR_ROOM = 2 * Durations.MILLISECOND;
 
@@ -436,8 +437,9 @@ public final class Query {
         stirredAt = host().nanos();
     }
 
-    long nanosSinceProgress() {
-        return host().nanos() - progressedAt;
+    /** For how long no more rows have seemed to be coming. Work that comes to nothing may stretch the wait, but not without end. */
+    long quietNanos() {
+        return Math.max(stillNanos(), (host().nanos() - progressedAt) / MOST_STRETCH);
     }
 
     long stillNanos() {
@@ -454,7 +456,7 @@ public final class Query {
             if (isCongested()) {
                 progressed();
             }
-            if (nanosSinceProgress() < LAST_WAIT) {
+            if (quietNanos() < LAST_WAIT) {
                 host().controlAfter(Patience.WATCH_INTERVAL, () -> decide(() -> fail(error)));
                 return;
             }
@@ -510,7 +512,7 @@ public final class Query {
             }
             List.copyOf(coordinators).forEach(StageScheduler::stop);
             budget.close();
-            gatewayRoom.release(this);
+            gatewayRoom.release(this, superseded);
             whenOver.run();
         });
     }

@@ -95,6 +95,10 @@ final class Reachability {
                 : Long.MIN_VALUE;
     }
 
+    boolean hasRefused(int split, int node) {
+        return refusedAt(split, node) != Long.MIN_VALUE;
+    }
+
     boolean refusedLately(int split, int node) {
         return refusedAt(split, node) > clock.elapsed() - ASK_AGAIN;
     }

@@ -728,7 +728,7 @@ public final class Scheduler implements StageScheduler {
             }
             if (split == overdue
                     || split.replicas().stream()
-                            .allMatch(node -> suspicion.isDown(node) || reachability.refusedLately(number, node))) {
+                            .allMatch(node -> suspicion.isDown(node) || reachability.hasRefused(number, node))) {
                 unreachable.add(split);
             }
         }
