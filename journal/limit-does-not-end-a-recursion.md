@@ -11,6 +11,10 @@ So did a LIMIT over a recursion whose rows were needed twice.
 and the kept side of the others (`RecursionLoops.stopBeneath`). Stopping the other side would make up padded rows, in which an expression might fail.
 `Repeatable` leaves unsorted a recursion that derives each row from the one before and nothing else, since those come in one order.
 
-**Test.** `SameAsPostgresTest.aLimitEndsARecursionThatHasNoOtherEnd`.
+That was not enough when the join's other side was large or late, since the counting ran on meanwhile, and its rows piled up. So a chain with no end of its own (`Recursion.isEndless`)
+rests after 1,000 rows, and at each doubling, until the stages have used what they have. It is never moved into rounds, which a LIMIT cannot stop through a join, and
+`BroadcastSmallSide` does not read it twice, which made an anti join wait for its end. Resting only while a pass ran did not work: early passes start at a standstill.
 
-**Cost.** None. A recursion must still end by itself beneath a sort, a window or an aggregate, and beneath a LIMIT that is read twice if it branches or joins.
+**Tests.** `SameAsPostgresTest.aLimitEndsARecursionThatHasNoOtherEnd` and `SpreadRecursionTest.aLimitEndsCountingAboveAJoinWhoseOtherSideIsLate`.
+
+**Cost.** The rests. Above a join the LIMIT takes any rows that qualify, and not the first that were derived. A recursion must still end by itself beneath a sort, a window or an aggregate, and beneath a LIMIT that is read twice if it branches or joins.

@@ -20,6 +20,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recursions whose edges stay on the workers. More seeds: {@code -DrecursionSeeds=N}. */
 class SpreadRecursionTest {
@@ -91,6 +92,24 @@ class SpreadRecursionTest {
 
         assertThat(client.isFinal()).isTrue();
         assertThat(client.rows()).hasSize(500).isSubsetOf(GRAPH.answer(FORWARD).keySet());
+    }
+
+    /** While the edges are late, the counting must not run on until it has too many rows. */
+    @ParameterizedTest
+    @ValueSource(strings = {"NOT EXISTS (SELECT 1 FROM edges WHERE src = n)", "n > (SELECT max(src) FROM edges)"})
+    void aLimitEndsCountingAboveAJoinWhoseOtherSideIsLate(String condition) {
+        String sql =
+                "WITH RECURSIVE r(n) AS (SELECT CAST(1 AS BIGINT) UNION ALL SELECT n + 1 FROM r) SELECT n FROM r WHERE %s LIMIT 3"
+                        .formatted(condition);
+        Snapshot snapshot = GRAPH.dataset.place(_ -> List.of(1, 2, 3));
+        SimulatedCluster cluster =
+                new SimulatedCluster(1, 5, GRAPH.dataset, snapshot, sizes(100_000), Network.RELIABLE);
+        cluster.nodes().subList(1, 4).forEach(node -> node.pause(10 * SECOND));
+        Client client = GraphRuns.start(cluster, snapshot, sql, QueryOptions.DEFAULT);
+
+        assertThat(cluster.runUntil(client::isOver, 60 * SECOND)).isTrue();
+        assertThat(client.error()).isNull();
+        assertThat(client.rows()).hasSize(3);
     }
 
     /** Each recursion keeps looking at its waves, and those looks must not crowd out the scans that it waits for. */

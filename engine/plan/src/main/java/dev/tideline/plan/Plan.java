@@ -282,6 +282,15 @@ public sealed interface Plan {
             return List.of(seed, step);
         }
 
+        /** Whether it is one chain in which every row derives another, as in counting with no WHERE. Only a LIMIT or a repeat ends it. */
+        public boolean isEndless() {
+            Plan source = step;
+            while (source instanceof Project project) {
+                source = project.input();
+            }
+            return source instanceof WorkTable && Plans.hasAtMostOneRow(seed);
+        }
+
         /** The columns that tell found rows apart: all but the one whose best value is wanted. */
         public List<Integer> keys() {
             return IntStream.range(0, columns.size())

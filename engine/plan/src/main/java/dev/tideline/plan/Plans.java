@@ -123,14 +123,15 @@ public final class Plans {
 
     /**
      * Whether any two plans for it give the same rows, so that it may be read twice. That is more than that one plan is
-     * repeatable, since each copy is planned apart, and may settle a tie or a limit in its own way.
+     * repeatable, since each copy is planned apart, and may settle a tie or a limit in its own way. An endless
+     * recursion gives as many rows as it has time for.
      */
     public static boolean hasOneAnswer(Plan plan) {
         // Rows without columns are all alike, so it does not matter which are taken.
         boolean chooses = plan instanceof Plan.Limit && width(plan) > 0
                 || plan instanceof Plan.Sort sort && sort.limit() != Plan.Sort.ALL
                 || plan instanceof Plan.Window window && !window.isRepeatable()
-                || plan instanceof Plan.Recursion recursion && recursion.best().isPresent();
+                || plan instanceof Plan.Recursion recursion && (recursion.best().isPresent() || recursion.isEndless());
         return !chooses && plan.inputs().stream().allMatch(Plans::hasOneAnswer);
     }
 

@@ -17,6 +17,9 @@ final class GatewayLoop {
     /** Lookups are cheaper in bulk, so this many batches may come round before any is sent. */
     private static final int MOST_TURNS_BEFORE_LOOKUP = 256;
 
+    /** A recursion with no end of its own gives the workers time to catch up after this many rows, and at each doubling. */
+    private static final int ROWS_BEFORE_REST = 1000;
+
     final int id;
     final Fixpoint fixpoint;
     final List<Lookup> lookups = new ArrayList<>();
@@ -29,17 +32,28 @@ final class GatewayLoop {
     /** Null while it is not being turned. */
     private Runnable whenSettled;
 
+    private final boolean endless;
+    private long rowsGiven;
+    private long nextRest = ROWS_BEFORE_REST;
+    private boolean resting;
     private boolean paused;
     private boolean stopped;
     private int openInputs;
     private boolean scheduled;
 
-    GatewayLoop(Query query, Plan.Recursion recursion, Sink out) {
+    GatewayLoop(Query query, Plan.Recursion recursion, boolean endless, Sink out) {
         this.query = query;
         this.id = recursion.id();
         this.foundMemory = query.budget().child();
         this.stepMemory = query.budget().child();
-        this.fixpoint = new Fixpoint(recursion, foundMemory, out);
+        this.endless = endless;
+        Sink counting = Sink.of(
+                batch -> {
+                    rowsGiven += batch.size();
+                    out.accept(batch);
+                },
+                out::finish);
+        this.fixpoint = new Fixpoint(recursion, foundMemory, counting);
     }
 
     /** The check runs whenever the loop may have grown. */
@@ -99,7 +113,7 @@ final class GatewayLoop {
 
     private void advance() {
         scheduled = false;
-        if (whenSettled == null) {
+        if (whenSettled == null || !stopped && rests()) {
             return;
         }
         boolean advanced = turn();
@@ -114,6 +128,19 @@ final class GatewayLoop {
             whenSettled = null;
             then.run();
         }
+    }
+
+    /** Only a LIMIT can end it. While that waits for a join's other side, the loop would run on to its own limit. */
+    private boolean rests() {
+        if (endless && !resting && rowsGiven >= nextRest) {
+            resting = true;
+            query.whenStagesAreIdle(() -> {
+                resting = false;
+                nextRest = 2 * rowsGiven;
+                schedule();
+            });
+        }
+        return resting;
     }
 
     private boolean turn() {

@@ -101,7 +101,9 @@ final class RecursionLoops {
     }
 
     private GatewayLoop newLoop(PhysicalNode node, Sink out) {
-        GatewayLoop loop = new GatewayLoop(query, (Plan.Recursion) ((Operation.OfStep) node.operation()).step(), out);
+        boolean endless = node.origin().step().orElse(null) instanceof Plan.Recursion whole && whole.isEndless();
+        GatewayLoop loop =
+                new GatewayLoop(query, (Plan.Recursion) ((Operation.OfStep) node.operation()).step(), endless, out);
         for (Plan recursion : node.origin().thoughtSmall()) {
             loop.watchSize(() -> checkSize(loop, (Plan.Recursion) recursion));
             // A table that doubles beside the pieces that are arriving can fill a small node before the next check.

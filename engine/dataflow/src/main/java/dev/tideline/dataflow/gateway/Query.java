@@ -55,6 +55,7 @@ public final class Query {
     private final RunningQuery results;
     private final Queue<Runnable> fallbacks = new ConcurrentLinkedQueue<>();
     private final List<Stage> newStages = new ArrayList<>();
+    private final List<Stage> stages = new ArrayList<>();
     private final List<StageScheduler> coordinators = new ArrayList<>();
     private final AtomicLong unmergedBytes = new AtomicLong();
     private final FailedHolders failedHolders = new FailedHolders(this);
@@ -106,7 +107,10 @@ public final class Query {
     public void start(Runnable wiring) {
         later(() -> {
             List<Stage> added = wire(wiring);
-            decide(() -> added.forEach(Stage::start));
+            decide(() -> {
+                stages.addAll(added);
+                added.forEach(Stage::start);
+            });
         });
     }
 
@@ -150,6 +154,17 @@ public final class Query {
     /** Runs something on the control thread after a random part of this time, even though the query is over. */
     public void afterPause(long mostNanos, Runnable task) {
         host().controlAfter(Math.floorMod(host().random(), mostNanos), task);
+    }
+
+    /** Like {@link #later}, once the stages have done all that they can with the rows that they have. */
+    public void whenStagesAreIdle(Runnable event) {
+        decide(() -> {
+            if (stages.stream().anyMatch(Stage::hasWork)) {
+                host().controlAfter(LOOK_FOR_ROOM, () -> whenStagesAreIdle(event));
+            } else {
+                later(event);
+            }
+        });
     }
 
     /** Like {@link #later}, once the client has caught up. */

@@ -117,6 +117,11 @@ public final class Stage {
         return !running.isEmpty();
     }
 
+    /** Whether a pass is under way, or will start without any more input. */
+    boolean hasWork() {
+        return isRunning() || !driven && !allLaunched && hasNews(Set.of());
+    }
+
     boolean isFinished() {
         return allLaunched && running.isEmpty();
     }

@@ -30,7 +30,10 @@ final class RecursionPlacement {
 
     PhysicalNode place(Plan.Recursion recursion, Step step) {
         // A series needs no memory, and its readers like it in order.
-        boolean canMove = !recursion.columns().isEmpty() && (recursion.distinct() || readsTable(recursion));
+        // An endless one stays where a LIMIT can stop it.
+        boolean canMove = !recursion.columns().isEmpty()
+                && !recursion.isEndless()
+                && (recursion.distinct() || readsTable(recursion));
         if (canMove && planner.large.contains(recursion)) {
             return new RoundsPlacement(planner, step).place();
         }

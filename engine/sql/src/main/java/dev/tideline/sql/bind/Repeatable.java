@@ -52,6 +52,8 @@ final class Repeatable {
      */
     private static boolean isSequence(Plan plan) {
         return beneathRowByRow(plan) instanceof Plan.Recursion recursion
+                // Any other may move to the workers.
+                && (!recursion.distinct() || recursion.isEndless())
                 && Plans.hasAtMostOneRow(recursion.seed())
                 && beneathRowByRow(recursion.step()) instanceof Plan.WorkTable;
     }
