@@ -16,7 +16,9 @@ An independent review found these. Each is now answered as in PostgreSQL, or ref
 | `USING` on a `REAL` and an integer | They were compared as `REAL`s. | answered |
 | a double column in an `IN` list | It made `BIGINT` constants inexact. | answered |
 | a lateral series up to the largest integer | The value after the last overflowed. | answered |
+| a timestamp column beside a quoted date in an `IN` list | It decided how the text was read. | answered |
+| `SELECT TRIM()` | It was an internal error. | 42601 |
 
-**Test.** `sql/rare-functions.sql` and `rareFormsThatWouldBeWrongAreRefused` in `ValuesTest`, and the written cases of `SameAsPostgresTest`.
+**Test.** `sql/rare-functions.sql` and `rareFormsThatWouldBeWrongAreRefused` in `ValuesTest`, and `sql/rare-forms.sql` and `sql/unsupported.sql` in `SameAsPostgresTest`.
 
 **Cost.** None.

@@ -94,7 +94,7 @@ class SpreadRecursionTest {
         assertThat(client.rows()).hasSize(500).isSubsetOf(GRAPH.answer(FORWARD).keySet());
     }
 
-    /** While the edges are late, the counting must not run on until it has too many rows. */
+    /** While the edges are late, the counting must not run on and pile up rows. */
     @ParameterizedTest
     @ValueSource(strings = {"NOT EXISTS (SELECT 1 FROM edges WHERE src = n)", "n > (SELECT max(src) FROM edges)"})
     void aLimitEndsCountingAboveAJoinWhoseOtherSideIsLate(String condition) {
@@ -107,9 +107,11 @@ class SpreadRecursionTest {
         cluster.nodes().subList(1, 4).forEach(node -> node.pause(10 * SECOND));
         Client client = GraphRuns.start(cluster, snapshot, sql, QueryOptions.DEFAULT);
 
+        cluster.runUntil(client::isOver, 9 * SECOND);
+        assertThat(cluster.node(0).reservedBytes()).isLessThan(1 << 20);
         assertThat(cluster.runUntil(client::isOver, 60 * SECOND)).isTrue();
         assertThat(client.error()).isNull();
-        assertThat(client.rows()).hasSize(3);
+        assertThat(client.rows()).hasSize(3).allMatch(row -> (long) row.getFirst() < 10_000);
     }
 
     /** Each recursion keeps looking at its waves, and those looks must not crowd out the scans that it waits for. */
