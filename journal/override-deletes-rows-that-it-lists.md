@@ -11,6 +11,12 @@ run since the copy. Within seconds the merged files were deleted as lost writes,
 `Rollbacks` first gives every unknown file a second name in `storage/set-aside/`, from which nothing is deleted, and says so in the log. That holds with or
 without the override. A file whose id is used again by the new history is set aside too, where it used to be overwritten.
 
-**Test.** `LastCopiesTest.mergedFilesAreKeptWhenTheCatalogGoesBackToTheirParts`.
+`Salvage` then gets the rows back. Compaction keeps rows in order, and the same rows encode to the same bytes. So it cuts a kept file where the listed segments' row
+counts say, encodes each piece, and stores it if the checksum is the listed one. That needs no new format, and cannot put wrong rows in a table.
+
+**What it cannot do.** Tiling reorders rows, so the parts of a tiled file do not come back. Nor does a segment in which something unusual stood behind a NULL text. Their
+rows stay in the kept files, but their table cannot be read, and there is no command to load such a file.
+
+**Test.** `LastCopiesTest.whenTheCatalogGoesBackMergedFilesAreKeptAndTheirPartsMadeAgain`.
 
 **Cost.** After an override, the files of lost writes take room until the operator deletes that folder.

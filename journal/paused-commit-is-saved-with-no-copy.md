@@ -15,7 +15,7 @@ lost copies anew, and repeats the commit. Upkeep simply does its work again. A t
 The withdrawal is `SetRevision` with revision 2 or later, which no earlier build logged. So old logs replay as before, and the rule holds after an upgrade even
 while some nodes are down. Until those have started, a commit cannot say that it has asked again, so it copies its files to nodes that have not restarted.
 
-**Test.** `PausedCommitterTest`, for commits, merges and moves.
+**Test.** `PausedCommitterTest`, for commits, merges and moves; and `PausedCommitTest`, which tells the story above on real processes.
 
 **Cost.** Every start logs one command, and a node serves only once that is saved: it now waits while the catalog takes no writes. `Upload` and
 `CommitTransaction` each have a new component. A commit that spans any node's restart reads all its files once more.

@@ -125,11 +125,11 @@ public final class Node {
         catalog.recordHeap(Runtime.getRuntime().maxMemory());
         catalog.awaitReady(state -> {
             provenance.check(state);
-            folder.markAsOwn();
-            folder.watch(storage::findMissingFiles, () -> Runtime.getRuntime().halt(1));
             // Writers choose among the nodes that are up, so both are known before this one is.
             catalog.recordStart();
             catalog.nameRack(options.rack());
+            folder.markAsOwn();
+            folder.watch(storage::findMissingFiles, () -> Runtime.getRuntime().halt(1));
         });
         try {
             storage.reconcile();

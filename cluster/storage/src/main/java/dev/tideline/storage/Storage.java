@@ -26,6 +26,7 @@ import dev.tideline.storage.upkeep.Mover;
 import dev.tideline.storage.upkeep.Preloader;
 import dev.tideline.storage.upkeep.Reconciler;
 import dev.tideline.storage.upkeep.Rollbacks;
+import dev.tideline.storage.upkeep.Salvage;
 import dev.tideline.storage.upkeep.Scrubber;
 import dev.tideline.storage.upkeep.SpareCapacity;
 import dev.tideline.storage.upkeep.Survey;
@@ -106,6 +107,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("pins", pins::pollIfWanted);
         background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));
+        background.everyBeat(
+                "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory)::search));
         background.everyBeat("tiler", whenServing(tiler::tend));
     }
 

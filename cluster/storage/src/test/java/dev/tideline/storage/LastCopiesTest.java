@@ -1,6 +1,7 @@
 package dev.tideline.storage;
 
 import static dev.tideline.storage.StorageCluster.await;
+import static dev.tideline.storage.StorageCluster.ids;
 import static dev.tideline.storage.StorageCluster.letBeatsPass;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,7 +63,7 @@ class LastCopiesTest {
     }
 
     @Test
-    void mergedFilesAreKeptWhenTheCatalogGoesBackToTheirParts() {
+    void whenTheCatalogGoesBackMergedFilesAreKeptAndTheirPartsMadeAgain() {
         cluster = new StorageCluster(directory, NODES.size());
         Table table = cluster.create("t", 2);
         cluster.catalog.interceptor =
@@ -71,6 +72,7 @@ class LastCopiesTest {
             cluster.insert(write, table, write * 100, write * 100 + 100);
         }
         CatalogState beforeMerging = cluster.catalog.state();
+        cluster.insert(0, table, 300, 400);
         cluster.catalog.interceptor = (_, _) -> null;
         await("the parts are merged", () -> cluster.content("t").segmentCount() == 2);
         cluster.awaitSettled();
@@ -89,6 +91,9 @@ class LastCopiesTest {
                 .allSatisfy(file -> assertThat(
                                 file.getParent().resolveSibling("set-aside").resolve(file.getFileName()))
                         .exists());
+        cluster.awaitSettled();
+        cluster.awaitSwept();
+        assertThat(cluster.read("t")).isEqualTo(ids(0, 300));
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.tideline.columns.segment.NotReadException;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.segment.SegmentUnavailableException;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -16,6 +17,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -153,6 +155,19 @@ public final class SegmentStore implements SegmentSource {
         }
     }
 
+    public List<ReplicaFile> setAsideFiles() {
+        File[] files = setAsideFolder().toFile().listFiles();
+        return files == null
+                ? List.of()
+                : Stream.of(files)
+                        .flatMap(file -> named(file.toPath()).stream())
+                        .toList();
+    }
+
+    public SegmentReader openSetAside(ReplicaFile file) {
+        return SegmentReader.open(file.path(), file.checksum(), new ChunkCache(0), () -> {});
+    }
+
     public Path setAsideFolder() {
         return directory.resolveSibling("set-aside");
     }
@@ -240,10 +255,14 @@ public final class SegmentStore implements SegmentSource {
     }
 
     private void discover(Path file) {
+        named(file).ifPresent(copy -> copies.put(copy.segment(), copy));
+    }
+
+    private static Optional<ReplicaFile> named(Path file) {
         Matcher name = FILE_NAME.matcher(file.getFileName().toString());
-        if (name.matches()) {
-            long id = Long.parseUnsignedLong(name.group(1), 16);
-            copies.put(id, new ReplicaFile(id, Long.parseUnsignedLong(name.group(2), 16), 0, file));
-        }
+        return name.matches()
+                ? Optional.of(new ReplicaFile(
+                        Long.parseUnsignedLong(name.group(1), 16), Long.parseUnsignedLong(name.group(2), 16), 0, file))
+                : Optional.empty();
     }
 }

@@ -39,7 +39,11 @@ public final class Confirmation {
         }
         try {
             inquiries.values().forEach(inquiry -> inquiry.askFrom(0));
-            inquiries.values().forEach(inquiry -> await(CompletableFuture.anyOf(inquiry.ended, inquiry.late)));
+            var allEnded = CompletableFuture.allOf(
+                    inquiries.values().stream().map(inquiry -> inquiry.ended).toArray(CompletableFuture[]::new));
+            while (inquiries.values().stream().anyMatch(Inquiry::isWorthWaitingFor)) {
+                await(allEnded.copy().completeOnTimeout(null, POLL_MILLIS, TimeUnit.MILLISECONDS));
+            }
             List<Segment> confirmed = new ArrayList<>();
             for (Segment segment : segments) {
                 // A slow node is worth waiting for only if there is no other to copy from.
@@ -80,11 +84,11 @@ public final class Confirmation {
     private static final class Inquiry {
         final Set<Long> sound = ConcurrentHashMap.newKeySet();
         final CompletableFuture<Void> ended = new CompletableFuture<>();
-        final CompletableFuture<Void> late = new CompletableFuture<>();
         private final int node;
         private final Replicas replicas;
         private final List<Segment> held = new ArrayList<>();
         private long heldBytes;
+        private volatile long askedAtNanos;
 
         Inquiry(int node, Replicas replicas) {
             this.node = node;
@@ -102,12 +106,9 @@ public final class Confirmation {
                 return;
             }
             List<Segment> batch = batchFrom(first);
-            CompletableFuture<Set<Long>> answer = replicas.confirm(node, batch);
-            answer.copy().orTimeout(patienceMillis(), TimeUnit.MILLISECONDS).exceptionally(_ -> {
-                late.complete(null);
-                return null;
-            });
-            answer.thenAccept(ids -> {
+            askedAtNanos = System.nanoTime();
+            replicas.confirm(node, batch)
+                    .thenAccept(ids -> {
                         sound.addAll(ids);
                         askFrom(first + batch.size());
                     })
@@ -115,6 +116,11 @@ public final class Confirmation {
                         ended.complete(null);
                         return null;
                     });
+        }
+
+        boolean isWorthWaitingFor() {
+            return !ended.isDone()
+                    && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - askedAtNanos) < patienceMillis();
         }
 
         private List<Segment> batchFrom(int first) {

@@ -158,6 +158,9 @@ final class ReplicationRun {
      * only slow of late, comes before another copy in a rack that has its share.
      */
     private void findTargets(File file) {
+        if (apart(file, expectedHolders(file)).size() >= file.cargo.wanted()) {
+            return;
+        }
         IntPredicate good = node -> peers.isGoodTarget(node) && !isTroubled(node);
         IntPredicate up = node -> peers.isUp(node) && failures(node) == 0;
         if (file.waitsForRacks()) {
