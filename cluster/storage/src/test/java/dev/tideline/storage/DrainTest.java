@@ -67,6 +67,8 @@ class DrainTest {
         cluster.catalog.interceptor =
                 (_, command) -> command instanceof Command.MergeSegments ? new Outcome.NotSaved("it fails") : null;
         cluster.insert(0, table, 2000, 4000);
+        // Until the table is at rest no merge is planned, and its segments would simply move.
+        letBeatsPass(25);
         drain();
         await(
                 "the node is drained",

@@ -20,12 +20,13 @@ class RepeatedTextsTest {
     @Test
     void aDictionaryIsNotCopiedForEachBatchThatUsesIt() {
         EncodedSegment part = part(texts(2200, 1000), 30_000, row -> row % 2200);
-        assertMergesInLittleMemory(part, part);
+        assertMergeAllocatesAtMost(14, part, part);
     }
 
     @Test
     void oneLongTextAmongManyShortOnesIsNotCopiedForEachRow() {
-        assertMergesInLittleMemory(part(texts(50_000, 40), 50_000, row -> row), part(texts(1, 20_000), 10_000, _ -> 0));
+        assertMergeAllocatesAtMost(
+                40, part(texts(50_000, 40), 50_000, row -> row), part(texts(1, 20_000), 10_000, _ -> 0));
     }
 
     private static Vector texts(int count, int length) {
@@ -41,7 +42,7 @@ class RepeatedTextsTest {
         return SegmentWriter.encode(TYPES, List.of(new Batch(rows, List.of(column))));
     }
 
-    private static void assertMergesInLittleMemory(EncodedSegment... parts) {
+    private static void assertMergeAllocatesAtMost(int timesStoredSize, EncodedSegment... parts) {
         List<Batch> batches = new ArrayList<>();
         long stored = 0;
         for (EncodedSegment part : parts) {
@@ -53,7 +54,7 @@ class RepeatedTextsTest {
         EncodedSegment merged = SegmentWriter.encode(TYPES, batches);
         long allocated = thread.getCurrentThreadAllocatedBytes() - before;
 
-        assertThat(allocated).isLessThan(40 * stored);
+        assertThat(allocated).isLessThan(timesStoredSize * stored);
         assertThat(values(SegmentReader.of(merged.bytes(), merged.checksum()).readAll()))
                 .isEqualTo(values(batches));
     }
