@@ -12,7 +12,8 @@ round of the last 30 s, between the usual ones and 5 to 8 s (`ElectionTimeout`).
 so two of its fields are set by reflection. While a majority is slow, a leader is found slow only if it is far slower still. And the shortest reign doubles,
 up to 160 s, with each change in the last five minutes that took the lead from a live node.
 
-**Test.** `BusyVotersTest`, in which every voter answers 1.7 s late.
+**Test.** `BusyVotersTest`, in which every voter answers 1.7 s late, and `ReignsTest`. Nine nodes under clients and crashes, on four cores beside twelve busy loops,
+reached only term 7 in eight minutes, and refused no write for want of a leader.
 
 **Cost.** About eight pings a second from each voter. For 30 s after overload, a leader that dies is replaced more slowly. The first moments of a sudden overload
 may still cost one election.

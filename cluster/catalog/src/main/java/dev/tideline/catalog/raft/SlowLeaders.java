@@ -25,9 +25,6 @@ public final class SlowLeaders {
     private static final int SLOWER_BY = 5;
     private static final int COMPLAINTS = 2;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration SHORTEST_REIGN = Duration.ofSeconds(5);
-    private static final Duration CHANGES_REMEMBERED = Duration.ofMinutes(5);
-    private static final int MOST_DOUBLINGS = 5;
 
     /** A majority that takes longer to answer is overloaded, and its leader is only the busiest of them. */
     private static final long OVERLOADED_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -36,11 +33,7 @@ public final class SlowLeaders {
     private final Voter voter;
     private final Liveness liveness;
     private final Map<Integer, Deque<Long>> roundTrips = new HashMap<>();
-
-    /** When the lead lately left a node that was up. */
-    private final Deque<Long> changes = new ArrayDeque<>();
-
-    private int lastLeader = -1;
+    private final Reigns reigns = new Reigns();
     private long settledNanos = System.nanoTime();
 
     public SlowLeaders(int self, Voter voter, Liveness liveness) {
@@ -54,7 +47,7 @@ public final class SlowLeaders {
         if (!(voter.run() instanceof RaftRun run) || !run.fence.hasCaughtUp()) {
             return;
         }
-        noteChanges();
+        reigns.note(liveness.lastLeader(), liveness::isUp, System.nanoTime());
         if (run.leads()) {
             yieldIfAsked(run);
             return;
@@ -87,26 +80,12 @@ public final class SlowLeaders {
         return Math.max(SLOW_NANOS, SLOWER_BY * usualNanos);
     }
 
-    private void noteChanges() {
-        int leader = liveness.lastLeader();
-        if (leader != lastLeader && liveness.isUp(lastLeader)) {
-            changes.add(System.nanoTime());
-        }
-        lastLeader = leader;
-        changes.removeIf(nanos -> System.nanoTime() - nanos > CHANGES_REMEMBERED.toNanos());
-    }
-
-    /** If one leader after another is found slow, it is the work that makes them so, and each change only adds to it. */
-    private long shortestReignNanos() {
-        return SHORTEST_REIGN.toNanos() << Math.clamp(changes.size() - 1, 0, MOST_DOUBLINGS);
-    }
-
     private void yieldIfAsked(RaftRun run) throws IOException {
         run.complaints.values().removeIf(nanos -> System.nanoTime() - nanos > COMPLAINT_LIFE.toNanos());
         List<Integer> complainers = run.complaints.keySet().stream()
                 .filter(run.groups().getFirst()::containsKey)
                 .toList();
-        if (complainers.size() >= COMPLAINTS && System.nanoTime() - settledNanos > shortestReignNanos()) {
+        if (complainers.size() >= COMPLAINTS && System.nanoTime() - settledNanos > reigns.shortest().toNanos()) {
             int heir = complainers.stream()
                     .min(Comparator.comparing(node -> run.appenders.get(node).uselessFor()))
                     .orElseThrow();
