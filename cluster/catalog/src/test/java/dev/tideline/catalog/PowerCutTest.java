@@ -89,15 +89,17 @@ class PowerCutTest {
         try (var cluster = new CatalogCluster(directory, 5).startAll();
                 var recording = new Recording()) {
             cluster.stopAll();
-            Path newest = LogFiles.of(cluster.disk(0)).getLast();
+            Path log = LogFiles.of(cluster.disk(0)).getLast().getParent();
             recording.enable("jdk.FileForce").withoutThreshold().withoutStackTrace();
             recording.start();
             cluster.start(0);
             await(() -> cluster.node(0).whyNotReady().contains("is waiting for voters"));
             recording.dump(directory.resolve("syncs.jfr"));
             assertThat(RecordingFile.readAllEvents(directory.resolve("syncs.jfr")))
-                    .extracting(sync -> sync.getString("path"))
-                    .contains(newest.toString());
+                    .extracting(sync -> Path.of(String.valueOf(sync.getString("path"))))
+                    .as("a log file, or the draft of one whose last entry was half written")
+                    .anyMatch(path -> log.equals(path.getParent())
+                            && path.getFileName().toString().matches("log_.*|draft"));
         }
     }
 

@@ -236,25 +236,31 @@ class RestartTest {
         try (var cluster = new CatalogCluster(directory, 6)) {
             cluster.replaceVoterAfter = Duration.ofSeconds(3);
             cluster.startAll();
+            List<Integer> before = cluster.node(5).read().voters();
             int leader = cluster.leader(5);
-            int[] others = votersBut(leader);
+            List<Integer> others =
+                    before.stream().filter(voter -> voter != leader).toList();
+            int paused = others.get(0);
+            int second = others.get(1);
+            int witness = others.get(2);
+
+            cluster.isolate(paused);
             var halfWay = new CompletableFuture<Void>();
             ReplicatedCatalog leading = cluster.node(leader);
             leading.onChange(() -> {
-                if (leading.local().voters().size() != 5 && !halfWay.isDone()) {
-                    cluster.isolate(leader, others[1]);
-                    cluster.join(others[0], others[2], others[3], 5);
+                if (!leading.local().voters().equals(before) && !halfWay.isDone()) {
+                    cluster.heal();
+                    cluster.isolate(leader, second);
                     halfWay.complete(null);
                 }
             });
-            cluster.isolate(others[0]);
             halfWay.get();
-            cluster.stop(leader, others[1]);
+            cluster.stop(leader, second);
 
             // The change that is half made is committed by the next leader at the latest.
-            await(() -> !cluster.node(5).local().voters().equals(List.of(0, 1, 2, 3, 4)));
-            cluster.node(5).read(Duration.ofSeconds(60));
-            cluster.create(5, "with two down");
+            await(() -> !cluster.node(witness).local().voters().equals(before));
+            cluster.node(witness).read(Duration.ofSeconds(60));
+            cluster.create(witness, "with two down");
         }
     }
 

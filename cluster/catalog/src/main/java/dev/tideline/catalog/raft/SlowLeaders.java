@@ -85,7 +85,8 @@ public final class SlowLeaders {
         List<Integer> complainers = run.complaints.keySet().stream()
                 .filter(run.groups().getFirst()::containsKey)
                 .toList();
-        if (complainers.size() >= COMPLAINTS && System.nanoTime() - settledNanos > reigns.shortest().toNanos()) {
+        if (complainers.size() >= COMPLAINTS
+                && System.nanoTime() - settledNanos > reigns.shortest().toNanos()) {
             int heir = complainers.stream()
                     .min(Comparator.comparing(node -> run.appenders.get(node).uselessFor()))
                     .orElseThrow();
