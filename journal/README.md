@@ -239,6 +239,10 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 
 ### Limits on statements
 - [max of a long text halted nodes](text-aggregates-halt-a-node.md): each group of a batch got a copy before any check.
+- [Nested stars halted a node](nested-stars-halt-a-node.md): nothing bounded a query's columns.
+- [Patterns for times stalled every node](time-patterns-stall-every-node.md): their length had no bound.
+- [Parsing could not be stopped](parsing-cannot-be-stopped.md): long numbers, words, lists and brackets took the square of their length.
+- [Deep statements outgrew a node's memory](deep-statements-outgrow-node-memory.md): each session kept the 8 MB of stack that one had touched.
 
 ### Statements that never ended
 - [A node's first query could freeze it](first-query-freezes-gateway.md): two threads initialised a circle of classes from both ends.

@@ -1,6 +1,7 @@
 package dev.tideline.columns;
 
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Lets long loops notice that their result is no longer wanted. Whoever starts a piece of work says when it should stop,
@@ -59,6 +60,12 @@ public final class Cancellation {
     /** Runs a part of some work that must come to its end once it has begun. */
     public static <T, X extends Throwable> T withoutStopping(ScopedValue.CallableOp<T, X> part) throws X {
         return ScopedValue.where(CURRENT, UNSTOPPABLE).call(part);
+    }
+
+    /** Work that another thread does while this one waits, and that stops when this one's would. */
+    static <T> Supplier<T> handedOver(Supplier<T> work) {
+        Cancellation own = CURRENT.orElse(UNSTOPPABLE);
+        return own == UNSTOPPABLE ? work : () -> call(own.signal, work::get);
     }
 
     /** Some records {@link #check} in their accessors, and a record pattern wraps whatever an accessor throws. */

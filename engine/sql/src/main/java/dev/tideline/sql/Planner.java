@@ -2,6 +2,7 @@ package dev.tideline.sql;
 
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -86,34 +87,43 @@ public final class Planner {
     }
 
     public Plan plan(Statement.Query query, Context context) {
-        return plan(query, context, new Parameters(query, context.parameters()));
+        return DeepStack.call(() -> plan(query, context, new Parameters(query, context.parameters())));
     }
 
     /** Gives all of the table's columns, in order and of their own types. NOT NULL is left to the writer. */
     public Plan plan(Statement.Insert insert, Context context) {
-        return plan(insert, context, new Parameters(insert.source(), context.parameters()));
+        return DeepStack.call(() -> plan(insert, context, new Parameters(insert.source(), context.parameters())));
     }
 
     /** Ignores the parameters' values. Their list may be short. */
     public Description describe(Statement.Query query, Context context) {
-        Parameters parameters = Parameters.withoutValues(query, context.parameters());
-        List<Column> columns = plan(query, context, parameters).columns();
-        return new Description(parameters.types(), columns);
+        return DeepStack.call(() -> {
+            Parameters parameters = Parameters.withoutValues(query, context.parameters());
+            List<Column> columns = plan(query, context, parameters).columns();
+            return new Description(parameters.types(), columns);
+        });
     }
 
     public Description describe(Statement.Insert insert, Context context) {
-        Parameters parameters = Parameters.withoutValues(insert.source(), context.parameters());
-        plan(insert, context, parameters);
-        return new Description(parameters.types(), List.of());
+        return DeepStack.call(() -> {
+            Parameters parameters = Parameters.withoutValues(insert.source(), context.parameters());
+            plan(insert, context, parameters);
+            return new Description(parameters.types(), List.of());
+        });
     }
 
     /** The columns of the table that the statement makes. */
     public List<Column> columns(Statement.CreateTableAs create, Context context) {
         Statement.Query query = create.query();
-        return DeclaredScales.columns(plan(query, context, new Parameters(query, context.parameters()), true));
+        return DeepStack.call(
+                () -> DeclaredScales.columns(plan(query, context, new Parameters(query, context.parameters()), true)));
     }
 
     public ViewDescription describe(Statement.CreateView view, Context context) {
+        return DeepStack.call(() -> describeView(view, context));
+    }
+
+    private ViewDescription describeView(Statement.CreateView view, Context context) {
         Binding binding = binding(context, new Parameters(view.query(), List.of()));
         List<Column> columns = new ArrayList<>(guarded(
                         view.query(),
@@ -213,8 +223,6 @@ public final class Planner {
             throw query.lines()
                     .get(Math.min(located.line(), query.lines().size()) - 1)
                     .place(located.error());
-        } catch (StackOverflowError _) {
-            throw tooDeep();
         }
     }
 
@@ -230,9 +238,5 @@ public final class Planner {
             reads = countReads(input, reads);
         }
         return reads;
-    }
-
-    static SqlException tooDeep() {
-        return new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply");
     }
 }

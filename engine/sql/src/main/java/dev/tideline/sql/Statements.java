@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.Statement.AboutUsers;
@@ -55,6 +56,10 @@ public final class Statements {
 
     /** Parses one statement, which may end in a semicolon. */
     public static Statement parse(String text) {
+        return DeepStack.call(() -> read(text));
+    }
+
+    private static Statement read(String text) {
         List<Token> all = Lexer.tokens(text);
         while (all.size() > 1 && all.get(all.size() - 2).is(";")) {
             all.remove(all.size() - 2);
@@ -66,8 +71,6 @@ public final class Statements {
                 throw tokens.peek().syntaxError();
             }
             return statement;
-        } catch (StackOverflowError _) {
-            throw Planner.tooDeep();
         } catch (SqlException failure) {
             if (failure.state() == SqlState.NOT_SUPPORTED) {
                 throw (tokens.atEnd() ? tokens.peek(-1) : tokens.peek()).place(failure);
@@ -168,6 +171,9 @@ public final class Statements {
         } else {
             analyze = tokens.accept("analyze");
             tokens.accept("verbose");
+        }
+        if (tokens.sees("explain")) {
+            throw tokens.peek().syntaxError();
         }
         Statement subject = statement();
         boolean stores = subject instanceof Statement.Insert || subject instanceof Statement.CreateTableAs;

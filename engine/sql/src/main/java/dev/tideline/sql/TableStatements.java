@@ -44,6 +44,7 @@ final class TableStatements {
             tokens.expect("as");
             return new Statement.CreateTableAs(name, ifNotExists, key, partitions, QueryParser.parse(tokens));
         }
+        ColumnLists.checkWidth(columns);
         ColumnLists.positions(columns.stream().map(Column::name).toList(), columns, name);
         return new Statement.CreateTable(
                 name, ifNotExists, columns, ColumnLists.positions(key, columns, name), partitions);

@@ -39,6 +39,20 @@ class PlannerTest {
     private static final Planner.Context CONTEXT = new Planner.Context(
             name -> Optional.of(TABLE).filter(_ -> name.equals("t")), List.of(), Instant.parse("2026-03-01T10:00:00Z"));
 
+    @Test
+    void aTableFromBeforeTheLimitOnColumnsCanStillBeRead() {
+        List<Column> columns = IntStream.range(0, 3000)
+                .mapToObj(n -> new Column("c" + n, Type.INTEGER, true))
+                .toList();
+        Planner.Context context = new Planner.Context(
+                _ -> Optional.of(new Table(1, "wide", columns, List.of(), 1)), List.of(), Instant.EPOCH);
+        assertThat(PLANNER.plan((Statement.Query) Statements.parse("SELECT * FROM wide"), context)
+                        .columns())
+                .hasSize(3000);
+        assertThatThrownBy(() -> PLANNER.plan((Statement.Query) Statements.parse("SELECT *, * FROM wide"), context))
+                .hasMessageContaining("columns");
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
             5 < i                                          ; i > 5

@@ -8,7 +8,9 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -100,6 +102,22 @@ class StatementsTest {
         assertThatThrownBy(() -> Statements.parse("SELECT 'two\nlines'::text || a FROM t WHERE a THEN 1"))
                 .hasMessageContaining("\"then\"")
                 .hasFieldOrPropertyWithValue("position", 46);
+    }
+
+    /** Each of these took minutes. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void absurdNumbersNamesColumnsAndBracketsAreRefusedAtOnce() {
+        Map.of(
+                        "SELECT " + "9".repeat(2_000_000), "more than 38 digits",
+                        "SELECT " + "join ".repeat(480) + "x".repeat(1_000_000), "A name may have",
+                        "SELECT " + ("join " + "x".repeat(9000) + " join on ").repeat(120), "",
+                        "CREATE TABLE t (" + "c int, ".repeat(200_000) + "c int)", "1,600 columns",
+                        "SELECT " + "(".repeat(300_000) + "1" + ")".repeat(300_000), "too deeply",
+                        "EXPLAIN ".repeat(200_000) + "SELECT 1", "syntax error")
+                .forEach((statement, message) -> assertThatThrownBy(() -> Statements.parse(statement))
+                        .isInstanceOf(SqlException.class)
+                        .hasMessageContaining(message));
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.tideline.server.gateway;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -174,14 +175,14 @@ public final class Gateway implements Database {
             caller.interruption().check();
             return queries.certify(each, view, caller);
         };
-        List<String> hints = Hints.of(plan, certifier);
+        List<String> hints = DeepStack.call(() -> Hints.of(plan, certifier));
         List<String> witnesses = explain.witness() ? witnesses(certifier.apply(plan)) : List.of();
         List<String> lines = explain.analyze()
                 ? analyze(queries.measure(request.text(), plan, view, caller), hints, explain.json())
-                : lines(
+                : DeepStack.call(() -> lines(
                         queries.explain(certifier.apply(plan), target, hints, view, caller),
                         Optional.empty(),
-                        explain.json());
+                        explain.json()));
         return Rows.of(
                 PLAN_COLUMNS,
                 Stream.concat(lines.stream(), witnesses.stream()).map(List::of).toList());

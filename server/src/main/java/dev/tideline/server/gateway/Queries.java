@@ -1,5 +1,7 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.columns.DeepStack;
+import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.MemoryAdmission;
@@ -96,12 +98,16 @@ final class Queries {
     }
 
     private Certificate certify(Plan plan, StatementSnapshot view, Caller caller, boolean measured) {
-        Plan rewritten = Rewriter.rewrite(filledIn(plan, view, caller), view.taken());
-        PlanSize.check(rewritten);
-        return Certifier.certify(
-                measured ? Plans.unshared(rewritten) : rewritten,
-                view.taken(),
-                caller.settings().allBarriers());
+        Plan filled = filledIn(plan, view, caller);
+        Snapshot snapshot = view.taken();
+        return DeepStack.call(() -> {
+            Plan rewritten = Rewriter.rewrite(filled, snapshot);
+            PlanSize.check(rewritten);
+            return Certifier.certify(
+                    measured ? Plans.unshared(rewritten) : rewritten,
+                    snapshot,
+                    caller.settings().allBarriers());
+        });
     }
 
     private Execution start(

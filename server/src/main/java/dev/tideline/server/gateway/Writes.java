@@ -229,6 +229,7 @@ final class Writes {
         if (name.contains(".")) {
             throw SqlException.notSupported("A table outside the schema public, or with a dot in its name,");
         }
+        ColumnLists.checkWidth(columns);
         int nodes = (int)
                 catalog.local().members().stream().filter(Member::isActive).count();
         int spread = KEYLESS_PARTITIONS_PER_NODE * nodes;

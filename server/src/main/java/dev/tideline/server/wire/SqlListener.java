@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -41,7 +42,9 @@ public final class SqlListener implements AutoCloseable {
     private static final int MAX_SESSIONS = 1000;
     private static final int HANDSHAKE_MILLIS = 30_000;
     private static final int STARTING_MILLIS = 1000;
-    private static final long STACK_BYTES = 8 << 20;
+
+    /** A session keeps the pages that it has touched. Deep statements borrow a {@link DeepStack}. */
+    private static final long STACK_BYTES = 512 << 10;
 
     private final ServerSocket listener = new ServerSocket();
     private final Optional<ClientTls> tls;

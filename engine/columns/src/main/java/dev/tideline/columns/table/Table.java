@@ -19,6 +19,9 @@ import java.util.List;
 public record Table(long id, String name, List<Column> columns, List<Integer> partitionKey, int partitions) {
     public static final int MOST_PARTITIONS = 65536;
 
+    /** As in PostgreSQL. Tables that earlier builds made may have more. */
+    public static final int MOST_COLUMNS = 1600;
+
     /**
      * A column that a scan may ask for after the real ones. It tells each stored row from every other, on whichever
      * replica it is read. It has no statistics.

@@ -67,7 +67,7 @@ public final class Codec<T> {
             value = (T) read(in);
         } catch (StackOverflowError _) {
             // The limit on depth is not enough: how many levels fit a stack depends on what has been compiled so far.
-            throw new MalformedException("Values are nested too deeply");
+            throw new TooDeepException("Values are nested too deeply");
         }
         if (in.remaining() > 0) {
             throw new MalformedException(in.remaining() + " bytes are left over");

@@ -176,7 +176,7 @@ public final class WireReader {
     /** Brackets a nested value, so that hostile bytes cannot exhaust the stack. */
     void descend() {
         if (++depth > MAX_DEPTH) {
-            throw new MalformedException("Values are nested more than " + MAX_DEPTH + " deep");
+            throw new TooDeepException("Values are nested more than " + MAX_DEPTH + " deep");
         }
     }
 

@@ -4,6 +4,7 @@ import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.wire.TooDeepException;
 import dev.tideline.columns.wire.UnknownTagException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +30,7 @@ public final class Errors {
                     "A node has too old a build for this query. Try again once all are upgraded. "
                             + unknown.getMessage() + ".");
         }
-        if (failure instanceof StackOverflowError) {
+        if (failure instanceof StackOverflowError || failure instanceof TooDeepException) {
             return new SqlException(
                     SqlState.RESOURCE_LIMIT, "The statement, or a pattern in it, is nested too deeply.");
         }

@@ -15,8 +15,10 @@ import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.JoinConditionType;
@@ -236,7 +238,8 @@ final class FromBinder {
         Names both = leftNames.plus(right.names());
         List<Field> columns = new ArrayList<>(
                 Result.of(joined.relation(), shared, joined.values()).fields());
-        both.columns().stream().filter(field -> !shared.contains(field.name())).forEach(columns::add);
+        Set<String> hidden = new HashSet<>(shared);
+        both.columns().stream().filter(field -> !hidden.contains(field.name())).forEach(columns::add);
         return new Source(joined.relation(), new Names(columns, both.tables()));
     }
 

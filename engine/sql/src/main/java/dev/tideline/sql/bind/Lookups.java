@@ -1,6 +1,7 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.algebra.AggregateFunction.Defined;
+import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Table;
@@ -17,6 +18,9 @@ import org.apache.calcite.sql.SqlNode;
 public final class Lookups {
     public record View(SqlNode query, List<String> columns) {}
 
+    /** As in PostgreSQL. */
+    private static final int MOST_OUTPUTS = 1664;
+
     private final Function<String, Optional<Table>> tables;
     private final Function<String, Optional<View>> views;
     private final Function<String, Optional<Defined>> aggregates;
@@ -27,6 +31,7 @@ public final class Lookups {
     private final Set<String> relationsNamed = new TreeSet<>();
     private final Set<String> aggregatesNamed = new TreeSet<>();
     private int openViews;
+    private int mostOutputs = MOST_OUTPUTS;
 
     public Lookups(
             Function<String, Optional<Table>> tables,
@@ -39,14 +44,34 @@ public final class Lookups {
 
     public Table table(String name) {
         note(relationsNamed, name);
-        return tables.apply(name)
+        Table table = ask(tables, name)
                 .orElseThrow(
                         () -> new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+        if (table.columns().size() > Table.MOST_COLUMNS) {
+            // An earlier build made it, and it must stay readable.
+            mostOutputs = Math.clamp(
+                    table.columns().size() + MOST_OUTPUTS - Table.MOST_COLUMNS, mostOutputs, Short.MAX_VALUE);
+        }
+        return table;
+    }
+
+    /** Stars multiply, so this is asked as a select list grows. */
+    void checkOutputs(int count) {
+        if (count > mostOutputs) {
+            throw new SqlException(
+                    SqlState.RESOURCE_LIMIT, "A query may have at most %,d columns.".formatted(mostOutputs));
+        }
+    }
+
+    /** The first question may read the catalog. */
+    private static <T> Optional<T> ask(Function<String, Optional<T>> catalog, String name) {
+        DeepStack.requireRoom();
+        return catalog.apply(name);
     }
 
     /** The rows of the view that a place in the text names, if it names one. A view sees no name from around that place. */
     Optional<Result> view(SqlNode place, String name, Binding binding) {
-        return viewAt.computeIfAbsent(place, _ -> views.apply(name)).map(view -> {
+        return viewAt.computeIfAbsent(place, _ -> ask(views, name)).map(view -> {
             note(relationsNamed, name);
             openViews++;
             Result result = QueryBinder.bind(Scope.top(binding, view.query()), view.query())
@@ -58,7 +83,7 @@ public final class Lookups {
     }
 
     Optional<Defined> aggregate(String name) {
-        Optional<Defined> found = aggregates.apply(name);
+        Optional<Defined> found = ask(aggregates, name);
         found.ifPresent(_ -> note(aggregatesNamed, name));
         return found;
     }

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ record Names(List<Field> columns, Map<String, List<Field>> tables) {
     }
 
     static Optional<Field> find(List<Field> fields, String name) {
+        Cancellation.check();
         Field found = null;
         for (Field field : fields) {
             if (field.name().equals(name)) {

@@ -147,6 +147,7 @@ final class SelectBinder {
                 SqlNode expression = node.getKind() == SqlKind.AS ? ((SqlCall) node).operand(0) : node;
                 items.add(new Item(OutputNames.of(node), expression, null));
             }
+            scope.binding().lookups().checkOutputs(items.size());
         }
         return items;
     }

@@ -34,6 +34,7 @@ final class ValuesBinder {
                 throw Syntax.syntaxError("VALUES lists must all be the same length");
             }
         }
+        binding.lookups().checkOutputs(rows.getFirst().size());
         List<List<Expression>> columns = new ArrayList<>();
         for (int index : Plans.positions(0, rows.getFirst().size())) {
             List<TypedExpression> terms =

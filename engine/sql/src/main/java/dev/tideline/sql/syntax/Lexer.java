@@ -15,7 +15,18 @@ public final class Lexer {
     /** A short statement is never interrupted here, so that however short the timeout, it can be reset. */
     private static final int MANY_TOKENS = 1000;
 
+    private static final int MANY_CHARACTERS = 20_000;
+
+    /** Converting a number takes the square of its length. No double needs half as many digits to be written out. */
+    private static final int LONGEST_NUMBER = 2500;
+
+    private static final int LONGEST_NAME = 10_000;
+
+    /** As in PostgreSQL's parser. */
+    private static final int DEEPEST_BRACKETS = 10_000;
+
     private final String text;
+    private int depth;
     private int at;
 
     private Lexer(String text) {
@@ -27,13 +38,28 @@ public final class Lexer {
         Lexer lexer = new Lexer(text);
         List<Token> tokens = new ArrayList<>();
         do {
-            if (tokens.size() > MANY_TOKENS) {
+            if (tokens.size() > MANY_TOKENS || text.length() > MANY_CHARACTERS) {
                 Cancellation.check();
             }
             lexer.skipSpace();
-            tokens.add(lexer.next());
+            tokens.add(lexer.bounded(lexer.next()));
         } while (tokens.getLast().kind() != Kind.END);
         return tokens;
+    }
+
+    private Token bounded(Token token) {
+        depth = Math.max(0, depth + (token.is("(") ? 1 : token.is(")") ? -1 : 0));
+        if (depth > DEEPEST_BRACKETS) {
+            throw new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply");
+        }
+        if (token.kind() == Kind.NUMBER && token.text().length() > LONGEST_NUMBER) {
+            throw token.place(SqlException.notSupported("A decimal of more than 38 digits"));
+        }
+        if (token.kind() != Kind.STRING && token.text().length() > LONGEST_NAME) {
+            throw token.place(new SqlException(
+                    SqlState.RESOURCE_LIMIT, "A name may have at most %,d characters.".formatted(LONGEST_NAME)));
+        }
+        return token;
     }
 
     private Token next() {
@@ -106,15 +132,15 @@ public final class Lexer {
     }
 
     private void skipComment() {
-        int depth = 0;
+        int open = 0;
         do {
             if (at >= text.length()) {
                 throw unterminated("comment");
             }
             int change = text.startsWith("/*", at) ? 1 : text.startsWith("*/", at) ? -1 : 0;
-            depth += change;
+            open += change;
             at += change == 0 ? 1 : 2;
-        } while (depth > 0);
+        } while (open > 0);
     }
 
     private String quoted(char quote, boolean escapes) {

@@ -25,7 +25,7 @@ public final class RareForms {
             new Form("An alias for USING", "using \\( [^()]*\\) as"),
             new Form(
                     "A join inside a join, without parentheses,",
-                    "join(?:(?! on | using ).){1,200} join .* (on|using) .* (on|using)"),
+                    "join(?:(?! on | using ).){1,200} join(?>.*? (on|using) )(?>.*? (on|using)(?= ))"),
             new Form("WINDOW without FROM", "(0|') window \\w+ as"),
             new Form("A GROUPS frame", "groups (0|current)"),
             new Form("EXCLUDE", "exclude no others"),
@@ -57,6 +57,7 @@ public final class RareForms {
             new Form("Two-phase commit", "\\^ (commit|rollback) prepared"));
 
     private static final int MOST_TOKENS = 500;
+    private static final int LONGEST_KEYWORD = 20;
 
     private RareForms() {}
 
@@ -74,7 +75,7 @@ public final class RareForms {
 
     private static String shape(Token token) {
         return switch (token.kind()) {
-            case WORD, SYMBOL -> token.text();
+            case WORD, SYMBOL -> token.text().substring(0, Math.min(token.text().length(), LONGEST_KEYWORD));
             case QUOTED -> "\"";
             case STRING -> "'";
             case NUMBER -> "0";

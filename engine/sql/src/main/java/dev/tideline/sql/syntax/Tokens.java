@@ -1,5 +1,6 @@
 package dev.tideline.sql.syntax;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.sql.syntax.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,8 +8,12 @@ import java.util.function.Supplier;
 
 /** A position in a statement's tokens. */
 public final class Tokens {
+    /** Looking ahead from every bracket can take the square of the length. A short statement is never interrupted. */
+    private static final int LOOKS_PER_CHECK = 1 << 16;
+
     private final List<Token> tokens;
     private int at;
+    private int looks;
 
     public Tokens(String text) {
         this(Lexer.tokens(text));
@@ -24,6 +29,9 @@ public final class Tokens {
     }
 
     public Token peek(int ahead) {
+        if (++looks % LOOKS_PER_CHECK == 0) {
+            Cancellation.check();
+        }
         return tokens.get(Math.clamp(at + ahead, 0, tokens.size() - 1));
     }
 

@@ -18,20 +18,22 @@ final class HostileQueries {
             CASE WHEN @ IN (x, x + 1, x + 2) THEN x END; ((@, x) < (x, 3))::int; (@ BETWEEN SYMMETRIC x AND 9)::int
             (SELECT @); (SELECT max(@) FROM small); (EXISTS (SELECT FROM small s WHERE s.x = @))::int
             (x IN (SELECT @ FROM small))::int; (x > ALL (SELECT @ FROM small))::int; length((@)::text)
-            round(@, 2); mod(@, 7); log(2, @ + 2); extract(day FROM DATE '2026-01-01' + (@)::int); CAST(@ AS bigint)""");
+            round(@, 2); mod(@, 7); log(2, @ + 2); extract(day FROM DATE '2026-01-01' + (@)::int); CAST(@ AS bigint)
+            power(1.0001, @); sqrt(@ + 0.5); power(@ + 0.5, 8)""");
 
     private static final List<String> TEXT_FORMS = forms("""
             repeat(@, 40); repeat(@, 2); lpad(@, 60000, 'ab'); rpad(@, 65000, 'é'); replace(@, 'a', repeat('a', 300))
             regexp_replace(@, '.', '\\&\\&\\&\\&', 'g'); regexp_replace(@, '', repeat('a', 999), 'g'); regexp_replace(@, '(a*)', repeat('\\1', 9000))
             (@ || repeat('a', 65000)); concat(@, repeat('a', 65000), x); concat_ws(@, 'a', 'a', 'a', 'a'); reverse(@); upper(@); initcap(@)
             translate(@, repeat('b', 65000), 'c'); ltrim(@, repeat('b', 65000) || 'a'); split_part(@, 'a', -1); overlay(@ PLACING 'a' FROM 2)
-            to_char(now(), @); nullif(@, 'a'); (SELECT string_agg(@, 'a') FROM small); right(@, -1); md5(@)""");
+            to_char(now(), @); nullif(@, 'a'); (SELECT string_agg(@, 'a') FROM small); right(@, -1); md5(@)
+            to_char(TIMESTAMP '2026-01-05' + x * INTERVAL '1 day', repeat('Day', 6000) || @); substring(@ FROM '(.*|a)(b|.*)*c?')""");
 
     private static final List<String> SEARCHES = forms("""
             length(@) > 0; strpos(@, repeat('a', 60000) || 'b' || repeat('a', 5000)) > 0; @ LIKE '%' || repeat('a_', 30000) || 'b%'
             @ LIKE '%' || repeat('a', 9) || 'b' || repeat('a', 60000) || '%'; @ ILIKE repeat('%a', 30000) || 'b'; @ ~ '(a|aa){0,900}b'
             (@)::numeric > 0; (@)::float8 > 0; (@)::interval > '1 day'; (@)::date > '2026-01-01'; 'a' ~ @; 'a' LIKE @
-            to_timestamp('2026', @) IS NULL; replace(@, repeat('a', 60000) || 'b', '') = ''""");
+            to_timestamp('2026', @) IS NULL; to_date(@, repeat('-', 19000)) IS NULL; replace(@, repeat('a', 60000) || 'b', '') = ''""");
 
     private static final List<String> PATTERN_FORMS = forms("""
             (@){1000}; (@){30}; (?:@){2,}; (@){0,255}; (@)*; (@)?; (@|@); @@; (@)\\w; [[:alpha:]]@; [\u0001-\uFFFD]@; \u1C80@; @{9}; [@; (?:@""");
@@ -43,7 +45,7 @@ final class HostileQueries {
             SELECT max(x) AS x FROM @ a GROUP BY CUBE (x, x + 1, x + 2); SELECT count(DISTINCT x) + count(DISTINCT x + 1) AS x FROM @ a GROUP BY x
             SELECT median(x) AS x FROM @ a GROUP BY x; SELECT sum(x) OVER (ORDER BY x) AS x FROM @ a; SELECT x FROM @ a ORDER BY x LIMIT 500
             SELECT x FROM @ a WHERE x = 1 AND x > 0 OR x = 2 AND x < 9; SELECT a.x FROM @ a LEFT JOIN small b ON a.x < b.x
-            SELECT a.x FROM @ a, generate_series(1, 1000000) g; SELECT x FROM @ a WHERE random() < 0.9""");
+            SELECT a.x FROM @ a, generate_series(1, 1000000) g; SELECT x FROM @ a WHERE random() < 0.9; SELECT *,*,*,*,*,*,*,*,*,* FROM @ a""");
 
     private final Random random;
 
@@ -87,7 +89,7 @@ final class HostileQueries {
     }
 
     private String wide() {
-        return switch (random.nextInt(10)) {
+        return switch (random.nextInt(14)) {
             case 0 -> "SELECT max(CASE %s END) FROM numbers".formatted(several(" ", "WHEN x * 3 = # THEN x + #"));
             case 1 -> "SELECT count(*) FROM small t " + several(" ", "JOIN small t# ON t#.x = t.x");
             case 2 -> "SELECT count(*) FROM " + several(", ", "(VALUES (1), (#)) t#");
@@ -108,6 +110,14 @@ final class HostileQueries {
             case 7 ->
                 "SELECT 1e%d, round(x, %1$d), %s FROM small".formatted(size(2_000_000_000), several("", "999999"));
             case 8 -> "SELECT %s FROM small".formatted(several(", ", "count(DISTINCT x + #)"));
+            case 9 ->
+                "SELECT " + pick(List.of("9", "x", "join ")).repeat(size(400_000)) + " " + "x".repeat(size(1_000_000));
+            case 10 -> "CREATE TABLE wide (%s, c0 int)".formatted(several(", ", "c# int"));
+            case 11 -> "EXPLAIN ".repeat(size(200_000)) + "SELECT 1";
+            case 12 -> {
+                int depth = size(300_000);
+                yield "SELECT " + "(".repeat(depth) + several(" + ", "#") + ")".repeat(depth);
+            }
             default ->
                 "SELECT 1 "
                         + pick(List.of("+-", "(", "$a", "/*", "::int", " IS NULL", "||1"))

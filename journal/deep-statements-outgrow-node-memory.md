@@ -1,0 +1,14 @@
+# Deep statements outgrew a node's memory
+
+2027-01-05
+
+**How it showed.** 170 idle sessions that had each sent `EXPLAIN EXPLAIN ...` made a node of 1 GB hold 2 GB.
+
+**Cause.** A session's thread had a stack of 8 MB, and a thread keeps every page that it has touched.
+
+**Fix.** A session has 512 KB. Parsing, binding, rewriting or explaining that overflows it is done again on a thread with 8 MB, which then ends (`DeepStack`). A node runs four of those at once.
+A small stack alone would have refused statements that worked, and views make the depth unknown until a statement is bound. `EXPLAIN EXPLAIN` is a syntax error.
+
+**Test.** `AbsurdStatementsTest.sessionsDoNotKeepTheStacksOfDeepStatements`, and `deepStatementsAreAnswered` for what must go on working.
+
+**Cost.** The start of a deep statement's planning is done twice, and it may wait for other deep ones. A thousand sessions can still touch 500 MB together.
