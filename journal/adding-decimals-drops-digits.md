@@ -9,6 +9,8 @@
 **Fix.** A sum keeps the larger scale, and fails with 22003 only if its value does not fit. Only an operand that is written as a product of quotients or averages may give up digits, down to 18.
 A product that needs no more than 18 digits after the point, such as an amount times a count, is exact too.
 
+A first version made `1000000 - p` overflow where a subquery had made `p` as a product of two averages, with 36 digits after the point. Such a product now has 22.
+
 **Test.** `sql/decimal-sums.sql`, in `ValuesTest`.
 
 **Cost.** A sum or such a product with 18 digits after the point now overflows at 10^20, not 10^22, and sooner if it has more.

@@ -6,4 +6,4 @@ SELECT count(*) FROM (SELECT avg(late) FROM parcels UNION SELECT 1 / 3.0 UNION S
 SELECT count(*) FROM (SELECT avg(late) AS r FROM parcels) a JOIN (SELECT sum(late)::numeric / count(*) AS r FROM parcels) b USING (r)
 SELECT n % 7, avg(n * n) = sum(n * n)::numeric / count(*), avg(n / 100.0) = sum(n / 100.0) / count(*) FROM generate_series(1, 45) n GROUP BY 1
 -- Constants that make a quotient tiny also give it further digits.
-SELECT round(1e-20 / 3 * 1e30), round(late / 3e15 * 1e25), round(charge / 7e20 * 1e30), round(1e-15 / charge * 1e25), 9223372036854775807 / 1e13 > lost FROM parcels
+SELECT round(1e-20 / 3 * 1e28), round(late / 3e15 * 1e23), round(charge / 7e20 * 1e28), round(1e-15 / charge * 1e22), 9223372036854775807 / 1e13 > lost FROM parcels

@@ -31,6 +31,11 @@ final class ParserLimits {
     private static final Set<String> COSTLY = Set.of("between", "like", "ilike", "similar", "[");
     private static final Set<String> ENDS_CHAIN = Set.of(",", "when", "select", "join");
 
+    /** Queries side by side are a chain too. Each is one level deeper than the next, and no stack holds this many. */
+    private static final int MOST_SET_OPERATORS = 15_000;
+
+    private static final Set<String> SET_OPERATORS = Set.of("union", "intersect", "except");
+
     private static final int MOST_NODES_PER_CHARACTER = 2;
     private static final int MOST_FURTHER_NODES = 200_000;
 
@@ -38,6 +43,7 @@ final class ParserLimits {
     private static final class Chain {
         long tokens;
         long costlyOperators;
+        int setOperators;
     }
 
     private ParserLimits() {}
@@ -56,7 +62,10 @@ final class ParserLimits {
                 enclosing.push(chain);
                 chain = new Chain();
             } else if (ENDS_CHAIN.contains(word)) {
-                chain = new Chain();
+                chain.tokens = 0;
+                chain.costlyOperators = 0;
+            } else if (SET_OPERATORS.contains(word) && ++chain.setOperators > MOST_SET_OPERATORS) {
+                throw new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply");
             } else {
                 chain = word.equals(")") && !enclosing.isEmpty() ? enclosing.pop() : chain;
                 chain.tokens++;

@@ -109,12 +109,20 @@ class StatementsTest {
     @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void absurdNumbersNamesColumnsAndBracketsAreRefusedAtOnce() {
         Map.of(
-                        "SELECT " + "9".repeat(2_000_000), "more than 38 digits",
-                        "SELECT " + "join ".repeat(480) + "x".repeat(1_000_000), "A name may have",
-                        "SELECT " + ("join " + "x".repeat(9000) + " join on ").repeat(120), "",
-                        "CREATE TABLE t (" + "c int, ".repeat(200_000) + "c int)", "1,600 columns",
-                        "SELECT " + "(".repeat(300_000) + "1" + ")".repeat(300_000), "too deeply",
-                        "EXPLAIN ".repeat(200_000) + "SELECT 1", "syntax error")
+                        "SELECT " + "9".repeat(2_000_000),
+                        "more than 38 digits",
+                        "SELECT " + "join ".repeat(480) + "x".repeat(1_000_000),
+                        "A name may have",
+                        "SELECT " + ("join " + "x".repeat(9000) + " join on ").repeat(120),
+                        "",
+                        "CREATE TABLE t (" + "c int, ".repeat(200_000) + "c int)",
+                        "1,600 columns",
+                        "SELECT " + "(".repeat(300_000) + "1" + ")".repeat(300_000),
+                        "too deeply",
+                        "SELECT 1" + " UNION SELECT 1".repeat(400_000),
+                        "too deeply",
+                        "EXPLAIN ".repeat(200_000) + "SELECT 1",
+                        "syntax error")
                 .forEach((statement, message) -> assertThatThrownBy(() -> Statements.parse(statement))
                         .isInstanceOf(SqlException.class)
                         .hasMessageContaining(message));

@@ -30,7 +30,9 @@ final class TimeReader {
         for (int at = 0; at < pattern.length(); at = part.end()) {
             String field =
                     part.region(at, pattern.length()).lookingAt() ? part.group().toUpperCase(Locale.ROOT) : null;
-            if (field == null || fields.contains(field)) {
+            boolean secondMonth =
+                    "MM".equals(field) && fields.contains("MON") || "MON".equals(field) && fields.contains("MM");
+            if (field == null || fields.contains(field) || secondMonth) {
                 throw SqlException.notSupported("The pattern \"" + pattern.substring(at) + "\" for reading a time");
             }
             if (FIELDS.contains(field)) {

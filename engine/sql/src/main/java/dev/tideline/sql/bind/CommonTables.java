@@ -28,7 +28,7 @@ import org.apache.calcite.sql.SqlWithItem;
 /** WITH. A common table is bound afresh at each use, so each use can be optimised for its place. */
 final class CommonTables {
     /** A decimal's scale can grow with each round, as in a running product. No one type holds that. */
-    private static final int MOST_WIDENINGS = 8;
+    private static final int MOST_WIDENINGS = 22;
 
     private CommonTables() {}
 

@@ -19,6 +19,11 @@ public final class Arithmetic {
     /** No count of rows comes near a power of ten beyond this, so no average is compared with such a quotient. */
     private static final int MOST_USUAL_SHIFT = 12;
 
+    private static final int TINY_DIGITS = 10;
+
+    /** All 36 digits would come from rounding, and would leave two before the point for whatever is added to them. */
+    private static final int PRODUCT_OF_QUOTIENTS_SCALE = 22;
+
     private Arithmetic() {}
 
     public static TypedExpression apply(Function function, TypedExpression left, TypedExpression right) {
@@ -100,21 +105,25 @@ public final class Arithmetic {
     private static Type decimalResult(Function function, Expression left, Expression right) {
         int leftWhole = wholeDigits(left);
         int rightWhole = wholeDigits(right);
-        int leftScale = left.type().scale();
-        int rightScale = right.type().scale();
-        int scale = Math.max(leftScale, rightScale);
+        int scale = Math.max(left.type().scale(), right.type().scale());
         return switch (function) {
-            case MULTIPLY -> {
-                int needed = leftScale + rightScale - trailingZeros(left) - trailingZeros(right);
-                yield fit(
-                        leftWhole + rightWhole,
-                        leftScale + rightScale,
-                        needed <= QUOTIENT_SCALE ? Math.max(needed, Types.SAFE_SCALE) : Types.SAFE_SCALE);
-            }
+            case MULTIPLY -> product(left, right);
             case DIVIDE -> quotient(left, right);
             case MODULO -> Types.decimal(Math.min(leftWhole, rightWhole), scale);
             default -> fit(Math.max(leftWhole, rightWhole) + 1, scale, Math.max(firmScale(left), firmScale(right)));
         };
+    }
+
+    private static Type product(Expression left, Expression right) {
+        int scale = left.type().scale() + right.type().scale();
+        int needed = scale - trailingZeros(left) - trailingZeros(right);
+        if (Math.min(left.type().scale(), right.type().scale()) >= QUOTIENT_SCALE
+                && !(left instanceof Literal || right instanceof Literal)) {
+            int longer = Math.max(left.type().scale(), right.type().scale());
+            scale = Math.max(longer, PRODUCT_OF_QUOTIENTS_SCALE);
+        }
+        int least = needed <= QUOTIENT_SCALE ? Math.max(needed, Types.SAFE_SCALE) : Types.SAFE_SCALE;
+        return fit(wholeDigits(left) + wholeDigits(right), scale, least);
     }
 
     private static Type quotient(Expression dividend, Expression divisor) {
@@ -125,7 +134,7 @@ public final class Arithmetic {
         if (shift > MOST_USUAL_SHIFT) {
             // Its constants show that it is tiny, so its digits start further from the point.
             whole = divisor instanceof Literal ? Math.max(0, wholeDigits(dividend) - magnitude(divisor)) : whole;
-            scale = Math.max(scale, QUOTIENT_SCALE + shift);
+            scale = Math.max(scale, shift + TINY_DIGITS);
         }
         return fit(whole, scale, QUOTIENT_SCALE);
     }
@@ -151,17 +160,14 @@ public final class Arithmetic {
         if (scale <= QUOTIENT_SCALE || !(operand instanceof Call call)) {
             return scale;
         }
-        boolean follows = switch (call.function()) {
-            case ADD, SUBTRACT, MULTIPLY, DIVIDE, NEGATE, ABS -> true;
-            default -> false;
+        int inherited =
+                call.arguments().stream().mapToInt(Arithmetic::firmScale).max().orElse(0);
+        return switch (call.function()) {
+            case DIVIDE, POWER, SQRT, LN, LOG10, LOG -> Math.clamp(inherited, QUOTIENT_SCALE, scale);
+            case ADD, SUBTRACT, MULTIPLY, NEGATE, ABS ->
+                inherited >= QUOTIENT_SCALE ? Math.min(inherited, scale) : scale;
+            default -> scale;
         };
-        int inherited = follows
-                ? call.arguments().stream()
-                        .mapToInt(Arithmetic::firmScale)
-                        .max()
-                        .orElseThrow()
-                : 0;
-        return inherited >= QUOTIENT_SCALE ? Math.min(inherited, scale) : scale;
     }
 
     /** Multiplying by 100.0 takes three digits fewer after the point than the scales say. */

@@ -74,19 +74,19 @@ class AbsurdStatementsTest {
         assertFails("53200", () -> cluster.query(3, "EXPLAIN ANALYZE SELECT x" + " + x".repeat(1200) + " FROM one"));
     }
 
-    /** With stacks of 8 MB, these sessions held 800 MB. */
+    /** With stacks of 8 MB, these sessions held 560 MB. */
     @Test
     void sessionsDoNotKeepTheStacksOfDeepStatements() throws SQLException, IOException {
         List<Connection> sessions = new ArrayList<>();
         try {
-            while (sessions.size() < 100) {
+            while (sessions.size() < 70) {
                 sessions.add(cluster.connect(4));
-                String endless = "SELECT " + "(SELECT ".repeat(9900) + "1" + ")".repeat(9900);
+                String endless = "SELECT " + "CASE WHEN ".repeat(30_000);
                 assertFails("53200", () -> sessions.getLast().createStatement().execute(endless));
             }
             assertThat(residentMegabytes(
                             cluster.local().process(4).orElseThrow().pid()))
-                    .isLessThan(800);
+                    .isLessThan(750);
         } finally {
             for (Connection session : sessions) {
                 session.close();

@@ -120,8 +120,9 @@ final class HostileQueries {
             }
             default ->
                 "SELECT 1 "
-                        + pick(List.of("+-", "(", "$a", "/*", "::int", " IS NULL", "||1"))
-                                .repeat(size(300_000)) + " 1";
+                        + pick(List.of("+-", "(", "$a", "/*", "::int", " UNION SELECT 1", " IS NULL", "||1"))
+                                .repeat(size(300_000))
+                        + " 1";
         };
     }
 
