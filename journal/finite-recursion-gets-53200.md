@@ -10,6 +10,9 @@ timing decides when a recursion moves, so one query could get its answer or the 
 **Fix.** The counts are gone. As in PostgreSQL, an endless recursion runs until it is cancelled or meets `statement_timeout`. On the gateway it now waits for a client that is
 behind. In rounds it gets 53200 when it can spill no more, which is while each disk still has a gigabyte free for saved data.
 
-**Tests.** `RecursionByTimingTest.aFiniteRecursionMayBeOfAnyLength` and `FixpointTest.unionAllOverACycleGoesOnUntilItIsCancelled`.
+Trying that on real nodes showed that narrow rounds filled every heap by some megabytes a second, uncharged: workers kept all of a query's old jobs, and the gateway all its
+passes. Workers now keep only the latest 128 idle jobs of a query. The gateway keeps what a redo needs and is charged for it, so endless rounds end in 53200.
 
-**Cost.** A `UNION ALL` over a cycle, or a cycle of negative cost, no longer fails by itself within seconds.
+**Tests.** `RecursionByTimingTest.aFiniteRecursionMayBeOfAnyLength`, `RoundsTest.endlessRoundsRunOutOfTheirBudgetAndNotOfTheHeap` and `FixpointTest.unionAllOverACycleGoesOnUntilItIsCancelled`.
+
+**Cost.** A `UNION ALL` over a cycle, or a cycle of negative cost, no longer fails by itself within seconds. Thousands of rounds that cannot run ahead may still get 53200 on a small gateway.

@@ -4,6 +4,7 @@ import static dev.tideline.dataflow.GraphRuns.GRAPH;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.Tactic;
@@ -182,6 +183,17 @@ class RoundsTest {
                                 ? client.rows().getFirst().getFirst()
                                 : (Object) (long) client.rows().size())
                 .isEqualTo(5000L);
+    }
+
+    /** Any round may have to be done again, so the gateway remembers them all. The LIMIT keeps it from running ahead. */
+    @Test
+    void endlessRoundsRunOutOfTheirBudgetAndNotOfTheHeap() {
+        Trial trial = new Trial().table("t", 1000, 1).on(sizes(0, 2000), 4, 4 << 20, _ -> List.of(1, 2, 3));
+        Client client = inRounds(trial.run("""
+                WITH RECURSIVE r(n, d) USING KEY (n, min(d)) AS (
+                  SELECT x, x FROM t UNION SELECT n, d - (SELECT x + 1 FROM t ORDER BY x LIMIT 1) FROM r WHERE n = 0)
+                SELECT min(d) FROM r"""));
+        assertThat(client.error().state()).isEqualTo(SqlState.RESOURCE_LIMIT);
     }
 
     /** The gateway gathers the chain's edges, so that only rounds cost tasks. One for each hop would take thousands. */

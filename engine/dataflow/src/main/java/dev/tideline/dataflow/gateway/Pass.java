@@ -52,6 +52,12 @@ public final class Pass {
     /** Enough for two nodes to be lost, and one to be slow. Making a piece more often than this is going round in circles. */
     private static final int MOST_USEFUL_REDOS = 3;
 
+    /** About what the gateway's heap holds of a pass that has ended, by measurement. */
+    private static final long BYTES_PER_PASS = 4096;
+
+    private static final long BYTES_PER_SPLIT = 384;
+    private static final long BYTES_PER_INPUT_PIECE = 8;
+
     private final Query query;
     private final Job job;
     private final JobMeter meter;
@@ -270,6 +276,13 @@ public final class Pass {
         main.start();
     }
 
+    /** A recursion may have any number of rounds, and any may have to be done again. So each keeps little, and is charged for it. */
+    private void keepForRedos() {
+        main = null;
+        long pieces = shuffled.values().stream().mapToLong(List::size).sum();
+        query.budget().reserve(BYTES_PER_PASS + BYTES_PER_SPLIT * splits.size() + BYTES_PER_INPUT_PIECE * pieces);
+    }
+
     /** A node's share of a shuffle is sent once and received once. Results this large double that for the gateway. */
     private boolean isGatewayBusy() {
         return shuffledBytes > query.sizes().mostBytesUnasked()
@@ -376,6 +389,9 @@ public final class Pass {
         @Override
         public void completed() {
             query.forget(coordinator);
+            if (this == main && isOfRound) {
+                query.decide(Pass.this::keepForRedos);
+            }
             meter.isLate(false);
             whenDone.run();
         }

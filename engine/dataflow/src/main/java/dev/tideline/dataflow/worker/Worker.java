@@ -23,6 +23,9 @@ public final class Worker {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
     private static final int MOST_UNANSWERED = 5;
 
+    /** So many of a query's jobs are kept although they are idle, since they may get more splits. */
+    private static final int RECENT_JOBS = 128;
+
     private final class Visit implements Siblings {
         final MemoryBudget budget;
         final ShuffleStore shuffleStore;
@@ -173,6 +176,7 @@ public final class Worker {
                     visit.shuffleStore,
                     visit::indexesOf,
                     visit);
+            forgetOldJobs(visit);
             visit.assignments.put(job, assignment);
         }
         return assignment;
@@ -183,6 +187,16 @@ public final class Worker {
         visits.values().stream()
                 .flatMap(visit -> visit.assignments.entrySet().stream())
                 .filter(job -> job.getValue().hasFailed() || job.getValue().isIdle())
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::withdraw);
+    }
+
+    /** A recursion has new jobs in every round, and may have any number of rounds. */
+    private void forgetOldJobs(Visit visit) {
+        visit.assignments.entrySet().stream()
+                .limit(Math.max(0, visit.assignments.size() - RECENT_JOBS))
+                .filter(job -> job.getValue().isIdle())
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(this::withdraw);
