@@ -17,5 +17,7 @@ for as long as any node is down after an upgrade.
 
 **Test.** `LoadIdScopeTest`. `OldFolderTest` repeats old ids.
 
-**Cost.** 16 bytes for each further table of a transaction. Nothing records who saved an id before the upgrade, or where, so for its last eight days such an id
+**Cost.** 16 bytes for each further table of a transaction. Since one statement can name thousands, a transaction under an id may change at most
+20,000 things.
+Nothing records who saved an id before the upgrade, or where, so for its last eight days such an id
 still makes any write a repeat; the alternative was to save true repeats twice.

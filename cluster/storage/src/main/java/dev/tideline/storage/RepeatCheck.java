@@ -12,8 +12,8 @@ import java.util.Set;
 
 /** Whether a transaction repeats one that has committed: its load id, what it writes, and which of that is saved. */
 final class RepeatCheck {
-    /** The statements of a repeat leave no steps, so nothing else bounds them. */
-    private static final int MOST_TARGETS = 100_000;
+    /** Under a load id. Every node looks each one up while no other write can commit. */
+    private static final int MOST_TARGETS = 20_000;
 
     /** A moment to roll back to. */
     record Mark(String loadId, long user, int targets) {
@@ -28,13 +28,13 @@ final class RepeatCheck {
     private long user;
     private long bytes;
 
-    /** The state in which all the targets have been looked up, if any. */
-    private CatalogState checked;
+    /** How many of the first targets have been looked up. */
+    private int checked;
 
     void setLoadId(String loadId, long user) {
         this.loadId = loadId;
         this.user = user;
-        checked = null;
+        checked = 0;
     }
 
     boolean hasLoadId() {
@@ -44,22 +44,23 @@ final class RepeatCheck {
     void add(String target) {
         if (targets.add(target)) {
             bytes += bytesOf(target);
-            checked = null;
-        }
-        if (targets.size() > MOST_TARGETS) {
-            throw new SqlException(
-                    SqlState.RESOURCE_LIMIT, "A transaction may change at most " + MOST_TARGETS + " things.");
         }
     }
 
     /** True as soon as one target is known to be saved. Whether all are is judged at the commit, after any ROLLBACK TO. */
     boolean isRepeat(CatalogState committed) {
-        if (loadId != null && committed != checked) {
-            List<String> open =
-                    targets.stream().filter(target -> !saved.contains(target)).toList();
-            saved.addAll(new LoadScope(loadId, user, open).savedIn(committed));
-            checked = committed;
+        if (loadId == null || targets.isEmpty()) {
+            return false;
         }
+        // If the same transaction has committed elsewhere since the last look, its first target shows it.
+        if (!isRepeat()
+                && !scope(List.of(targets.getFirst())).savedIn(committed).isEmpty()) {
+            checked = 0;
+        }
+        List<String> newest =
+                targets.reversed().stream().limit(targets.size() - checked).toList();
+        saved.addAll(scope(newest).savedIn(committed));
+        checked = targets.size();
         return isRepeat();
     }
 
@@ -82,7 +83,7 @@ final class RepeatCheck {
 
     /** For the commit. Null if there is no id. */
     String encoded() {
-        return loadId == null ? null : new LoadScope(loadId, user, List.copyOf(targets)).encode();
+        return loadId == null ? null : scope(List.copyOf(targets)).encode();
     }
 
     long bytes() {
@@ -102,6 +103,15 @@ final class RepeatCheck {
             saved.clear();
         }
         setLoadId(mark.loadId(), mark.user());
+    }
+
+    private LoadScope scope(List<String> some) {
+        if (targets.size() > MOST_TARGETS) {
+            throw new SqlException(
+                    SqlState.RESOURCE_LIMIT,
+                    "Under a load id, a transaction may change at most %,d things.".formatted(MOST_TARGETS));
+        }
+        return new LoadScope(loadId, user, some);
     }
 
     private static long bytesOf(String target) {
