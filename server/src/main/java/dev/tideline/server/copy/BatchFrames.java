@@ -108,7 +108,8 @@ public final class BatchFrames {
         var text = new StringBuilder();
         for (Column column : columns) {
             Type type = column.type();
-            text.append(column.name() + "\0" + type.kind() + "(" + type.precision() + "," + type.scale() + ")\0");
+            text.append(column.name()).append('\0');
+            text.append(List.of(type.kind(), type.precision(), type.scale(), column.refusesRounding()));
         }
         return UUID.nameUUIDFromBytes(text.toString().getBytes(StandardCharsets.UTF_8))
                 .toString();

@@ -35,6 +35,17 @@ class BatchFramesTest {
         assertRefused(frame(TYPES, 7L, "a zero byte: \0"));
     }
 
+    @Test
+    void aBatchMustBeMeantForTheseVeryColumns() {
+        Batch batch = Batch.ofRows(TYPES, List.of(List.of(7L, "seven")));
+        for (Column other : List.of(
+                new Column("m", Type.BIGINT, true),
+                new Column("n", Type.decimal(10, 2), true),
+                COLUMNS.getFirst().withoutRounding())) {
+            assertRefused(BatchFrames.encode(List.of(other, COLUMNS.getLast()), batch));
+        }
+    }
+
     private static void assertRefused(byte[] bytes) {
         assertThatThrownBy(() -> read(bytes)).isInstanceOf(SqlException.class);
     }
