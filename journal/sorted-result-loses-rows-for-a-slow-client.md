@@ -9,6 +9,8 @@ the batch out. The digest could not notice, since it was taken of the same batch
 
 **Fix.** `SentRows.send` notes a batch and passes it on in one step, and is in doubt until both are done. A query in doubt cannot start over, and gets its error.
 
+The queue was full because a sort that fits in memory sent all its rows at once. It now pauses while the client is far behind, so on a healthy disk the query is answered.
+
 `SentRows` also notes how it kept its rows: in order, in any order, or beneath a last `LIMIT`. A later run resumes at a point of that same kind, or fails. Before, each
 run chose for itself, and an unordered run after an ordered one would have repeated rows.
 

@@ -40,7 +40,7 @@ class StartingOverTest {
         assertThat(client.error().state()).isEqualTo(SqlState.RESOURCE_LIMIT);
     }
 
-    /** The rows that wait for the client pass their limit, or find no room on disk. */
+    /** The rows are many times the gateway's memory. If it has no disk for them the query may fail, but leaves no gap. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aClientThatIsSlowLosesNoRows(boolean diskIsFull) {
@@ -60,7 +60,8 @@ class StartingOverTest {
         for (int row = 0; row < client.rows().size(); row++) {
             assertThat(client.rows().get(row).getFirst()).isEqualTo((long) row);
         }
-        if (client.isFinal()) {
+        if (client.isFinal() || !diskIsFull) {
+            assertThat(client.error()).isNull();
             assertThat(client.rows().size()).isEqualTo(rows);
         }
     }

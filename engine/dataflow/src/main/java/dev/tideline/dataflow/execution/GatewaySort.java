@@ -88,7 +88,8 @@ final class GatewaySort implements Operator, Sink {
     }
 
     private void handOver() {
-        rest = new Sorter(remaining(), budget.spillingPast(2 * mostBytes()), query::whenThereIsRoom, out);
+        rest = new Sorter(remaining(), budget.spillingPast(2 * mostBytes()), query::whenThereIsRoom, out)
+                .pausingIf(query::isClientFarBehind);
         waiting.take(Expression.TRUE, rest::accept);
     }
 

@@ -176,6 +176,11 @@ public final class Query {
         }
     }
 
+    /** Whether more rows wait for the client than this node's memory could hold. */
+    public boolean isClientFarBehind() {
+        return results.waitingBytes() > budget.limitBytes();
+    }
+
     public void note(Tactic tactic) {
         results.note(tactic);
     }

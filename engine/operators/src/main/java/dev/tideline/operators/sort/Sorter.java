@@ -10,8 +10,11 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.SortKey;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -31,6 +34,8 @@ public final class Sorter implements Sink {
     private final Consumer<Runnable> whenThereIsRoom;
     private final Sink out;
     private final List<Batch> held = new ArrayList<>();
+    private BooleanSupplier mustPause = () -> false;
+    private boolean sending;
     private long heldRows;
     private long heldBytes;
 
@@ -57,6 +62,12 @@ public final class Sorter implements Sink {
         return this;
     }
 
+    /** Has even rows that fit in memory wait for room whenever this holds. The steps above may make them far longer. */
+    public Sorter pausingIf(BooleanSupplier condition) {
+        mustPause = condition;
+        return this;
+    }
+
     @Override
     public void accept(Batch batch) {
         if (limit == 0) {
@@ -80,8 +91,8 @@ public final class Sorter implements Sink {
     @Override
     public void finish() {
         if (runs.isEmpty()) {
-            sortHeld(out::accept);
-            out.finish();
+            sending = true;
+            send(sorted());
         } else {
             spill();
             send(runs.merge());
@@ -90,24 +101,53 @@ public final class Sorter implements Sink {
 
     /** See {@link dev.tideline.operators.Operator#peek}. */
     public Optional<List<Batch>> peek(int mostRows) {
-        return runs.isEmpty() && heldRows <= mostRows ? Optional.of(List.copyOf(held)) : Optional.empty();
+        return !sending && runs.isEmpty() && heldRows <= mostRows ? Optional.of(List.copyOf(held)) : Optional.empty();
     }
 
     private void spill() {
         runs.add(this::sortHeld);
     }
 
-    private void sortHeld(Consumer<Batch> sorted) {
-        if (heldRows > 0) {
-            Batch all = takeAll();
-            int wanted = (int) Math.min(limit, all.size());
-            int[] order = RowOrder.of(all, keys, wanted);
-            for (int from = 0, to; from < wanted; from = to) {
+    private void sortHeld(Consumer<Batch> run) {
+        sorted().forEachRemaining(run);
+        memory.resize(0);
+    }
+
+    /** Takes the rows that are held. Each batch is made only when it is asked for. */
+    private Iterator<Batch> sorted() {
+        if (heldRows == 0) {
+            return Collections.emptyIterator();
+        }
+        Batch all = takeAll();
+        int wanted = (int) Math.min(limit, all.size());
+        int[] order = RowOrder.of(all, keys, wanted);
+        return new Iterator<>() {
+            private int to;
+
+            @Override
+            public boolean hasNext() {
+                return to < wanted;
+            }
+
+            @Override
+            public Batch next() {
+                int from = to;
                 to = wanted - from <= Batch.USUAL_ROWS ? wanted : startOfRun(all, order, from + Batch.USUAL_ROWS);
-                sorted.accept(all.gather(Arrays.copyOfRange(order, from, to), to - from));
+                return all.gather(Arrays.copyOfRange(order, from, to), to - from);
+            }
+        };
+    }
+
+    private void send(Iterator<Batch> sorted) {
+        while (sorted.hasNext()) {
+            out.accept(sorted.next());
+            if (sorted.hasNext() && mustPause.getAsBoolean()) {
+                whenThereIsRoom.accept(() -> send(sorted));
+                return;
             }
         }
         memory.resize(0);
+        out.finish();
     }
 
     /** Where the run of rows at this place begins, unless that is over half a batch earlier. */
