@@ -7,7 +7,7 @@
 **Cause.** All plain conditions were applied before any with a subquery. And the operand of IN became a join's condition, outside its OR or CASE.
 
 **Fix.** A plain condition goes ahead of a subquery only if no values could make it fail; the rewriter still moves those that the statistics clear. Inside AND, OR, CASE and
-COALESCE, a `Guard` makes NULL whatever the subquery's join works out from a row that does not get there, if that could fail. The outer values that a
+COALESCE, a `SubqueryGuard` makes NULL whatever the subquery's join works out from a row that does not get there, if that could fail. The outer values that a
 subquery is joined with are taken only from rows that do get there, and only those fail if it has several rows.
 
 **Tests.** `sql/guards.sql`; `Idioms` in the query fuzzer.

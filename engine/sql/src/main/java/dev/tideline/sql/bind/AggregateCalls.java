@@ -124,7 +124,7 @@ final class AggregateCalls {
         SqlCall call = filtered ? node.operand(0) : node;
         Expression condition =
                 filtered ? new ExpressionBinder(scope).condition(node.operand(1), "FILTER") : Expression.TRUE;
-        Guard guard = filtered ? Guard.NONE.ifTrue(condition) : Guard.NONE;
+        SubqueryGuard guard = filtered ? SubqueryGuard.NONE.ifTrue(condition) : SubqueryGuard.NONE;
         Measure measure = isPercentile(call) ? percentile(call, scope) : ordinary(call, scope, guard, windowOrder);
         List<Expression> arguments = new ArrayList<>(measure.arguments());
         if (filtered) {
@@ -141,7 +141,7 @@ final class AggregateCalls {
         return function instanceof Defined || COUNTING.contains(function);
     }
 
-    private static Measure ordinary(SqlCall call, Scope scope, Guard guard, List<WindowStep.Key> windowOrder) {
+    private static Measure ordinary(SqlCall call, Scope scope, SubqueryGuard guard, List<WindowStep.Key> windowOrder) {
         AggregateFunction function = function(call, scope.binding())
                 .orElseThrow(() -> SqlException.notSupported("The aggregate function " + Syntax.functionName(call)));
         SqlLiteral quantifier = call.getFunctionQuantifier();

@@ -26,7 +26,7 @@ final class Block {
     private Relation beforeSubqueries;
 
     /** Which rows reach the subquery that is being bound. */
-    private Guard guard = Guard.NONE;
+    private SubqueryGuard guard = SubqueryGuard.NONE;
 
     private Relation ungrouped;
     private Map<Expression, Expression> groupKeys = Map.of();
@@ -102,8 +102,8 @@ final class Block {
     }
 
     /** Binds a subquery that only some of the rows reach. */
-    <T> T guarded(Guard reaching, Supplier<T> subquery) {
-        Guard before = guard;
+    <T> T guarded(SubqueryGuard reaching, Supplier<T> subquery) {
+        SubqueryGuard before = guard;
         guard = reaching;
         try {
             return subquery.get();

@@ -45,7 +45,7 @@ final class ExpressionBinder {
     private static final Set<String> NEED_EVERY_DIGIT = Set.of("mod", "div", "gcd", "lcm");
 
     private final Scope scope;
-    private final Guard guard;
+    private final SubqueryGuard guard;
 
     /**
      * Whether each part of the text is matched with the keys of grouping sets before it is spelled out. Else a key
@@ -54,14 +54,14 @@ final class ExpressionBinder {
     private final boolean matchesKeys;
 
     ExpressionBinder(Scope scope) {
-        this(scope, Guard.NONE);
+        this(scope, SubqueryGuard.NONE);
     }
 
-    ExpressionBinder(Scope scope, Guard guard) {
+    ExpressionBinder(Scope scope, SubqueryGuard guard) {
         this(scope, guard, scope.block().hasGroupingSets());
     }
 
-    private ExpressionBinder(Scope scope, Guard guard, boolean matchesKeys) {
+    private ExpressionBinder(Scope scope, SubqueryGuard guard, boolean matchesKeys) {
         this.scope = scope;
         this.guard = guard;
         this.matchesKeys = matchesKeys;
@@ -114,7 +114,7 @@ final class ExpressionBinder {
         throw LocatedError.at(node, error);
     }
 
-    private ExpressionBinder under(Guard narrower) {
+    private ExpressionBinder under(SubqueryGuard narrower) {
         return new ExpressionBinder(scope, narrower, matchesKeys);
     }
 
@@ -227,8 +227,8 @@ final class ExpressionBinder {
     private Expression predicate(SqlCall call) {
         SqlKind kind = call.getKind();
         return switch (kind) {
-            case AND -> Expressions.and(conditions(Syntax.flatten(call, kind), "AND", Guard::unlessFalse));
-            case OR -> Conditions.or(conditions(Syntax.flatten(call, kind), "OR", Guard::unlessTrue));
+            case AND -> Expressions.and(conditions(Syntax.flatten(call, kind), "AND", SubqueryGuard::unlessFalse));
+            case OR -> Conditions.or(conditions(Syntax.flatten(call, kind), "OR", SubqueryGuard::unlessTrue));
             case NOT -> Conditions.not(truth(call));
             case IS_NULL -> Expressions.test(Function.IS_NULL, ofAnyType(call.operand(0)));
             case IS_NOT_NULL -> Expressions.test(Function.IS_NOT_NULL, ofAnyType(call.operand(0)));
@@ -326,7 +326,7 @@ final class ExpressionBinder {
     private Expression choice(SqlCase choice) {
         List<Expression> conditions = new ArrayList<>();
         List<TypedExpression> branches = new ArrayList<>();
-        Guard rest = guard;
+        SubqueryGuard rest = guard;
         for (SqlNode when : choice.getWhenOperands()) {
             // The parser gives the comparisons that it makes for a simple CASE the place of the whole.
             boolean madeUp =
@@ -361,9 +361,9 @@ final class ExpressionBinder {
 
     /** @param goesOn which rows reach what follows a condition */
     private List<Expression> conditions(
-            List<SqlNode> nodes, String clause, BiFunction<Guard, Expression, Guard> goesOn) {
+            List<SqlNode> nodes, String clause, BiFunction<SubqueryGuard, Expression, SubqueryGuard> goesOn) {
         List<Expression> conditions = new ArrayList<>();
-        Guard rest = guard;
+        SubqueryGuard rest = guard;
         for (SqlNode node : nodes) {
             conditions.add(Coercions.condition(under(rest).bind(node), clause));
             rest = goesOn.apply(rest, conditions.getLast());
@@ -374,7 +374,7 @@ final class ExpressionBinder {
     /** The arguments of COALESCE, each of which is reached only if those before it are NULL. */
     private List<TypedExpression> fallbacks(List<SqlNode> nodes) {
         List<TypedExpression> terms = new ArrayList<>();
-        Guard rest = guard;
+        SubqueryGuard rest = guard;
         for (SqlNode node : nodes) {
             terms.add(under(rest).bind(node));
             if (terms.getLast() instanceof TypedExpression.Typed(Expression value)) {

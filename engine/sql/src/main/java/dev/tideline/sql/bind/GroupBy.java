@@ -67,7 +67,7 @@ final class GroupBy {
                 aggregates.stream().filter(AggregateCalls::isGrouping).toList();
         groupingNodes.forEach(call -> groupingCalls.add(groupingArguments(call)));
         for (SqlNode call : aggregates) {
-            if (!AggregateCalls.isGrouping(call)) {
+            if (!AggregateCalls.isGrouping(call) && !compounds.containsKey(call)) {
                 Compound compound = read((SqlCall) call);
                 compound.parts().forEach(part -> indexOf(measures, part));
                 compounds.put(call, compound);

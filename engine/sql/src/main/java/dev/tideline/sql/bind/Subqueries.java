@@ -31,13 +31,13 @@ import org.apache.calcite.sql.parser.SqlParserPos;
 final class Subqueries {
     private final Scope scope;
     private final Block block;
-    private final Guard guard;
+    private final SubqueryGuard guard;
 
     Subqueries(Scope scope) {
-        this(scope, Guard.NONE);
+        this(scope, SubqueryGuard.NONE);
     }
 
-    Subqueries(Scope scope, Guard guard) {
+    Subqueries(Scope scope, SubqueryGuard guard) {
         this.scope = scope;
         this.block = scope.block();
         this.guard = guard;

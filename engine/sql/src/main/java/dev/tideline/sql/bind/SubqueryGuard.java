@@ -15,22 +15,22 @@ import java.util.List;
  *
  * @param outer what leads to the place before this one; null for {@link #NONE}
  */
-record Guard(Guard outer, Expression condition) {
-    static final Guard NONE = new Guard(null, Expression.TRUE);
+record SubqueryGuard(SubqueryGuard outer, Expression condition) {
+    static final SubqueryGuard NONE = new SubqueryGuard(null, Expression.TRUE);
 
     boolean admitsAll() {
         return outer == null;
     }
 
-    Guard ifTrue(Expression earlier) {
-        return new Guard(this, earlier);
+    SubqueryGuard ifTrue(Expression earlier) {
+        return new SubqueryGuard(this, earlier);
     }
 
-    Guard unlessTrue(Expression earlier) {
+    SubqueryGuard unlessTrue(Expression earlier) {
         return ifTrue(Conditions.not(Expressions.test(Function.IS_TRUE, earlier)));
     }
 
-    Guard unlessFalse(Expression earlier) {
+    SubqueryGuard unlessFalse(Expression earlier) {
         return unlessTrue(Conditions.not(earlier));
     }
 
@@ -72,7 +72,7 @@ record Guard(Guard outer, Expression condition) {
     /** In the order in which they are tried. */
     List<Expression> conditions() {
         List<Expression> conditions = new ArrayList<>();
-        for (Guard guard = this; guard.outer != null; guard = guard.outer) {
+        for (SubqueryGuard guard = this; guard.outer != null; guard = guard.outer) {
             conditions.add(Expressions.test(Function.IS_TRUE, guard.condition));
         }
         return conditions.reversed();
