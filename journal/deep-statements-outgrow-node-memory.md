@@ -8,6 +8,7 @@
 
 **Fix.** A session has 512 KB. Parsing, binding, rewriting or explaining that overflows it is done again on a thread with 8 MB, which then ends (`DeepStack`). A node runs four of those at once.
 A small stack alone would have refused statements that worked, and views make the depth unknown until a statement is bound. `EXPLAIN EXPLAIN` is a syntax error.
+An expression too deep for a worker to read gave XX000, and now gives 53200 (`DeepPlansTest`).
 
 **Test.** `AbsurdStatementsTest.sessionsDoNotKeepTheStacksOfDeepStatements`, and `deepStatementsAreAnswered` for what must go on working.
 

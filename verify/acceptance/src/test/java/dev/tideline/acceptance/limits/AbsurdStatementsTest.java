@@ -69,11 +69,6 @@ class AbsurdStatementsTest {
         }
     }
 
-    @Test
-    void anExpressionTooDeepToSendIsNoInternalError() {
-        assertFails("53200", () -> cluster.query(3, "EXPLAIN ANALYZE SELECT x" + " + x".repeat(1200) + " FROM one"));
-    }
-
     /** With stacks of 8 MB, these sessions held 560 MB. */
     @Test
     void sessionsDoNotKeepTheStacksOfDeepStatements() throws SQLException, IOException {
