@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -123,11 +124,20 @@ class RoundsTest {
 
     /** Each seed also comes with a value that overflows if it is followed before the better one has come. */
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT origin, n, total FROM r", "SELECT origin, n FROM r"})
-    void anOverflowInAValueThatIsReplacedSurvivesFaults(String select) {
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "origin, n, total; TRUE",
+                "origin, n; TRUE",
+                "origin, n, total; dst IN (SELECT src FROM edges WHERE cost < 9)",
+                "origin, n, total; NOT EXISTS (SELECT 1 FROM edges x WHERE x.dst = n AND x.cost = 9 AND x.src < 50)"
+            })
+    void anOverflowInAValueThatIsReplacedSurvivesFaults(String columns, String condition) {
+        String select = "SELECT " + columns + " FROM r";
+        String paths = SHORTEST.replace("< 30", "< 30 AND " + condition);
         String dear = "src = 1000 UNION ALL SELECT src, dst, 9223372036854775807 FROM edges WHERE src + 0 < 6";
-        String sql = SHORTEST.formatted("USING KEY (origin, n, min(total))").replace("src = 1000", dear) + select;
-        String everyPath = SHORTEST.formatted("") + select.replace("total", "min(total)") + " GROUP BY origin, n";
+        String sql = paths.formatted("USING KEY (origin, n, min(total))").replace("src = 1000", dear) + select;
+        String everyPath = paths.formatted("") + select.replace("total", "min(total)") + " GROUP BY origin, n";
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> play(seed, sql, everyPath));
     }
 
