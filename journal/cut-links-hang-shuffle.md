@@ -12,6 +12,9 @@ Nothing remembered which pairs could not talk. Pieces were made again on cut-off
 A reducer that gives up names the holders that it did not hear from. Of each such pair, the query blames the node with more such trouble (`UnfitNodes`), with hedging on or off. That node gets only splits that nobody else can do, and what it holds is made again.
 A split that has been given up twice is reduced on the gateway, which reaches every holder.
 
+One of 12,000 new seeds then showed another hang. A relay missed the news that some pieces had been made again, and since their old holder answered it, never complained. A relay whose reducers
+have waited 5 s for such pieces now asks the gateway. No work was being redone there, so the watchdog did not see it.
+
 ## Test
 `CutLinksTest`, which also adds cut links to the random faults of the simulation.
 

@@ -46,6 +46,13 @@ class CutLinksTest {
     }
 
     @Test
+    void aRelayThatMissesTheNewsOfRemadePiecesAsksForIt() {
+        Scenario scenario = new Scenario(93000018, Memory.USUAL, Workload.all());
+        scenario.planCutLinks(new SplittableRandom(~93000018L), 40 * MILLISECOND);
+        scenario.play();
+    }
+
+    @Test
     void theyNeverChangeAnAnswerBesideOtherFaults() {
         var failures = new ConcurrentLinkedQueue<String>();
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)

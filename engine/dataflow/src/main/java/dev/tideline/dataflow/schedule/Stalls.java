@@ -36,6 +36,9 @@ public final class Stalls {
         /** Someone waits for a piece that is no longer among the {@link #shuffled}. */
         default void outdated() {}
 
+        /** Someone waits for these pieces, which are being made again as far as the {@link #shuffled} say. */
+        default void awaited(List<Long> pieces) {}
+
         default long queryAgeNanos() {
             return 0;
         }
@@ -85,6 +88,10 @@ public final class Stalls {
         if (!unknown.isEmpty()) {
             client.outdated();
         }
+        client.awaited(late.stream()
+                .filter(TaskOutput.Location::beingRemade)
+                .map(TaskOutput.Location::id)
+                .toList());
         unserved(
                 late.stream()
                         .filter(piece -> gone || suspicion.isDown(piece.node()))

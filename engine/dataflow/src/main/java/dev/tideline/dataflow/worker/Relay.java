@@ -211,6 +211,14 @@ final class Relay implements StageScheduler.Client {
         }
     }
 
+    /** The news that they are ready may have been lost, and reducers never give up on such pieces. */
+    @Override
+    public void awaited(List<Long> pieces) {
+        if (host.nanos() - reroutedAt > 5 * Durations.SECOND) {
+            unserved(pieces, false);
+        }
+    }
+
     @Override
     public void outdated() {
         if (host.nanos() - reroutedAt > COMPLAIN_AGAIN) {
