@@ -14,6 +14,9 @@ without the override. A file whose id is used again by the new history is set as
 `Salvage` then gets the rows back. Compaction keeps rows in order, and the same rows encode to the same bytes. So it cuts a kept file where the listed segments' row
 counts say, encodes each piece, and stores it if the checksum is the listed one. That needs no new format, and cannot put wrong rows in a table.
 
+An independent review found that a disk which was full at the upgrade had no room for its first note, so nothing was ever deleted from it again. The sweeper now goes on
+without that first note, as if the earlier build had swept, until there is room (`LastCopiesTest.aDiskWithNoRoomForItsFirstNoteIsSweptAllTheSame`).
+
 **What it cannot do.** Tiling reorders rows, so the parts of a tiled file do not come back. Nor does a segment in which something unusual stood behind a NULL text. Their
 rows stay in the kept files, but their table cannot be read, and there is no command to load such a file.
 

@@ -15,6 +15,9 @@ lost copies anew, and repeats the commit. Upkeep simply does its work again. A t
 The withdrawal is `SetRevision` with revision 2 or later, which no earlier build logged. So old logs replay as before, and the rule holds after an upgrade even
 while some nodes are down. Until those have started, a commit cannot say that it has asked again, so it copies its files to nodes that have not restarted.
 
+An independent review found that the leader also withdrew the word of nodes that had yet to be upgraded. That command carries the old revision, and could land just
+after the node's own, which left the upgrade unfinished until the node's next start. Such a node has vouched for nothing, so it is now passed over.
+
 **Test.** `PausedCommitterTest`, for commits, merges and moves; and `PausedCommitTest`, which tells the story above on real processes.
 
 **Cost.** Every start logs one command, and a node serves only once that is saved: it now waits while the catalog takes no writes. `Upload` and

@@ -2,6 +2,7 @@ package dev.tideline.catalog;
 
 import static dev.tideline.catalog.CatalogCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.catalog.state.Command;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +46,39 @@ class StrayDiskTest {
             assertThat(cluster.disk(4).resolve("raft-damaged")).isNotEmptyDirectory();
             cluster.stop(0, 1);
             cluster.create(4, "with the votes of both");
+        }
+    }
+
+    /** Whichever of the two catalogs has got further. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200})
+    void aNodeOfAnEarlierClusterThatStillRunsStopsOnlyItself(int earlierVersions) throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
+            for (int version = 0; version < earlierVersions; version++) {
+                cluster.node(5).submit(new Command.Nothing()).orThrow();
+            }
+            cluster.isolate(5);
+            cluster.stop(VOTERS);
+            for (int voter : VOTERS) {
+                cluster.wipe(voter);
+            }
+            cluster.start(VOTERS);
+            cluster.awaitReady(VOTERS);
+            for (int version = 0; version < 50; version++) {
+                cluster.node(0).submit(new Command.Nothing()).orThrow();
+            }
+            var stopped = new CompletableFuture<Void>();
+            cluster.node(5).onFork(() -> stopped.complete(null));
+
+            cluster.heal();
+            assertThatThrownBy(() -> cluster.node(5).read(Duration.ofSeconds(60)))
+                    .hasMessageContaining("has stopped");
+            stopped.get();
+            cluster.create(0, "ours");
+            for (int voter : VOTERS) {
+                assertThat(tables(cluster, voter)).containsExactly("ours");
+                assertThat(cluster.node(voter).isUp(5)).isFalse();
+            }
         }
     }
 

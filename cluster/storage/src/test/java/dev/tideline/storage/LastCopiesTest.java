@@ -108,6 +108,23 @@ class LastCopiesTest {
         assertThat(NODES).noneMatch(node -> Files.exists(cluster.folder(node).resolve("set-aside")));
     }
 
+    /** A link that leads nowhere stands for a full disk, in a folder of an earlier build: no note, and no way to make one. */
+    @Test
+    void aDiskWithNoRoomForItsFirstNoteIsSweptAllTheSame() throws IOException {
+        cluster = new StorageCluster(directory, NODES.size());
+        cluster.insert(0, cluster.create("t", 4), 0, 100);
+        NODES.forEach(cluster::stop);
+        for (int node : NODES) {
+            Path note = Files.createDirectories(cluster.folder(node)).resolve("swept-by");
+            Files.deleteIfExists(note);
+            Files.createSymbolicLink(note, directory.resolve("nowhere/note"));
+        }
+        NODES.forEach(cluster::start);
+        cluster.catalog.apply(new Command.DropTable("t"));
+
+        await("the files are deleted", () -> cluster.fileCount() == 0);
+    }
+
     private void endUploads() {
         cluster.catalog.state().uploads().keySet().forEach(id -> cluster.catalog.apply(new Command.AbortUpload(id)));
     }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Revisions;
+import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
@@ -17,6 +18,7 @@ import dev.tideline.storage.placement.Placement;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -79,6 +81,27 @@ class PausedCommitterTest {
             cluster.setRefusingFiles(gateway, false);
         });
         assertSavedThreeTimes();
+    }
+
+    /** Such a command could come just after the node's own, as it starts with the new build. */
+    @Test
+    void theLeaderNeverLogsTheRevisionOfANodeThatHasYetToBeUpgraded() {
+        start(7, StorageCluster.BEAT);
+        List<Command> logged = new CopyOnWriteArrayList<>();
+        cluster.catalog.interceptor = (_, command) -> {
+            logged.add(command);
+            return null;
+        };
+        cluster.catalog.apply(new Command.SetRevision(5, 1));
+        try (WriteSet _ = staged()) {
+            cluster.stop(5);
+            cluster.stop(6);
+            await(
+                    "the later one is reported gone",
+                    () -> logged.contains(Vouching.withdrawal(
+                            cluster.catalog.state().members().get(6))));
+        }
+        assertThat(logged).doesNotContain(new Command.SetRevision(5, 1));
     }
 
     @Test

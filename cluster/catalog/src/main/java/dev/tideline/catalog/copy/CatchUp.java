@@ -1,5 +1,6 @@
 package dev.tideline.catalog.copy;
 
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Tip;
@@ -49,7 +50,7 @@ public final class CatchUp implements AutoCloseable {
     private record Page(long version, int totalParts, List<byte[]> parts) {}
 
     /** With no entries and a later version, the source no longer keeps the entries that were asked for. */
-    private record Offer(long version, Deltas deltas) {}
+    private record Offer(long catalog, long version, Deltas deltas) {}
 
     /** The offer is null if the call failed. */
     private record Reply(int node, Offer offer) {}
@@ -178,7 +179,7 @@ public final class CatchUp implements AutoCloseable {
     private void use(Reply reply) throws ExecutionException, InterruptedException {
         Offer offer = reply.offer();
         boolean useful;
-        if (offer == null || offer.version() <= copy.version()) {
+        if (offer == null || offer.version() <= copy.version() || copy.isStray(reply.node(), offer.catalog())) {
             useful = false;
         } else if (!offer.deltas().entries().isEmpty()) {
             useful = copy.apply(offer.deltas());
@@ -206,12 +207,15 @@ public final class CatchUp implements AutoCloseable {
 
     private CompletableFuture<byte[]> serve(int from, byte[] request) {
         return switch (REQUESTS.decode(request)) {
-            case AskDeltas(long after) ->
-                CompletableFuture.completedFuture(
-                        Checksummed.encode(OFFERS, new Offer(copy.version(), copy.after(after, PAGE_BYTES))));
+            case AskDeltas(long after) -> CompletableFuture.completedFuture(Checksummed.encode(OFFERS, offer(after)));
             case AskPage ask ->
                 CompletableFuture.supplyAsync(() -> Checksummed.encode(PAGES, page(from, ask)), encoder);
         };
+    }
+
+    private Offer offer(long after) {
+        CatalogState state = copy.state();
+        return new Offer(state.identity(), state.version(), copy.after(after, PAGE_BYTES));
     }
 
     private Page page(int from, AskPage ask) {

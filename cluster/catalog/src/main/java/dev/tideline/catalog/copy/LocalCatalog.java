@@ -1,6 +1,7 @@
 package dev.tideline.catalog.copy;
 
 import dev.tideline.catalog.fence.Position;
+import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
@@ -73,6 +74,15 @@ public final class LocalCatalog {
         if (!fork.theirsWasGivenUp()) {
             forked.complete(fork);
         }
+    }
+
+    /**
+     * Whether a node is left over from another catalog, founded at the same addresses. That is no fork, and it is not heeded.
+     * It is the one to stop, since to it the same news comes from its own voters.
+     */
+    public boolean isStray(int node, long catalog) {
+        CatalogState ours = state();
+        return VoterReport.areOthers(ours.identity(), catalog) && !ours.voters().contains(node);
     }
 
     /** Whether another node's version may belong to this copy's history. */

@@ -7,6 +7,7 @@ import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.liveness.LivenessView.Status;
 import dev.tideline.catalog.liveness.News.Mark;
+import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Tip;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.transport.Calls;
@@ -52,7 +53,8 @@ public final class Liveness {
      * @param changes null unless the other end is known to need them
      * @param fork null unless the sender is stopping because the catalog has forked
      */
-    private record Gossip(long digest, Tip tip, Mark own, Mark heard, long answers, LivenessView changes, Fork fork) {}
+    private record Gossip(
+            long digest, long catalog, Tip tip, Mark own, Mark heard, long answers, LivenessView changes, Fork fork) {}
 
     private static final Codec<Gossip> GOSSIP = Codec.of(Gossip.class);
 
@@ -220,12 +222,14 @@ public final class Liveness {
     }
 
     private byte[] gossip(int node, Gossip answered) {
+        History history = copy.history();
         boolean lacks = answered != null && answered.digest() != digest;
         return Checksummed.encode(
                 GOSSIP,
                 new Gossip(
                         digest,
-                        copy.history().tip(),
+                        history.state().identity(),
+                        history.tip(),
                         news.own(),
                         news.heardFrom(node),
                         lacks ? answered.own().incarnation() : 0,
@@ -235,6 +239,9 @@ public final class Liveness {
 
     private Gossip hear(int from, byte[] bytes) {
         Gossip gossip = Checksummed.decode(GOSSIP, bytes);
+        if (copy.isStray(from, gossip.catalog())) {
+            return gossip;
+        }
         catchUp.heard(from, gossip.tip());
         if (gossip.fork() instanceof Fork fork
                 && fork.concernsAllAt(copy.history().tip().position())) {

@@ -66,6 +66,7 @@ public final class Rollbacks {
     private final Path file;
     private Note noted;
     private Note synced;
+    private boolean hasNote;
 
     public Rollbacks(Catalog catalog, SegmentStore store, Path directory) {
         this.catalog = catalog;
@@ -97,8 +98,7 @@ public final class Rollbacks {
 
     /** Call before deleting a file. */
     void sync() throws IOException {
-        if (!noted.equals(synced)) {
-            write(noted);
+        if (!noted.equals(synced) && write(noted)) {
             Intake.sync(file);
             Intake.sync(file.getParent());
             synced = noted;
@@ -130,15 +130,28 @@ public final class Rollbacks {
 
     private Note read() throws IOException {
         try {
-            return Note.decode(Files.readAllBytes(file));
+            Note note = Note.decode(Files.readAllBytes(file));
+            hasNote = note != null;
+            return note;
         } catch (NoSuchFileException _) {
             return null;
         }
     }
 
-    /** In place, so that it takes no room on a full disk, which only the sweeper can empty. */
-    private void write(Note note) throws IOException {
-        Intake.createDurably(file.getParent());
-        Files.write(file, note.encode(), CREATE, WRITE);
+    /**
+     * In place, so that it takes no room on a full disk, which only the sweeper can empty. The first does take room, so it
+     * may have to wait for that. Unlike an old note, none at all misleads nobody.
+     */
+    private boolean write(Note note) throws IOException {
+        try {
+            Intake.createDurably(file.getParent());
+            Files.write(file, note.encode(), CREATE, WRITE);
+            hasNote = true;
+        } catch (IOException failure) {
+            if (hasNote) {
+                throw failure;
+            }
+        }
+        return hasNote;
     }
 }

@@ -53,7 +53,11 @@ public final class Withdrawals {
             if (!leads || !peers.isGone(member.number())) {
                 reportedGone.remove(member.number());
             } else if (!reportedGone.contains(member.number())) {
-                if (!state.uploads().isEmpty() && member.duty() != Member.Duty.DRAINED) {
+                // One that has yet to be upgraded has vouched for nothing, and may be logging its new revision just
+                // now.
+                if (!state.uploads().isEmpty()
+                        && member.duty() != Member.Duty.DRAINED
+                        && member.revision() >= Vouching.REVISION) {
                     withdraw(member);
                 }
                 reportedGone.add(member.number());
