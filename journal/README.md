@@ -182,6 +182,11 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Another user's load id swallowed a load](user-without-role-swallows-a-load.md): an id now belongs to its user and its tables.
 - [`load` said "Saved 2 rows" and added none](load-says-saved-and-adds-nothing.md): it printed its own count.
 - [A load id went to an unrelated write](load-id-goes-to-unrelated-write.md): after a block failed before its first write, or behind a `SET LOCAL`.
+- [A repeat in another form was saved twice, or refused](repeat-in-another-form.md): reworded after `40003`, or through another staging table.
+- [One writer could use up everybody's load ids](one-user-fills-the-load-ids.md): each user now has a share.
+- [CSV with a value of over 16 MB cannot be loaded](csv-with-a-huge-value-cannot-be-loaded.md): still open.
+- [COPYs that paused in long rows waited for each other](copies-paused-in-long-rows.md): for ever, if one program fed them.
+- [A client for which there was no thread halted the node](no-thread-for-a-client.md): it is now turned away.
 - [`load --load-id ""` saved its rows twice](load-with-an-empty-id-saves-twice.md): an empty id is none.
 - [The shell left its load id behind](shell-leaves-its-load-id-behind.md): it moved to another node after a line that got no reply.
 - [A COPY without a last line break could not be repeated](repeated-copy-is-refused.md): its checksum was counted twice.

@@ -14,3 +14,7 @@ A repeat is now known in spite of new comments and spaces, and a write that runs
 
 **Cost.** Each write of up to 256 KB is lexed once more. Nothing tells the repeat of a block that wrote nothing from another block, so the next one takes the
 id; that matters only if both write the same table.
+
+**Still open.** If that next block is another one, and writes the same table, the real repeat is acknowledged and adds nothing. Comparing the blocks' first queries would not do, since
+a query that timed out is usually changed for the repeat, which would then run without its id. `LoadIdScopeTest.aBlockThatFailedBeforeItsFirstWriteKeepsItsIdFromOtherBlocks` shows it.
+Until then, `RESET tideline.load_id` after a block that is not repeated at once.

@@ -21,3 +21,6 @@ for as long as any node is down after an upgrade.
 20,000 things.
 Nothing records who saved an id before the upgrade, or where, so for its last eight days such an id
 still makes any write a repeat; the alternative was to save true repeats twice.
+
+**Still open.** That last point cannot be mended: the old catalog holds only a digest of the id, so a true repeat and another user's write look the same.
+`LoadIdScopeTest.anIdFromBeforeTheUpgradeCoversNoOtherUsersWrite` shows it.

@@ -7,8 +7,11 @@ import dev.tideline.columns.SqlState;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import org.pcollections.HashTreePSet;
+import org.pcollections.PSet;
 
 /** Whether a transaction repeats one that has committed: its load id, what it writes, and which of that is saved. */
 final class RepeatCheck {
@@ -16,14 +19,21 @@ final class RepeatCheck {
     private static final int MOST_TARGETS = 20_000;
 
     /** A moment to roll back to. */
-    record Mark(String loadId, long user, int targets) {
-        static final Mark START = new Mark(null, 0, 0);
+    record Mark(String loadId, long user, int targets, PSet<String> dropped) {
+        static final Mark START = new Mark(null, 0, 0, HashTreePSet.empty());
     }
 
     /** Noted from the first statement on, since the id may be set after the last. */
     private final SequencedSet<String> targets = new LinkedHashSet<>();
 
     private final Set<String> saved = new HashSet<>();
+
+    /** The tables whose last statement so far is a DROP. */
+    private PSet<String> dropped = Mark.START.dropped();
+
+    /** The targets that are about a table which was not there when they were looked up. */
+    private final Set<String> absent = new HashSet<>();
+
     private String loadId;
     private long user;
     private long bytes;
@@ -45,6 +55,8 @@ final class RepeatCheck {
         if (targets.add(target)) {
             bytes += bytesOf(target);
         }
+        LoadScope.written(target).ifPresent(table -> dropped = dropped.minus(table));
+        LoadScope.dropped(target).ifPresent(table -> dropped = dropped.plus(table));
     }
 
     /** True as soon as one target is known to be saved. Whether all are is judged at the commit, after any ROLLBACK TO. */
@@ -60,6 +72,14 @@ final class RepeatCheck {
         List<String> newest =
                 targets.reversed().stream().limit(targets.size() - checked).toList();
         saved.addAll(scope(newest).savedIn(committed));
+        for (String target : newest) {
+            Optional<String> table = LoadScope.written(target).or(() -> LoadScope.dropped(target));
+            if (table.isPresent() && committed.table(table.get()).isEmpty()) {
+                absent.add(target);
+            } else {
+                absent.remove(target);
+            }
+        }
         checked = targets.size();
         return isRepeat();
     }
@@ -70,14 +90,19 @@ final class RepeatCheck {
 
     /** Such a transaction can neither be saved nor be acknowledged. */
     boolean isRepeatInPart() {
-        return isRepeat() && saved.size() < targets.size();
+        return isRepeat() && !targets.stream().allMatch(this::isDone);
     }
 
     void refuseRepeatInPart() {
         if (isRepeatInPart()) {
+            String left = targets.stream()
+                    .filter(target -> !isDone(target))
+                    .findFirst()
+                    .orElseThrow();
             throw new SqlException(
                     SqlState.WRONG_STATE,
-                    "Nothing was saved: %s. Choose another id.".formatted(LoadScope.partlySaved(loadId)));
+                    "Nothing was saved: %s, and not \"%s\". Write only the rest, under another id."
+                            .formatted(LoadScope.partlySaved(loadId), left));
         }
     }
 
@@ -91,18 +116,30 @@ final class RepeatCheck {
     }
 
     Mark mark() {
-        return new Mark(loadId, user, targets.size());
+        return new Mark(loadId, user, targets.size(), dropped);
     }
 
     void rollBackTo(Mark mark) {
         while (targets.size() > mark.targets()) {
             bytes -= bytesOf(targets.getLast());
+            absent.remove(targets.getLast());
             saved.remove(targets.removeLast());
         }
+        dropped = mark.dropped();
         if (mark.loadId() == null) {
             saved.clear();
         }
         setLoadId(mark.loadId(), mark.user());
+    }
+
+    /**
+     * Whether skipping it loses nothing. A staging table leaves no trace, so a repeat may use any, or none. But its key
+     * does not stand for a table of that name that is to be kept.
+     */
+    private boolean isDone(String target) {
+        return LoadScope.written(target)
+                .map(table -> dropped.contains(table) || saved.contains(target) && !absent.contains(target))
+                .orElseGet(() -> saved.contains(target) || absent.contains(target));
     }
 
     private LoadScope scope(List<String> some) {

@@ -262,7 +262,7 @@ public final class WriteSet implements AutoCloseable {
         for (Write write : writes) {
             List<Segment> segments = write.takeSegments();
             if (!segments.isEmpty()) {
-                append(write.table(), segments);
+                steps.add(new Append(write.table().id(), segments));
             }
         }
         return justShipped;

@@ -19,11 +19,16 @@ public final class CopyMemory {
 
     private final long mostBytes;
     private final FairShares shares;
+
+    /** For the long rows in which COPYs have paused. It is apart, so that they can never keep one another from a turn. */
+    private final FairShares pausedRows;
+
     private final List<Grant> waiting = new ArrayList<>();
 
     public CopyMemory(long capacityBytes) {
         this.mostBytes = (long) (capacityBytes * SHARE);
         this.shares = new FairShares(capacityBytes, SHARE);
+        this.pausedRows = new FairShares(capacityBytes / 2, SHARE);
     }
 
     /** @param check throws to end a wait */
@@ -31,11 +36,12 @@ public final class CopyMemory {
         return new Grant(user, check);
     }
 
-    /** What one COPY holds. It never waits while it holds any, so COPYs cannot deadlock. */
+    /** What one COPY holds. It never waits while it has a turn, so COPYs cannot deadlock. */
     public final class Grant implements AutoCloseable {
         private final long user;
         private final Runnable check;
         private long heldBytes;
+        private long pausedBytes;
 
         private Grant(long user, Runnable check) {
             this.user = user;
@@ -52,6 +58,15 @@ public final class CopyMemory {
             if (heldBytes == 0) {
                 take(this, bytes);
                 heldBytes = bytes;
+                endPause();
+            }
+        }
+
+        /** Gives up its turn, unless there is no room for the bytes that it must keep meanwhile. */
+        void pause(long keptBytes) {
+            if (heldBytes > 0 && (keptBytes == 0 || pausedRows.tryTake(user, keptBytes))) {
+                close();
+                pausedBytes = keptBytes;
             }
         }
 
@@ -60,6 +75,12 @@ public final class CopyMemory {
         public void close() {
             giveBack(user, heldBytes);
             heldBytes = 0;
+            endPause();
+        }
+
+        private void endPause() {
+            pausedRows.giveBack(user, pausedBytes);
+            pausedBytes = 0;
         }
     }
 

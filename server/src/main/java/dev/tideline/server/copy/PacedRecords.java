@@ -46,9 +46,9 @@ public final class PacedRecords {
 
         @Override
         public int read(byte[] target, int offset, int length) throws IOException {
-            if (in.available() == 0 && !records.isInLongRecord()) {
+            if (in.available() == 0) {
                 batches.endBatch(out);
-                grant.close();
+                grant.pause(records.longRecordBytes());
             }
             int count = in.read(target, offset, length);
             if (count > 0) {

@@ -68,13 +68,14 @@ public final class RecordReader {
         return fields > 1 || !isEndMarker();
     }
 
-    boolean isInLongRecord() {
-        return bytes.length > USUAL_RECORD_BYTES;
+    /** The memory that it takes, or zero unless it is in the middle of a long one. */
+    int longRecordBytes() {
+        return bytes.length > USUAL_RECORD_BYTES ? bytes.length : 0;
     }
 
     /** Gives back the memory that a long one took. */
     void forgetRecord() {
-        if (isInLongRecord()) {
+        if (longRecordBytes() > 0) {
             bytes = new byte[USUAL_RECORD_BYTES];
         }
     }

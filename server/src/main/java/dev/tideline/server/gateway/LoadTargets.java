@@ -16,7 +16,8 @@ final class LoadTargets {
             case Statement.CopyBatches copy -> List.of(LoadScope.table(copy.table()));
             case Statement.CreateTable create -> List.of(LoadScope.table(create.name()));
             case Statement.CreateTableAs create -> List.of(LoadScope.table(create.name()));
-            case Statement.DropTable drop -> each("drop table ", drop.names());
+            case Statement.DropTable drop ->
+                drop.names().stream().map(LoadScope::dropOf).toList();
             case Statement.CreateView create -> List.of("view " + create.name());
             case Statement.DropView drop -> each("drop view ", drop.names());
             case Statement.CreateAggregate create ->

@@ -27,6 +27,9 @@ final class LoadId {
     /** Whether the owner got as far as its commit, so that a repeat has no more writes than it had. */
     private boolean ownerIsWhole;
 
+    /** Whether the owner may have been saved. */
+    private boolean ownerIsInDoubt;
+
     /** Until there is an owner: the wording of a write that failed before it had its values, or else zero. */
     private long awaitedWording;
 
@@ -74,6 +77,16 @@ final class LoadId {
         }
     }
 
+    /** Refuses rows that would go to this table without the id, if they may be the owner's again in other words. */
+    void requireUnrelated(String table) {
+        if (ownerIsInDoubt && owner.tables().contains(table)) {
+            throw new SqlException(
+                    SqlState.WRONG_STATE,
+                    "Nothing was saved: tideline.load_id is kept for a write to this table that may be saved."
+                            + " SET it again, to the same id if these are the same rows.");
+        }
+    }
+
     /** Returns whether the id now waits for these writes. */
     boolean failed(WriteDigest writes, boolean whole, SqlState why) {
         if (!PASSING.contains(why)) {
@@ -83,6 +96,7 @@ final class LoadId {
             owner = writes;
         }
         ownerIsWhole |= whole;
+        ownerIsInDoubt |= why == SqlState.OUTCOME_UNKNOWN;
         return true;
     }
 

@@ -47,6 +47,9 @@ final class LoadIdClaim {
         }
         writes = writes.plus(request);
         claim(takesId);
+        if (claimed == null) {
+            request.target().ifPresent(settings.loadId()::requireUnrelated);
+        }
         if (takesId && claimed == null && !latest.isEmpty() && writes.statements() == 1) {
             caller.client()
                     .warn(

@@ -3,6 +3,7 @@ package dev.tideline.server.session;
 import dev.tideline.sql.Planner.Parameter;
 import dev.tideline.sql.Statement;
 import java.util.List;
+import java.util.Optional;
 
 /** A statement as written, as parsed, and with its values. */
 public record Request(String text, Statement statement, List<Parameter> parameters) {
@@ -16,6 +17,17 @@ public record Request(String text, Statement statement, List<Parameter> paramete
     }
 
     boolean addsRows() {
-        return copiesIn() || statement instanceof Statement.Insert || statement instanceof Statement.CreateTableAs;
+        return target().isPresent();
+    }
+
+    /** The table to which it adds rows. */
+    Optional<String> target() {
+        return switch (statement) {
+            case Statement.Insert insert -> Optional.of(insert.table());
+            case Statement.CopyFrom copy -> Optional.of(copy.table());
+            case Statement.CopyBatches copy -> Optional.of(copy.table());
+            case Statement.CreateTableAs create -> Optional.of(create.name());
+            default -> Optional.empty();
+        };
     }
 }

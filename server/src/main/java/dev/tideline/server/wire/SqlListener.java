@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -65,6 +66,25 @@ public final class SqlListener implements AutoCloseable {
     /** Until {@link #serve}, clients are told that the node is starting. */
     public SqlListener(InetSocketAddress address, Logins logins, Optional<Identity> identity, long heapBytes)
             throws IOException {
+        this(
+                address,
+                logins,
+                identity,
+                heapBytes,
+                Thread.ofPlatform()
+                        .name("client-", 1)
+                        .stackSize(STACK_BYTES)
+                        .daemon()
+                        .factory());
+    }
+
+    SqlListener(
+            InetSocketAddress address,
+            Logins logins,
+            Optional<Identity> identity,
+            long heapBytes,
+            ThreadFactory threads)
+            throws IOException {
         this.clientMemory = new FairShares(heapBytes / 2, 0.5);
         this.tls = identity.map(ClientTls::new);
         this.authentication = new Authentication(logins, tls.flatMap(ClientTls::certificateHash));
@@ -73,7 +93,7 @@ public final class SqlListener implements AutoCloseable {
         evictions.scheduleWithFixedDelay(this::lookForStalledClients, 1, 1, TimeUnit.SECONDS);
         listener.setReuseAddress(true);
         listener.bind(address, MAX_SESSIONS);
-        Thread.ofPlatform().name("sql-listener").start(this::acceptAll);
+        Thread.ofPlatform().name("sql-listener").start(() -> acceptAll(threads));
     }
 
     /** What to tell clients that come before {@link #serve}. */
@@ -102,24 +122,34 @@ public final class SqlListener implements AutoCloseable {
         listener.close();
     }
 
-    private void acceptAll() {
-        Thread.Builder threads =
-                Thread.ofPlatform().name("client-", 1).stackSize(STACK_BYTES).daemon();
+    private void acceptAll(ThreadFactory threads) {
         while (!listener.isClosed()) {
             try {
-                Socket socket = listener.accept();
-                anonymous.add(socket, socket.getInetAddress());
-                threads.start(() -> {
-                    // Rows that are ready should not wait for a scan.
-                    ShortTurns.forThisThread();
-                    attend(socket);
-                });
+                startAttending(listener.accept(), threads);
             } catch (IOException e) {
                 if (!listener.isClosed()) {
                     LOG.warn("Could not accept a client: {}", e.toString());
                     LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
                 }
             }
+        }
+    }
+
+    /** The system may allow fewer threads than this port allows clients. That must cost a connection, not the node. */
+    private void startAttending(Socket socket, ThreadFactory threads) throws IOException {
+        anonymous.add(socket, socket.getInetAddress());
+        try {
+            threads.newThread(() -> {
+                        // Rows that are ready should not wait for a scan.
+                        ShortTurns.forThisThread();
+                        attend(socket);
+                    })
+                    .start();
+        } catch (OutOfMemoryError failure) {
+            Heap.survive(failure);
+            anonymous.remove(socket);
+            socket.close();
+            throw new IOException(failure);
         }
     }
 

@@ -191,10 +191,31 @@ class LoadIdTest implements Client {
 
     @Test
     void aWriteThatRunsWithoutTheIdIsToldSo() throws IOException {
-        fails(SqlState.OUTCOME_UNKNOWN, "COPY first 'x'", "a");
+        fails(SqlState.UNREACHABLE, "COPY first 'x'", "a");
         send("COPY first 'X'", "b");
-        assertThat(saved).containsExactly("a", "b");
+        assertThat(saved).containsExactly("b");
+        assertThat(committedIds).isEmpty();
         assertThat(notices).singleElement().asString().contains("without tideline.load_id");
+    }
+
+    @Test
+    void aWriteInDoubtIsNotSavedAgainInOtherWords() throws IOException {
+        fails(SqlState.OUTCOME_UNKNOWN, "COPY first 'x'", "a");
+        assertThatThrownBy(() -> send("COPY first 'X'", "a")).hasMessageContaining("may be saved");
+        run("SET tideline.load_id = 'one'");
+        send("COPY first 'X'", "a");
+        assertThat(saved).containsExactly("a");
+    }
+
+    @Test
+    void aBlockInDoubtIsNotSavedAgainInAnotherOrder() throws IOException {
+        run("BEGIN");
+        sendTwoAndFailToCommit(SqlState.OUTCOME_UNKNOWN);
+        run("BEGIN");
+        assertThatThrownBy(() -> send("COPY second", "b")).hasMessageContaining("may be saved");
+        run("ROLLBACK", "SET tideline.load_id = ''");
+        send("COPY second", "c");
+        assertThat(saved).containsExactly("a", "b", "c");
     }
 
     @Test
@@ -227,7 +248,8 @@ class LoadIdTest implements Client {
 
     private void send(String text, String rows) throws IOException {
         data = rows;
-        run(new Request(text, new Statement.CopyBatches("any"), List.of()));
+        String table = text.contains("first") ? "first" : "other";
+        run(new Request(text, new Statement.CopyBatches(table), List.of()));
     }
 
     private void run(String... statements) throws IOException {

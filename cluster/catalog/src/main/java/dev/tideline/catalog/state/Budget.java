@@ -71,10 +71,23 @@ public record Budget(long heapBytes) {
         if (lists > mostLists && lists > Footprint.segmentLists(before)) {
             throw full("The tables' lists of segments", mostLists, "Drop a table, wait for compaction");
         }
-        long mostLoadIds = spareBytes() / 3;
+        long mostLoadIds = mostLoadIds();
         if (Footprint.loadIds(after) > Math.max(mostLoadIds, Footprint.loadIds(before))) {
             throw full("The load ids of eight days", mostLoadIds, "Write without an id until some expire");
         }
+    }
+
+    /** Nobody can drop a load id, so one user must not be able to take the room of all for eight days. */
+    void checkShare(CatalogState state, long user) {
+        long own = Footprint.loadIds(state, user);
+        long share = Math.max(0, mostLoadIds() - (Footprint.loadIds(state) - own)) / 4 * 3;
+        if (own > share) {
+            throw full("Your load ids of eight days", share, "Write without an id until some expire");
+        }
+    }
+
+    private long mostLoadIds() {
+        return spareBytes() / 3;
     }
 
     private long spareBytes() {

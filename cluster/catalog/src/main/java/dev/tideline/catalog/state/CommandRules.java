@@ -304,9 +304,11 @@ final class CommandRules {
 
     private void remember(String loadId) {
         if (loadId != null) {
-            LoadScope.decode(loadId).keys(tables).forEach(key -> {
-                loads = loads.contains(key) ? loads : loads.plus(key, clockMillis);
-            });
+            LoadScope scope = LoadScope.decode(loadId);
+            loads = scope.addTo(loads, tables, clockMillis);
+            if (!scope.targets().isEmpty()) {
+                Budget.of(members).checkShare(state(), scope.user());
+            }
         }
     }
 

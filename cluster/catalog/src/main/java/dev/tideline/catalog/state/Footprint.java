@@ -96,6 +96,10 @@ public final class Footprint {
         return LOAD_ID * LoadIds.IDS_PER_PACK * state.loads.packs().size();
     }
 
+    static long loadIds(CatalogState state, long user) {
+        return LOAD_ID * state.loads.packedKeysOf(user);
+    }
+
     /** A new view's premises repeat the views that it names, as often as it is made. What is dropped is repeated once. */
     private static long of(Define step) {
         return of(step.command())

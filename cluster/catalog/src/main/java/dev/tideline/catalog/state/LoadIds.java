@@ -7,6 +7,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -17,20 +18,35 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest) {
     static final LoadIds EMPTY = new LoadIds(List.of(), Recent.empty());
     static final int IDS_PER_PACK = 4096;
 
+    private static final Pattern KEY = Pattern.compile("\0\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+    /** Those of a key's first word that stand for its user. */
+    private static final long USER_BITS = -1L << 40;
+
     /** Two words for each id. It is forgotten whole, when its last id is old enough. */
     record Pack(long[] digests, long lastMillis) {
         boolean contains(long[] digest) {
+            int at = 2 * countBelow(digest);
+            return at < digests.length && Arrays.equals(digests, at, at + 2, digest, 0, 2);
+        }
+
+        /** How many have a first word in this range, with both its ends. */
+        int count(long first, long last) {
+            return (last == Long.MAX_VALUE ? digests.length / 2 : countBelow(last + 1, Long.MIN_VALUE))
+                    - countBelow(first, Long.MIN_VALUE);
+        }
+
+        private int countBelow(long... digest) {
             int low = 0;
             for (int high = digests.length / 2; low < high; ) {
                 int middle = (low + high) >>> 1;
-                int order = Arrays.compare(digests, 2 * middle, 2 * middle + 2, digest, 0, 2);
-                if (order == 0) {
-                    return true;
+                if (Arrays.compare(digests, 2 * middle, 2 * middle + 2, digest, 0, 2) < 0) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
                 }
-                low = order < 0 ? middle + 1 : low;
-                high = order < 0 ? high : middle;
             }
-            return false;
+            return low;
         }
     }
 
@@ -88,13 +104,41 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest) {
                         .toList());
     }
 
-    /** Stands for an id of any length. */
-    static String shortened(String id) {
-        long[] digest = digest(id);
-        return new UUID(digest[0], digest[1]).toString();
+    /**
+     * Stands for one thing that a user wrote under an id. It spells out its own digest, which begins with the user and
+     * goes on with the id, so that the keys of either lie side by side in a pack.
+     */
+    static String key(long user, String id, String thing) {
+        return "\0" + new UUID(firstWord(user, id), sha256(user + "\0" + id + "\0" + thing)[1]);
+    }
+
+    /** The same as far as this user's keys for this id go, without the packs that hold none of them. */
+    LoadIds under(long user, String id) {
+        long word = firstWord(user, id);
+        return new LoadIds(
+                packs.stream().filter(pack -> pack.count(word, word) > 0).toList(), newest);
+    }
+
+    long packedKeysOf(long user) {
+        long first = firstWord(user, "") & USER_BITS;
+        return packs.stream()
+                .mapToLong(pack -> pack.count(first, first | ~USER_BITS))
+                .sum();
+    }
+
+    private static long firstWord(long user, String id) {
+        return sha256(Long.toString(user))[0] & USER_BITS | sha256(user + "\0" + id)[0] & ~USER_BITS;
     }
 
     private static long[] digest(String id) {
+        if (!KEY.matcher(id).matches()) {
+            return sha256(id);
+        }
+        UUID key = UUID.fromString(id.substring(1));
+        return new long[] {key.getMostSignificantBits(), key.getLeastSignificantBits()};
+    }
+
+    private static long[] sha256(String id) {
         try {
             var bytes =
                     ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(id.getBytes(StandardCharsets.UTF_8)));

@@ -1,8 +1,9 @@
 package dev.tideline.catalog.state;
 
 import java.math.BigInteger;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Optional;
 
 /**
  * A load id, with the user who gave it and the things that its transaction writes. The catalog remembers one key for
@@ -16,10 +17,25 @@ import java.util.stream.Stream;
 public record LoadScope(String id, long user, List<String> targets) {
     private static final String SEPARATOR = "\0";
     private static final String TABLE = "table ";
+    private static final String DROP = "drop table ";
 
     /** The target of a statement that creates this table, or adds rows to it. */
     public static String table(String name) {
         return TABLE + name;
+    }
+
+    public static String dropOf(String table) {
+        return DROP + table;
+    }
+
+    /** The table's name, if the target is a {@link #table}. */
+    public static Optional<String> written(String target) {
+        return target.startsWith(TABLE) ? Optional.of(target.substring(TABLE.length())) : Optional.empty();
+    }
+
+    /** The table's name, if the target is the {@link #dropOf drop of} one. */
+    public static Optional<String> dropped(String target) {
+        return target.startsWith(DROP) ? Optional.of(target.substring(DROP.length())) : Optional.empty();
     }
 
     /** A bare id has no targets. */
@@ -36,11 +52,13 @@ public record LoadScope(String id, long user, List<String> targets) {
 
     /** The targets that have been written under this id. One that was saved bare has no known owner, and covers all. */
     public List<String> savedIn(CatalogState state) {
-        return state.hasLoad(id)
-                ? targets
-                : targets.stream()
-                        .filter(target -> state.hasLoad(key(target, state.tables)))
-                        .toList();
+        if (state.hasLoad(id)) {
+            return targets;
+        }
+        LoadIds own = state.loads.under(user, id);
+        return targets.stream()
+                .filter(target -> own.contains(key(target, state.tables)))
+                .toList();
     }
 
     /** Why a transaction that is a repeat only in part is refused. */
@@ -48,9 +66,18 @@ public record LoadScope(String id, long user, List<String> targets) {
         return "the load id \"%s\" was used for a transaction that wrote only some of these tables".formatted(id);
     }
 
-    /** What to remember, given the tables that the transaction leaves. */
-    Stream<String> keys(Tables after) {
-        return targets.isEmpty() ? Stream.of(id) : targets.stream().map(target -> key(target, after));
+    /** @param after the tables that the transaction leaves */
+    LoadIds addTo(LoadIds loads, Tables after, long clockMillis) {
+        if (targets.isEmpty()) {
+            return loads.contains(id) ? loads : loads.plus(id, clockMillis);
+        }
+        LoadIds own = loads.under(user, id);
+        LoadIds grown = loads;
+        for (String target : new LinkedHashSet<>(targets)) {
+            String key = key(target, after);
+            grown = own.contains(key) ? grown : grown.plus(key, clockMillis);
+        }
+        return grown;
     }
 
     private static boolean isNumber(String text) {
@@ -59,8 +86,7 @@ public record LoadScope(String id, long user, List<String> targets) {
 
     /** A table that is dropped and made again is another table. Keys are short, since thousands are kept unpacked. */
     private String key(String target, Tables tables) {
-        long table = target.startsWith(TABLE) ? tables.ids().getOrDefault(target.substring(TABLE.length()), 0L) : 0;
-        return SEPARATOR
-                + LoadIds.shortened(String.join(SEPARATOR, id, Long.toString(user), target, Long.toString(table)));
+        long table = written(target).map(tables.ids()::get).orElse(0L);
+        return LoadIds.key(user, id, target + SEPARATOR + table);
     }
 }

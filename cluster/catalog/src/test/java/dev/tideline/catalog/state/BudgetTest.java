@@ -101,6 +101,23 @@ class BudgetTest {
         ask(commitUnder("id 0", 1000)).orThrow();
     }
 
+    @Test
+    void oneUserCannotUseUpTheLoadIdsOfAll() {
+        run(new Command.SetHeap(0, 32 * MEGABYTE));
+        int commits = 0;
+        while (commits < 100 && ask(commitUnder("id " + commits, 1000)) instanceof Outcome.Saved) {
+            commits++;
+        }
+        assertThat(commits).isBetween(50, 99);
+        history = History.decode(history.encode());
+        assertIsTooMuch(ask(commitUnder("one more", 5000)));
+
+        for (int id = 0; id < 10; id++) {
+            assertThat(ask(commitUnder("id " + id, 2, 1000)).orThrow().repeat()).isFalse();
+            assertThat(ask(commitUnder("id " + id, 1000)).orThrow().repeat()).isTrue();
+        }
+    }
+
     /** A node of 4 GB has a heap of 3,776 MB. */
     @Test
     void thereIsRoomForThousandsOfWideTablesOf800Partitions() {
@@ -172,9 +189,13 @@ class BudgetTest {
     }
 
     private static Command commitUnder(String loadId, int targets) {
+        return commitUnder(loadId, 1, targets);
+    }
+
+    private static Command commitUnder(String loadId, long user, int targets) {
         List<String> names =
                 IntStream.range(0, targets).mapToObj(n -> "thing " + n).toList();
-        return new Command.CommitTransaction(0, List.of(), new LoadScope(loadId, 1, names).encode());
+        return new Command.CommitTransaction(0, List.of(), new LoadScope(loadId, user, names).encode());
     }
 
     /** One segment for each of so many partitions. */

@@ -2,7 +2,11 @@ package dev.tideline.acceptance.transactions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.LoadScope;
 import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -97,6 +101,60 @@ class LoadIdScopeTest extends SharedCluster {
                             """.formatted(value))).endsWith("COMMIT, I");
         }
         assertThat(rows()).containsExactly("1");
+    }
+
+    @Test
+    void aRepeatMayGoThroughAnotherStagingTableOrNone() throws IOException, SQLException {
+        for (String staging : List.of("id_stage1", "id_stage1", "id_stage2")) {
+            assertThat(first.query(set + staged(staging, "id_a"))).endsWith("COMMIT, I");
+        }
+        assertThat(first.query(set + "INSERT INTO id_a VALUES (1)")).contains("INSERT 0 0");
+        assertThat(first.query(set + "INSERT INTO id_b VALUES (2)")).contains("INSERT 0 1");
+        assertThat(first.query(set + staged("id_stage3", "id_b"))).endsWith("COMMIT, I");
+        assertThat(rows()).containsExactly("1", "2");
+    }
+
+    @Test
+    void whatARepeatWouldLeaveBehindIsNeverSkipped() throws IOException {
+        assertThat(first.query(set + staged("id_stage", "id_a"))).endsWith("COMMIT, I");
+        for (String other : List.of(
+                "BEGIN; DROP TABLE IF EXISTS id_stage; CREATE TABLE id_stage AS SELECT 2 AS x; COMMIT",
+                "BEGIN; CREATE TABLE id_stage AS SELECT 2 AS x; SAVEPOINT s; DROP TABLE id_stage; ROLLBACK TO s; COMMIT",
+                "BEGIN; INSERT INTO id_a VALUES (1); DROP TABLE id_b; COMMIT",
+                "INSERT INTO id_stage VALUES (2)",
+                staged("id_stage", "id_b"))) {
+            assertThat(first.query(set + other)).as(other).endsWith("error 55000, I");
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "load-id-goes-to-unrelated-write", failsWith = "the block's own row")
+    void aBlockThatFailedBeforeItsFirstWriteKeepsItsIdFromOtherBlocks() throws IOException, SQLException {
+        String slow = "SELECT count(*) FROM generate_series(1, 1000000000000) g (x) WHERE x % 7 = 8";
+        first.query(set);
+        assertThat(first.query("BEGIN; SET LOCAL statement_timeout = '100ms'")).doesNotContain("error");
+        assertThat(first.query(slow)).isEqualTo("error 57014, E");
+        first.query("ROLLBACK; BEGIN; INSERT INTO id_a VALUES (1); COMMIT");
+        first.query(set + "BEGIN; INSERT INTO id_a VALUES (2); COMMIT");
+        assertThat(rows()).as("the block's own row").containsExactly("1", "2");
+    }
+
+    @Test
+    @KnownIssue(name = "user-without-role-swallows-a-load", failsWith = "another user's write")
+    void anIdFromBeforeTheUpgradeCoversNoOtherUsersWrite() {
+        CatalogState state = CatalogState.EMPTY
+                .apply(new Command.CommitTransaction(0, List.of(), "old"), 0)
+                .state();
+        assertThat(new LoadScope("old", 7, List.of(LoadScope.table("t"))).savedIn(state))
+                .as("another user's write")
+                .isEmpty();
+    }
+
+    private static String staged(String staging, String table) {
+        return """
+                BEGIN; DROP TABLE IF EXISTS %1$s; CREATE TABLE %1$s (x INTEGER); INSERT INTO %1$s VALUES (1);
+                INSERT INTO %2$s SELECT x FROM %1$s; DROP TABLE %1$s; COMMIT
+                """.formatted(staging, table);
     }
 
     private static void runAs(String user, String sql) throws SQLException {
