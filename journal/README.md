@@ -147,6 +147,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A power cut made every voter discard its log](power-cut-sets-every-log-aside.md): a hole in an unsynced batch passed for damage.
 - [One voter's folder from an earlier cluster destroyed the catalog](folder-of-earlier-cluster-destroys-catalog.md): nothing in Raft named the catalog.
 - [A node of an earlier cluster that still ran stopped the new one](running-node-of-earlier-cluster-stops-the-new-one.md): nor did gossip.
+- [The last release opened upgraded folders, and read them otherwise](last-release-opens-upgraded-folders.md)
 - [A snapshot overwrote the other side of a fork](snapshot-overwrites-the-other-side-of-a-fork.md): histories were compared after Ratis had replaced the files.
 - [Two nodes down during a change of voters stopped the cluster](two-nodes-down-after-voter-change-stop-cluster.md): a list of four needs three.
 - [A stalled disk on the leader failed every write for a minute](leader-with-stalled-disk-stops-writes.md): it went on sending heartbeats.

@@ -17,6 +17,12 @@ import java.util.stream.Stream;
 final class FolderVersion {
     private static final String PREFIX = "format-";
 
+    /**
+     * Builds of revision 1 share this disk format. Until every node is upgraded they could read the catalog's log, but would
+     * judge its commits otherwise. They refuse a folder with a second mark.
+     */
+    static final String REVISED = PREFIX + "revision-2";
+
     private FolderVersion() {}
 
     /**
@@ -27,7 +33,7 @@ final class FolderVersion {
         List<String> found;
         try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
             found = files.map(file -> file.getFileName().toString())
-                    .filter(name -> name.startsWith(PREFIX))
+                    .filter(name -> name.startsWith(PREFIX) && !name.equals(REVISED))
                     .map(name -> name.substring(PREFIX.length()))
                     .toList();
         }

@@ -122,13 +122,13 @@ public final class Node {
 
         Thread.ofPlatform().name("scan-warm-up").daemon().start(Chunk::warmUp);
         LOG.info("Node {} is catching up with its cluster", catalog.self());
-        catalog.recordHeap(Runtime.getRuntime().maxMemory());
         catalog.awaitReady(state -> {
             provenance.check(state);
+            folder.markAsOwn();
             // Writers choose among the nodes that are up, so both are known before this one is.
             catalog.recordStart();
             catalog.nameRack(options.rack());
-            folder.markAsOwn();
+            catalog.recordHeap(Runtime.getRuntime().maxMemory());
             folder.watch(storage::findMissingFiles, () -> Runtime.getRuntime().halt(1));
         });
         try {

@@ -52,7 +52,8 @@ final class NodeFolder {
             for (String other : otherOwners()) {
                 Files.delete(folder.resolve(other));
             }
-            marks = Stream.concat(names("format-", "of-catalog-").stream(), Stream.of(ownMark))
+            marks = Stream.concat(names("format-", "of-catalog-").stream(), Stream.of(FolderVersion.REVISED, ownMark))
+                    .distinct()
                     .toList();
             writeMarks();
         } catch (IOException e) {

@@ -83,6 +83,12 @@ class NodeFolderTest {
         }
     }
 
+    /** It has the same disk format, and refuses a folder only if that does not have just one such mark. */
+    @Test
+    void theReleaseOfRevisionOneCannotOpenAFolderThatHasServed() {
+        assertThat(marks()).filteredOn(mark -> mark.startsWith("format-")).hasSize(2);
+    }
+
     private void assertNodeThreeIsKeptOffTheFolderOfNodeFour() throws IOException {
         cluster.kill(3);
         Path own = Files.move(folder(3), elsewhere.resolve("own"));

@@ -10,6 +10,17 @@ import org.junit.jupiter.api.Test;
 /** What an operator sees when a voter is missing after a full stop, and the way out. docs/restarts.md tells it too. */
 class WaitingVotersTest {
     @Test
+    void aNodeThatWaitsForTheVotersLogsNoFailureOfItsOwn() throws Exception {
+        try (TestCluster cluster = TestCluster.start(6, "512m")) {
+            cluster.kill(0, 1, 2, 3, 4, 5);
+            assertThat(tideline("up", "--dir", cluster.directory().toString(), "--only", "0,5")
+                            .output())
+                    .contains("waiting");
+            assertThat(cluster.local().log(5)).content().doesNotContain("IndexOutOfBounds");
+        }
+    }
+
+    @Test
     void fourVotersSayWhomTheyWaitForAndGoOnByTheOverride() throws Exception {
         try (TestCluster cluster = TestCluster.start(5)) {
             String folder = cluster.directory().toString();
