@@ -241,6 +241,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Powers of decimals lost a cent](powers-of-decimals-lose-a-cent.md): they were worked out in doubles.
 - [An offset beside now() was ignored](offset-in-a-time-literal-is-ignored.md): it is now refused wherever PostgreSQL might obey it.
 - [Regular expressions extracted other text](regexp-extracts-other-text.md): RE2 takes the first alternative, and PostgreSQL the longest.
+- [Doubles stand in for two kinds of decimal](doubles-stand-in-for-decimals.md): still open, for `exp` and for literals of more than 38 digits.
 - [Tiny decimals lose digits, and huge ones overflow](tiny-and-huge-decimals.md): still open, since an expression has one scale for all its rows.
 - [Rare forms of SQL gave wrong answers](rare-forms-give-wrong-answers.md): nine small causes, in functions and in the binder.
 

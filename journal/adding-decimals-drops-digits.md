@@ -14,3 +14,6 @@ A first version made `1000000 - p` overflow where a subquery had made `p` as a p
 **Test.** `sql/decimal-sums.sql`, in `ValuesTest`.
 
 **Cost.** A sum or such a product with 18 digits after the point now overflows at 10^20, not 10^22, and sooner if it has more.
+
+**What an independent review found.** `total - coalesce(avg(rate) * 0.175 * 1.125, 0)` kept every digit of the product, and overflowed on a total that it used to hold. A sum now looks
+through CASE and COALESCE for what may be rounded (`sql/decimal-sums.sql`). It cannot look into a subquery: a column with 27 digits after the point leaves 11 before it, and `round` makes room.

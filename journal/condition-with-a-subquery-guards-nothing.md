@@ -16,3 +16,6 @@ subquery is joined with are taken only from rows that do get there, and only tho
 `KeysForProducts` makes it one where the subquery could move down to its own table. Otherwise all pairs are tried: write the equality in ON, or before the subquery.
 
 What a subquery works out from its own tables is [still not guarded](subquery-fails-on-rows-nobody-asks-for.md).
+
+**What an independent review found.** Each guarded operand is a column that reads all those before it, and `Bounds` and `Estimates` followed every path to them. So a CASE or an OR of
+twenty `x + 1 IN (SELECT ...)` was planned for minutes. Both now remember the columns that they have met (`ValuesTest.aLongChainOfGuardedSubqueriesIsPlanned`).

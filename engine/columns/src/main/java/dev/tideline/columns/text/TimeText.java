@@ -5,6 +5,9 @@ import dev.tideline.columns.SqlState;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.OffsetDateTime;
+import java.time.ZoneOffset;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,7 +29,7 @@ public final class TimeText {
     private int at;
     private long day;
     private long microsOfDay;
-    private boolean hasOffset;
+    private String zone;
 
     private TimeText(String type, byte[] bytes, int from, int to) {
         this.type = type;
@@ -48,10 +51,24 @@ public final class TimeText {
         return text.day * MICROS_PER_DAY + text.microsOfDay;
     }
 
-    /** Whether a timestamp's text names a zone other than UTC. */
-    public static boolean hasOffset(String timestamp) {
+    /** The moment that a timestamp's text stands for, if it names a zone. */
+    public static Optional<OffsetDateTime> withOffset(String timestamp) {
         byte[] bytes = timestamp.strip().getBytes(StandardCharsets.UTF_8);
-        return new TimeText("timestamp", bytes, 0, bytes.length).read().hasOffset;
+        TimeText text = new TimeText("timestamp", bytes, 0, bytes.length).read();
+        return Optional.ofNullable(text.zone)
+                .map(zone -> LocalDate.ofEpochDay(text.day)
+                        .atStartOfDay()
+                        .plusNanos(text.microsOfDay * 1000)
+                        .atOffset(offset(zone)));
+    }
+
+    private static ZoneOffset offset(String zone) {
+        // Java wants two digits for the hour.
+        return isUtc(zone) ? ZoneOffset.UTC : ZoneOffset.of(zone.replaceFirst("^([+-])(\\d(\\d\\d|(:.*)?))$", "$10$2"));
+    }
+
+    private static boolean isUtc(String zone) {
+        return zone.chars().noneMatch(digit -> digit > '0' && digit <= '9');
     }
 
     public static String formatDate(long day) {
@@ -155,18 +172,11 @@ public final class TimeText {
         if (!suffix.matches() || suffix.group("zone") != null && suffix.group("late") != null) {
             throw invalid();
         }
-        checkZone(suffix.group("zone"));
-        checkZone(suffix.group("late"));
-        return suffix.group("bc") != null;
-    }
-
-    private void checkZone(String zone) {
-        if (zone != null && zone.chars().anyMatch(digit -> digit > '0' && digit <= '9')) {
-            hasOffset = true;
-            if (!OFFSET.matcher(zone).matches()) {
-                throw outOfRange();
-            }
+        zone = suffix.group(suffix.group("zone") != null ? "zone" : "late");
+        if (zone != null && !isUtc(zone) && !OFFSET.matcher(zone).matches()) {
+            throw outOfRange();
         }
+        return suffix.group("bc") != null;
     }
 
     private int number(int leastDigits, int mostDigits) {

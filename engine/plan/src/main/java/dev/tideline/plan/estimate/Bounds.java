@@ -12,6 +12,9 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.WindowCall;
 import dev.tideline.plan.source.StoredSource;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -25,7 +28,8 @@ public record Bounds(Snapshot snapshot) {
 
     /** The range of an expression over the plan's rows. */
     public Range of(Plan plan, Expression expression) {
-        return Ranges.of(expression, column -> column(plan, column));
+        Map<Plan, Map<Integer, Range>> known = new IdentityHashMap<>();
+        return Ranges.of(expression, column -> column(plan, column, known));
     }
 
     public boolean mayFail(Plan plan, Expression expression) {
@@ -33,27 +37,41 @@ public record Bounds(Snapshot snapshot) {
     }
 
     public Range column(Plan plan, int column) {
+        return column(plan, column, new IdentityHashMap<>());
+    }
+
+    /** @param known the computed columns met so far. Each may read all before it, so without them the work doubles with each. */
+    private Range column(Plan plan, int column, Map<Plan, Map<Integer, Range>> known) {
         return switch (plan) {
             case Plan.Scan scan -> scanned(scan, scan.ordinals().get(column));
             case Plan.Rows rows -> listed(rows, column);
             case Plan.WorkTable _, Plan.RemoteSource _ -> Range.ANY;
-            case Plan.Recursion recursion -> column(recursion.seed(), column).union(column(recursion.step(), column));
-            case Plan.Filter filter -> filtered(filter, column);
-            case Plan.Project project ->
-                of(project.input(), project.expressions().get(column)).withMayFail(false);
-            case Plan.Grouped grouped -> grouped(grouped, column);
-            case Plan.Sort sort -> column(sort.input(), column);
+            case Plan.Recursion recursion ->
+                column(recursion.seed(), column, known).union(column(recursion.step(), column, known));
+            case Plan.Filter filter -> filtered(filter, column, known);
+            case Plan.Project project -> projected(project, column, known);
+            case Plan.Grouped grouped -> grouped(grouped, column, known);
+            case Plan.Sort sort -> column(sort.input(), column, known);
             case Plan.Window window ->
-                column < Plans.width(window.input()) ? column(window.input(), column) : computed(window, column);
-            case Plan.Limit limit -> column(limit.input(), column);
-            case Plan.Join join -> joined(join, column);
+                column < Plans.width(window.input()) ? column(window.input(), column, known) : computed(window, column);
+            case Plan.Limit limit -> column(limit.input(), column, known);
+            case Plan.Join join -> joined(join, column, known);
             case Plan.Union union ->
                 union.inputs().stream()
-                        .map(input -> column(input, column))
+                        .map(input -> column(input, column, known))
                         .reduce(Range::union)
                         .orElse(Range.NULL);
-            case Plan.SetOperation tally -> column(tally.left(), column);
+            case Plan.SetOperation tally -> column(tally.left(), column, known);
         };
+    }
+
+    private Range projected(Plan.Project project, int column, Map<Plan, Map<Integer, Range>> known) {
+        Map<Integer, Range> ranges = known.computeIfAbsent(project, _ -> new HashMap<>());
+        if (!ranges.containsKey(column)) {
+            Range range = Ranges.of(project.expressions().get(column), read -> column(project.input(), read, known));
+            ranges.put(column, range.withMayFail(false));
+        }
+        return ranges.get(column);
     }
 
     /** Whether the column is an integer or a decimal, and no total of any of its rows overflows the type. */
@@ -123,8 +141,8 @@ public record Bounds(Snapshot snapshot) {
                 .orElse(Range.NULL);
     }
 
-    private Range filtered(Plan.Filter filter, int column) {
-        Range range = column(filter.input(), column);
+    private Range filtered(Plan.Filter filter, int column, Map<Plan, Map<Integer, Range>> known) {
+        Range range = column(filter.input(), column, known);
         if (range.nullable() && rejectsNulls(filter.condition(), column, column + 1)) {
             return range.withNullable(false);
         }
@@ -137,9 +155,9 @@ public record Bounds(Snapshot snapshot) {
                 .mayBeTrue();
     }
 
-    private Range grouped(Plan.Grouped grouped, int column) {
+    private Range grouped(Plan.Grouped grouped, int column, Map<Plan, Map<Integer, Range>> known) {
         if (column < grouped.keys().size()) {
-            return column(grouped.input(), grouped.keys().get(column));
+            return column(grouped.input(), grouped.keys().get(column), known);
         }
         AggregateCall call = grouped.calls().get(column - grouped.keys().size());
         if (call.function() == BuiltIn.COUNT) {
@@ -148,7 +166,7 @@ public record Bounds(Snapshot snapshot) {
         if (call.function() == BuiltIn.SUM) {
             int summed = call.arguments().getFirst();
             return ExactRanges.ofTotal(
-                    column(grouped.input(), summed),
+                    column(grouped.input(), summed, known),
                     grouped.input().types().get(summed),
                     mostRows(grouped.input()),
                     call.result().type());
@@ -156,7 +174,7 @@ public record Bounds(Snapshot snapshot) {
         if (call.function() == BuiltIn.MIN
                 || call.function() == BuiltIn.MAX
                 || call.function() == BuiltIn.SINGLE_VALUE) {
-            Range argument = column(grouped.input(), call.arguments().getFirst());
+            Range argument = column(grouped.input(), call.arguments().getFirst(), known);
             return grouped.keys().isEmpty() ? argument.withNullable(true) : argument;
         }
         return Range.ANY;
@@ -168,10 +186,10 @@ public record Bounds(Snapshot snapshot) {
                 : Range.ANY;
     }
 
-    private Range joined(Plan.Join join, int column) {
+    private Range joined(Plan.Join join, int column, Map<Plan, Map<Integer, Range>> known) {
         int leftWidth = Plans.width(join.left());
         boolean onLeft = column < leftWidth;
-        Range range = onLeft ? column(join.left(), column) : column(join.right(), column - leftWidth);
+        Range range = onLeft ? column(join.left(), column, known) : column(join.right(), column - leftWidth, known);
         boolean padded = join.kind() == JoinKind.FULL || (join.kind() == JoinKind.LEFT && !onLeft);
         return padded ? range.withNullable(true) : range;
     }

@@ -33,6 +33,7 @@ public final class Estimates {
     private final Predicate<Plan> provedLarge;
     private final Bounds bounds;
     private final Map<Plan, Double> knownRows = new IdentityHashMap<>();
+    private final Map<Plan, Map<Integer, Double>> knownDomains = new IdentityHashMap<>();
 
     public Estimates(Snapshot snapshot) {
         this(snapshot, _ -> false);
@@ -110,8 +111,7 @@ public final class Estimates {
                         .map(table ->
                                 domain(scan.table(), table, scan.ordinals().get(column)))
                         .orElse(UNKNOWN_ROWS);
-            case Plan.Project project ->
-                domain(project.input(), project.expressions().get(column));
+            case Plan.Project project -> projected(project, column);
             case Plan.Grouped grouped ->
                 column < grouped.keys().size()
                         ? domain(grouped.input(), grouped.keys().get(column))
@@ -129,6 +129,14 @@ public final class Estimates {
             case Plan.SetOperation tally -> domain(tally.left(), column);
             case Plan.Leaf _, Plan.Recursion _ -> rows(plan);
         };
+    }
+
+    private double projected(Plan.Project project, int column) {
+        Map<Integer, Double> domains = knownDomains.computeIfAbsent(project, _ -> new HashMap<>());
+        if (!domains.containsKey(column)) {
+            domains.put(column, domain(project.input(), project.expressions().get(column)));
+        }
+        return domains.get(column);
     }
 
     private double domain(Plan input, Expression expression) {

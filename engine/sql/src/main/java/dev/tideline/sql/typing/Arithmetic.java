@@ -160,13 +160,26 @@ public final class Arithmetic {
         if (scale <= QUOTIENT_SCALE || !(operand instanceof Call call)) {
             return scale;
         }
-        int inherited =
-                call.arguments().stream().mapToInt(Arithmetic::firmScale).max().orElse(0);
+        boolean chooses = call.function() == Function.CASE || call.function() == Function.COALESCE;
+        int inherited = call.arguments().stream()
+                .mapToInt(argument -> firmScale(chooses ? beforeWidening(argument) : argument))
+                .max()
+                .orElse(0);
         return switch (call.function()) {
-            case DIVIDE, POWER, SQRT, LN, LOG10, LOG -> Math.clamp(inherited, QUOTIENT_SCALE, scale);
+            case DIVIDE, POWER, SQRT, LN, LOG10, LOG, CASE, COALESCE -> Math.clamp(inherited, QUOTIENT_SCALE, scale);
             case ADD, SUBTRACT, MULTIPLY, NEGATE, ABS ->
                 inherited >= QUOTIENT_SCALE ? Math.min(inherited, scale) : scale;
             default -> scale;
+        };
+    }
+
+    /** A branch gains only zeros when it takes the type of the others. */
+    private static Expression beforeWidening(Expression branch) {
+        return switch (branch) {
+            case Literal(Object value, Type _) when value == null -> Literals.UNKNOWN;
+            case Call(Function function, List<Expression> arguments, Type _)
+            when function == Function.CAST && Types.isExact(arguments.getFirst().type()) -> arguments.getFirst();
+            default -> branch;
         };
     }
 

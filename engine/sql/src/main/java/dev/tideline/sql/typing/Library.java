@@ -26,7 +26,7 @@ public final class Library {
             current_database current_catalog current_user session_user""".split(" "));
 
     private final String user;
-    private final ZonedTimes zonedTimes = new ZonedTimes();
+    private final ZonedTimes zonedTimes;
     private final Times times;
     private final UnaryOperator<Expression> folder;
     private final boolean marksScales;
@@ -40,7 +40,9 @@ public final class Library {
             UnaryOperator<Expression> folder,
             boolean marksScales) {
         this.user = user;
-        this.times = new Times(now, statementStart, new SessionZone(timeZone), zonedTimes, folder);
+        SessionZone zone = new SessionZone(timeZone);
+        this.zonedTimes = new ZonedTimes(zone);
+        this.times = new Times(now, statementStart, zone, zonedTimes, folder);
         this.folder = folder;
         this.marksScales = marksScales;
     }

@@ -10,14 +10,20 @@ import java.util.function.Supplier;
 /**
  * Follows the timestamps that would have a time zone in PostgreSQL, such as now(), while one statement is bound. There, a
  * quoted time that meets one is read with its offset, and otherwise without. No type here tells the two apart, so an
- * offset is refused wherever it may meet one.
+ * offset is refused wherever it may meet one, unless it is the session's own, which drivers add to every time.
  */
 public final class ZonedTimes {
+    private final SessionZone zone;
+
     /** Whether one is among the operands of the expression that is being bound. */
     private boolean amongOperands;
 
     /** Whether one has been given to a subquery's output or an aggregate, so that any later column may be one. */
     private boolean amongColumns;
+
+    ZonedTimes(SessionZone zone) {
+        this.zone = zone;
+    }
 
     /** Passes on the type that a quoted time takes, unless its offset might count. */
     private record Guard(ZonedTimes times, TypedExpression.Untyped plain) implements Consumer<Type> {
@@ -26,10 +32,10 @@ public final class ZonedTimes {
             plain.onTyped().accept(type);
             if (type.equals(Type.TIMESTAMP)
                     && (times.amongOperands || times.amongColumns)
-                    && TimeText.hasOffset(plain.text())) {
+                    && !TimeText.withOffset(plain.text()).map(times.zone::shows).orElse(true)) {
                 throw new SqlException(
                         SqlState.NOT_SUPPORTED,
-                        "The offset in '%s' is not supported beside now(), to_timestamp or a truncated date. Write the time in UTC, or cast it to TIMESTAMP to ignore the offset."
+                        "The offset in '%s' is not supported beside now(), to_timestamp or a truncated date. Write the time in the session's time zone, or cast it to TIMESTAMP to ignore the offset."
                                 .formatted(plain.text()));
             }
         }

@@ -13,12 +13,15 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
@@ -145,6 +148,50 @@ class ValuesTest {
                 CREATE TABLE stamped (first TIMESTAMP, second TIMESTAMP)
                 INSERT INTO stamped VALUES (to_timestamp(0), '2026-01-01 00:00:00+02')
                 SELECT * FROM stamped""".lines())).isEmpty();
+    }
+
+    /** JDBC sets the session's zone to the client's, and sends every date and timestamp with that zone's offset. */
+    @ParameterizedTest
+    @CsvSource({"Europe/Berlin, +01, +02", "Asia/Kolkata, +05:30, +05:30", "GMT+03:00, -03, -03", "Etc/GMT-2, +02, +02"
+    })
+    void theOffsetOfTheSessionsOwnZoneChangesNothing(String zone, String winter, String summer) throws SQLException {
+        String months = "SELECT epoch FROM moments WHERE date_trunc('month', day) = '%s'";
+        twins.execute("SET TIME ZONE '" + zone + "'");
+        try {
+            assertThat(differences(Stream.of(
+                            months.formatted("2026-01-01 " + winter),
+                            months.formatted("2026-01-01 00:00:00"),
+                            months.formatted("2026-07-01 00:00:00" + summer),
+                            "SELECT epoch FROM (SELECT *, date_trunc('week', day) FROM moments) m WHERE at = '2025-12-31 23:00%s'"
+                                    .formatted(winter))))
+                    .isEmpty();
+            assertThat(Stream.of("Z", "+00", "-01", "+03", " UTC")
+                            .map(other -> error(months.formatted("2026-01-01 00:00:00" + other))))
+                    .containsOnly("0A000");
+        } finally {
+            twins.execute("SET TIME ZONE 'UTC'");
+        }
+    }
+
+    @Test
+    void aLongChainOfGuardedSubqueriesIsPlanned() {
+        String bands = IntStream.range(0, 30)
+                .mapToObj(band -> "WHEN years - %d IN (SELECT late FROM parcels) THEN %1$d".formatted(band))
+                .collect(Collectors.joining(" "));
+        assertThat(twins.difference("SELECT CASE " + bands + " END FROM loans")).isEmpty();
+    }
+
+    @Test
+    @KnownIssue(name = "doubles-stand-in-for-decimals", failsWith = "but got")
+    void theExponentialOfADecimalIsADecimal() {
+        assertThat(twins.difference("SELECT round(2.5 * exp(0.0))::int")).isEmpty();
+    }
+
+    @Test
+    @KnownIssue(name = "doubles-stand-in-for-decimals", failsWith = "but got")
+    void aHugeLiteralIsExactOrRefusedWhereverItGoes() {
+        String query = "SELECT sum(1e40) + 1 > sum(1e40)";
+        assertThat(twins.difference(query).filter(_ -> error(query) == null)).isEmpty();
     }
 
     @Test
