@@ -277,3 +277,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A stored LIMIT failed after starting over](stored-limit-fails-after-starting-over.md): the second plan moved it off the gateway.
 - [Finite recursions were refused as endless](finite-recursion-gets-53200.md): they were judged by a count of rows.
 - [A wide wave failed its recursion](wide-wave-fails-recursion.md): only the gateway's memory could make it move to rounds.
+- [A cursor that paused over a large join got 53200](paused-cursor-gets-53200.md): the engine ran it ahead, and then blamed the client.
+- [CREATE TABLE AS of long texts got 53200](storing-long-texts-gets-53200.md): sorting and encoding took more than they were charged.
+- [Groupings and sorts of long texts got 53200](long-texts-get-53200.md): batches were cut by rows and not by bytes.
+- [Long series and chains got 53200](long-series-gets-53200.md): the rows that the gateway found by running ahead could not spill.
+- [One group's string_agg must fit in memory](one-string-agg-must-fit.md): open.

@@ -58,6 +58,26 @@ class LongTextsTest {
         assertThat(texts.retainedBytes()).isLessThan(100L * LENGTH);
     }
 
+    /** A bag is bytes with lengths between them, which no text may be mistaken for. */
+    @Example
+    void textsAreJoinedInTheOrderOfStrings() {
+        List<String> texts =
+                List.of("\uFFFD", "\uD83D\uDE00", "\uE000", "", "1:", "10:a", "é", "z", "za", ":", "\uD7FF", "z");
+        Batch rows = Batch.ofRows(
+                List.of(Type.TEXT, Type.TEXT, Type.TEXT),
+                texts.stream().map(text -> List.of(text, "→", "")).toList());
+        int[] first = new int[texts.size()];
+        Accumulator partial = new JoinedTexts();
+        partial.ensureGroups(1);
+        partial.add(first, texts.size(), rows.columns());
+        Accumulator whole = new JoinedTexts();
+        whole.ensureGroups(1);
+        whole.merge(first, 1, partial.export(first, 1));
+
+        assertThat(whole.finish(first, 1).get(0))
+                .isEqualTo(String.join("→", texts.stream().sorted().toList()));
+    }
+
     private static Accumulator maximum() {
         Accumulator maximum = new TextExtreme(true, List.of(Type.TEXT));
         maximum.ensureGroups(GROUPS + 1);

@@ -2,7 +2,9 @@ package dev.tideline.columns;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -126,6 +128,15 @@ public final class Batches {
         return bytes;
     }
 
+    /** The part of {@link #rowBytes} that its columns of text take. */
+    public static long textBytes(Batch batch) {
+        long bytes = 0;
+        for (Vector column : batch.columns()) {
+            bytes += column instanceof TextVector ? bytes(column) : 0;
+        }
+        return bytes;
+    }
+
     public static long bytes(Vector column) {
         long size = column.size();
         return (column.nulls() == null ? 0 : size)
@@ -191,12 +202,32 @@ public final class Batches {
             length += share(its, part.size());
         }
         merged.makeRoom((int) entries, (int) Math.min(length, MOST_BYTES_AHEAD));
+        if (length > MOST_BYTES_AHEAD) {
+            merged.expect(mostTextBytes(parts));
+        }
         int at = 0;
         for (Vector part : parts) {
             merged.addAll((TextVector) part, codes, at);
             at += part.size();
         }
         return new TextVector(codes, merged.build(), nulls, size);
+    }
+
+    /** About the most that the parts' texts take together. It is never more than their dictionaries take now. */
+    private static long mostTextBytes(List<Vector> parts) {
+        Map<Dictionary, Long> used = new IdentityHashMap<>();
+        for (Vector part : parts) {
+            TextVector text = (TextVector) part;
+            long bytes = 0;
+            for (int row = 0; row < text.size(); row++) {
+                bytes += text.dictionary().length(text.codes()[row]);
+            }
+            // A stretch of a dictionary may be copied with some entries that no row uses.
+            used.merge(text.dictionary(), bytes + bytes / 4, Long::sum);
+        }
+        return used.entrySet().stream()
+                .mapToLong(each -> Math.min(each.getKey().usedBytes(), each.getValue()))
+                .sum();
     }
 
     private static <A> A copy(List<Vector> parts, Function<Vector, A> array, A target) {

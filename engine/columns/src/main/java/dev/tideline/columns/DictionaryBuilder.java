@@ -5,6 +5,7 @@ import java.util.Arrays;
 /** Makes a dictionary without repeats from the strings that text vectors use. */
 public final class DictionaryBuilder {
     private static final int MOST_HASHED_IN_TRANSIT = 1024;
+    private static final int MOST_EXPECTED_BYTES = Integer.MAX_VALUE - 64;
 
     private byte[] bytes = new byte[64];
     private int[] offsets = new int[9];
@@ -14,6 +15,7 @@ public final class DictionaryBuilder {
     private long[] slots = new long[16];
 
     private final int mostHashed;
+    private int expectedBytes;
     private Dictionary lastSource;
     /** For each entry of the last source, its code here plus one, or zero if it has not been added. */
     private int[] translation;
@@ -85,11 +87,19 @@ public final class DictionaryBuilder {
         return true;
     }
 
+    /**
+     * If it must grow, it grows at once to this size. Doubling would hold the old array beside one that may be twice what is
+     * needed. One that leaves out all repeats may need far less, and doubles all the same.
+     */
+    void expect(long bytes) {
+        expectedBytes = mostHashed == Integer.MAX_VALUE ? 0 : (int) Math.min(bytes, MOST_EXPECTED_BYTES);
+    }
+
     /** Makes room for so many more entries, which take so many bytes. */
     void makeRoom(int entries, int length) {
         int end = Math.addExact(offsets[size], length);
         if (end > bytes.length) {
-            bytes = Headroom.copyOf(bytes, Math.max(end, bytes.length * 2));
+            bytes = Headroom.copyOf(bytes, end <= expectedBytes ? expectedBytes : Math.max(end, bytes.length * 2));
         }
         if (size + entries >= offsets.length) {
             offsets = Arrays.copyOf(offsets, Math.max(size + entries, 2 * size) + 1);

@@ -9,6 +9,11 @@ public interface SpillFile {
 
     byte[] read(long position, int length) throws IOException;
 
+    /** What its disk had free for spilling at a recent write, or 0 if that is not known. Never blocks. */
+    default long roomBytes() {
+        return 0;
+    }
+
     /** Never blocks, and may be called from any thread. A read or write that is under way may then fail. */
     void delete();
 }

@@ -19,8 +19,11 @@ final class IdleQueries {
     /** Beyond this fraction of the pool they run ahead a little. It is small, since the worker on this node holds about twice as much again for a broadcast. */
     private static final int MODEST_SHARE = 64;
 
-    /** Beyond this one they run until they end, or fail for having too many unread rows. */
+    /** Beyond this one they run until they end or have taken their share of the disk, and then wait. */
     private static final int LARGEST_SHARE = 8;
+
+    /** Beyond this one they fail rather than wait, since several could shut everyone else out for good. */
+    private static final int CROWDING_SHARE = 2;
 
     private record Idle(RunningQuery query, long heldBytes) {}
 
@@ -57,7 +60,10 @@ final class IdleQueries {
         for (Idle each : smallestFirst) {
             heldBytes += each.heldBytes();
             long poolBytes = each.query().budget().limitBytes();
-            if (heldBytes > poolBytes / MODEST_SHARE) {
+            boolean hasCompany = heldBytes - each.heldBytes() > poolBytes / LARGEST_SHARE;
+            if (hasCompany && heldBytes > poolBytes / CROWDING_SHARE) {
+                each.query().runAheadOrFail();
+            } else if (heldBytes > poolBytes / MODEST_SHARE) {
                 each.query().runAhead(heldBytes > poolBytes / LARGEST_SHARE ? Long.MAX_VALUE : poolBytes);
             }
         }

@@ -1,28 +1,28 @@
 package dev.tideline.algebra.state;
 
 import dev.tideline.columns.Cancellation;
-import dev.tideline.columns.Type;
+import dev.tideline.columns.Dictionary;
+import dev.tideline.columns.Headroom;
+import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Vector;
-import dev.tideline.columns.VectorBuilder;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToIntFunction;
 
 /**
- * STRING_AGG. Joining texts is not commutative, but collecting rows is. So the state is a bag of rows, and only
+ * STRING_AGG. Joining texts is not commutative, but collecting rows is. So the state is a {@link TextBag} of rows, and only
  * finishing sorts them: by their key, then by their text, so that no order of arrival shows.
  */
 public final class JoinedTexts implements Accumulator {
     /** The name under which the laws of the merge were proved. */
     public static final String MODEL = "bag";
 
-    private record Row(String text, String delimiter, String key) {}
+    private interface Writer {
+        void write(TextBag bag, byte[] target, int at);
+    }
 
-    private static final Comparator<Row> ORDER =
-            Comparator.comparing(Row::key).thenComparing(Row::text).thenComparing(Row::delimiter);
-
-    /** Each row as three fields, each of them its length, a colon and its text. Null for a group without rows. */
-    private final List<StringBuilder> bags = new ArrayList<>();
+    /** Null for a group without rows. */
+    private final List<TextBag> bags = new ArrayList<>();
 
     private long heldBytes;
 
@@ -35,34 +35,38 @@ public final class JoinedTexts implements Accumulator {
 
     @Override
     public void add(int[] groups, int count, List<Vector> arguments) {
+        TextVector texts = (TextVector) arguments.get(0);
+        TextVector delimiters = (TextVector) arguments.get(1);
+        TextVector keys = (TextVector) arguments.get(2);
         for (int row = 0; row < count; row++) {
-            if (arguments.get(0).get(row) instanceof String text
-                    && arguments.get(1).get(row) instanceof String delimiter
-                    && arguments.get(2).get(row) instanceof String key) {
-                append(
-                        groups[row],
-                        text.length() + ":" + text + delimiter.length() + ":" + delimiter + key.length() + ":" + key);
+            if (!texts.isNull(row) && !delimiters.isNull(row) && !keys.isNull(row)) {
+                TextBag bag = open(groups[row]);
+                bag.addRow(texts, delimiters, keys, row);
+                heldBytes += bag.retainedBytes();
             }
         }
     }
 
     @Override
     public void merge(int[] groups, int count, List<Vector> states) {
+        TextVector others = (TextVector) states.getFirst();
         for (int row = 0; row < count; row++) {
-            if (states.getFirst().get(row) instanceof String rows) {
-                append(groups[row], rows);
+            if (!others.isNull(row)) {
+                TextBag bag = open(groups[row]);
+                bag.addBag(others, row);
+                heldBytes += bag.retainedBytes();
             }
         }
     }
 
     @Override
     public List<Vector> export(int[] groups, int count) {
-        return List.of(texts(groups, count, StringBuilder::toString));
+        return List.of(texts(groups, count, TextBag::length, TextBag::copyTo));
     }
 
     @Override
     public Vector finish(int[] groups, int count) {
-        return texts(groups, count, JoinedTexts::joined);
+        return texts(groups, count, TextBag::joinedLength, TextBag::joinTo);
     }
 
     @Override
@@ -70,41 +74,35 @@ public final class JoinedTexts implements Accumulator {
         return heldBytes + 64L * bags.size();
     }
 
-    private void append(int group, String rows) {
+    /** A group's bag, which is no longer counted until the caller has added to it. */
+    private TextBag open(int group) {
         // A batch has a repeated text only once, so its copies can fill the heap before any budget is asked.
         Cancellation.check();
         if (bags.get(group) == null) {
-            bags.set(group, new StringBuilder());
+            bags.set(group, new TextBag());
         }
-        bags.get(group).append(rows);
-        // With room for the builder to grow, and for the copies that finishing makes.
-        heldBytes += 8L * rows.length();
+        heldBytes -= bags.get(group).retainedBytes();
+        return bags.get(group);
     }
 
-    private Vector texts(int[] groups, int count, java.util.function.Function<StringBuilder, String> text) {
-        VectorBuilder texts = new VectorBuilder(Type.TEXT);
+    private Vector texts(int[] groups, int count, ToIntFunction<TextBag> length, Writer writer) {
+        int[] offsets = new int[count + 1];
+        boolean[] nulls = null;
+        for (int i = 0; i < count; i++) {
+            TextBag bag = bags.get(groups[i]);
+            offsets[i + 1] = TextBag.fitting((long) offsets[i] + (bag == null ? 0 : length.applyAsInt(bag)));
+            if (bag == null) {
+                nulls = nulls == null ? new boolean[count] : nulls;
+                nulls[i] = true;
+            }
+        }
+        byte[] bytes = Headroom.copyOf(new byte[0], offsets[count]);
         for (int i = 0; i < count; i++) {
             Cancellation.check();
-            StringBuilder bag = bags.get(groups[i]);
-            texts.add(bag == null ? null : text.apply(bag));
-        }
-        return texts.build();
-    }
-
-    private static String joined(StringBuilder bag) {
-        List<Row> rows = new ArrayList<>();
-        String[] fields = new String[3];
-        for (int at = 0; at < bag.length(); ) {
-            for (int field = 0; field < fields.length; field++) {
-                int colon = bag.indexOf(":", at);
-                at = colon + 1 + Integer.parseInt(bag, at, colon, 10);
-                fields[field] = bag.substring(colon + 1, at);
+            if (bags.get(groups[i]) instanceof TextBag bag) {
+                writer.write(bag, bytes, offsets[i]);
             }
-            rows.add(new Row(fields[0], fields[1], fields[2]));
         }
-        rows.sort(ORDER);
-        StringBuilder joined = new StringBuilder(rows.getFirst().text());
-        rows.stream().skip(1).forEach(row -> joined.append(row.delimiter()).append(row.text()));
-        return joined.toString();
+        return TextVector.oneForEachRow(new Dictionary(bytes, offsets, count), nulls);
     }
 }

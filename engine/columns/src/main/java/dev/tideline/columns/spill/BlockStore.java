@@ -12,6 +12,9 @@ import java.util.function.Consumer;
 public final class BlockStore implements AutoCloseable {
     private static final long MOST_BLOCK_BYTES = 256 << 10;
 
+    /** Rows this long are worth a block each. */
+    private static final long LONG_ROW_BYTES = 4 << 10;
+
     /** A merge holds one block of each of its runs. */
     private static final int BLOCKS_IN_WORKING_MEMORY = 64;
 
@@ -46,11 +49,17 @@ public final class BlockStore implements AutoCloseable {
             } while (end < batches.size() && bytes < blockBytes / 2);
             Batch rows = Batches.concatenate(batches.subList(first, end));
             long blocks = Math.ceilDiv(1 + bytes, Math.max(1, blockBytes));
-            int blockRows = (int) Math.max(2, Math.ceilDiv(rows.size(), blocks));
+            int leastRows = bytes > LONG_ROW_BYTES * rows.size() ? 1 : 2;
+            int blockRows = (int) Math.max(leastRows, Math.ceilDiv(rows.size(), blocks));
             for (int from = 0; from < rows.size(); from += blockRows) {
                 out.accept(write(Batches.slice(rows, from, Math.min(blockRows, rows.size() - from))));
             }
         }
+    }
+
+    /** What the disk had free for spilling at a recent write, or 0 if that is not known. */
+    public long roomBytes() {
+        return file == null ? 0 : file.roomBytes();
     }
 
     @Override

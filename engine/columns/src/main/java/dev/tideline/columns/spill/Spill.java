@@ -83,6 +83,11 @@ public final class Spill implements AutoCloseable {
         return BATCHES.encode(batch);
     }
 
+    /** See {@link SpillFile#roomBytes}. */
+    public long roomBytes() {
+        return file == null ? 0 : file.roomBytes();
+    }
+
     /** Never blocks. */
     @Override
     public void close() {

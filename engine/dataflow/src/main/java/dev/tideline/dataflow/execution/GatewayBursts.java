@@ -18,6 +18,7 @@ final class GatewayBursts implements RunAhead.Hops {
     private final List<Batch> followed = new ArrayList<>();
     private GatewayLoop loop;
     private long rowsLeft;
+    private long bytesLeft;
 
     GatewayBursts(Query query, Function<Sink, GatewayLoop> connectStep) {
         this.query = query;
@@ -34,6 +35,7 @@ final class GatewayBursts implements RunAhead.Hops {
         query.start(() -> {
             loop = loop == null ? connectStep.apply(Sink.of(this::followed, () -> {})) : loop;
             rowsLeft = mostRows;
+            bytesLeft = query.sizes().memory().mostGatewayBytes();
             take(latest).forEach(loop.fixpoint::follow);
             loop.turnUntilSettled(() -> whenDone.accept(take(followed), loop.fixpoint.handOver()));
         });
@@ -42,7 +44,8 @@ final class GatewayBursts implements RunAhead.Hops {
     private void followed(Batch rows) {
         followed.add(rows);
         rowsLeft -= rows.size();
-        if (rowsLeft <= 0) {
+        bytesLeft -= Batches.rowBytes(rows);
+        if (rowsLeft <= 0 || bytesLeft <= 0) {
             loop.pause();
         }
     }

@@ -9,7 +9,9 @@ import dev.tideline.dataflow.frontier.LazyFrontier;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /** Rows that the gateway keeps for workers: to broadcast as one side of a join, or to scatter as a stage's source. */
 public final class GatewayRows extends Side {
@@ -21,6 +23,9 @@ public final class GatewayRows extends Side {
     private final int copies;
     private final List<Batch> batches = new ArrayList<>();
 
+    /** Null unless rows that have been scattered may leave memory. */
+    private SpilledSplits spilled;
+
     private LazyFrontier pending = LazyFrontier.UNKNOWN;
 
     /** The same, as the strand last told it. */
@@ -31,6 +36,13 @@ public final class GatewayRows extends Side {
         // The last of the pool is left to queries that have sent rows, which may be unable to start over.
         this.budget = query.budget().givingWay();
         this.copies = broadcast ? BROADCAST_COPIES : 1;
+    }
+
+    /** For rows without end, each of which is scattered by one pass and read by no other. */
+    static GatewayRows scatteredOnce(Query query) {
+        GatewayRows rows = new GatewayRows(query, false);
+        rows.spilled = new SpilledSplits(query);
+        return rows;
     }
 
     public Sink inlet() {
@@ -73,6 +85,19 @@ public final class GatewayRows extends Side {
 
     List<Batch> batches(int from, int to) {
         return List.copyOf(batches.subList(from, to));
+    }
+
+    /** Where the splits of a pass that has ended should go, if anywhere. */
+    Optional<SpilledSplits> spillSpace() {
+        return Optional.ofNullable(spilled)
+                .filter(_ -> budget.usedBytes() > query.sizes().memory().mostGatewayBytes() / 2);
+    }
+
+    /** Lets go of rows whose splits have been spilled. */
+    void forget(int from, int to) {
+        List<Batch> gone = batches.subList(from, to);
+        budget.reserve(-copies * gone.stream().mapToLong(Batches::bytes).sum());
+        Collections.fill(gone, null);
     }
 
     /** Splits that carry these rows with them.  */

@@ -69,7 +69,15 @@ public final class Pass {
     private final IntUnaryOperator lotOf;
     private final Supplier<List<Split>> chooseSplits;
     private final Optional<Sharding.Cut> sharded;
+    private Runnable spillSplits = () -> {};
+
+    /** Null once they have been spilled. */
     private List<Split> splits;
+
+    /** Gives some of the splits to a redo, with what that must run when it is done. */
+    private BiConsumer<int[], BiConsumer<List<Split>, Runnable>> recall = (numbers, redo) ->
+            redo.accept(Arrays.stream(numbers).mapToObj(splits::get).toList(), () -> {});
+
     private long freeRedos;
     private int stripes = 1;
     private int beingCombined;
@@ -117,6 +125,10 @@ public final class Pass {
         this.freeRedos = 1 + query.sizes().mostBytesUnasked() / (1 + broadcastBytes);
         this.lotOf = index -> index;
         this.sharded = sharding.cut(from, to, shuffled);
+        if (!pipeline.scansTable() && pipeline.inputs().getFirst().side() instanceof GatewayRows rows) {
+            this.spillSplits =
+                    () -> rows.spillSpace().ifPresent(disk -> spill(disk, () -> rows.forget(from[0], to[0])));
+        }
         this.chooseSplits = () -> pipeline.scansTable()
                 ? placed(query, pipeline.scanSplits())
                 : switch (pipeline.inputs().getFirst().side()) {
@@ -189,7 +201,6 @@ public final class Pass {
     void redo(int[] numbers, int holder, boolean lost, Consumer<TaskOutput> onPiece, Runnable whenDone) {
         LOG.debug("{} splits that node {} holds are made again; lost: {}", numbers.length, holder, lost);
         count(new Counts(0, lost ? numbers.length : 0, lost ? 0 : numbers.length, 0));
-        List<Split> again = Arrays.stream(numbers).mapToObj(splits::get).toList();
         boolean isUseful = IntStream.of(numbers)
                         .map(split -> redosBySplit.merge(split, 1, Integer::sum))
                         .min()
@@ -200,14 +211,24 @@ public final class Pass {
             whenDone.run();
             startRedos();
         };
-        waitingRedos.add(() -> new Attempt(
-                        again,
-                        Set.of(holder),
-                        isUseful,
-                        (piece, _) -> onPiece.accept(piece.renumbered(numbers)),
-                        thenNext)
-                .start());
+        BiConsumer<TaskOutput, int[]> renumbered = (piece, _) -> onPiece.accept(piece.renumbered(numbers));
+        waitingRedos.add(() -> recall.accept(numbers, (again, letGo) -> {
+            Runnable done = () -> {
+                letGo.run();
+                thenNext.run();
+            };
+            new Attempt(again, Set.of(holder), isUseful, renumbered, done).start();
+        }));
         startRedos();
+    }
+
+    private void spill(SpilledSplits disk, Runnable whenSpilled) {
+        disk.write(splits, spilled -> {
+            main = null;
+            splits = null;
+            recall = (numbers, redo) -> disk.read(spilled, numbers, redo);
+            whenSpilled.run();
+        });
     }
 
     private static List<Split> placed(Query query, List<Split> splits) {
@@ -391,6 +412,9 @@ public final class Pass {
             query.forget(coordinator);
             if (this == main && isOfRound) {
                 query.decide(Pass.this::keepForRedos);
+            }
+            if (this == main) {
+                query.decide(spillSplits);
             }
             meter.isLate(false);
             whenDone.run();

@@ -13,14 +13,19 @@ import java.util.TreeMap;
 /** What is noted of a pass, so that its {@link Progress} can be worked out if anyone asks. Any thread may. */
 final class PassProgress {
     private final Table table;
-    private final List<Split> splits;
+    private final int splitCount;
+
+    /** Empty unless they are of a table. Others may carry rows, which this would keep until the query ends. */
+    private final List<Split> scanSplits;
+
     private final BitSet counted = new BitSet();
     private final Map<Integer, Delay> hedged = new TreeMap<>();
     private List<Delay> delays = List.of();
 
     PassProgress(Job job, List<Split> splits) {
         this.table = job.fragment().table().orElse(null);
-        this.splits = splits;
+        this.splitCount = splits.size();
+        this.scanSplits = table == null ? List.of() : splits;
     }
 
     synchronized void count(int[] numbers) {
@@ -40,12 +45,12 @@ final class PassProgress {
         int[] all = new int[table == null ? 0 : table.partitions()];
         int[] done = new int[all.length];
         if (table != null) {
-            SplitSource.of(splits).forEachPartition((partition, from, to) -> {
+            SplitSource.of(scanSplits).forEachPartition((partition, from, to) -> {
                 all[partition] += to - from;
                 done[partition] += counted.get(from, to).cardinality();
             });
         }
-        boolean complete = counted.cardinality() == splits.size();
+        boolean complete = counted.cardinality() == splitCount;
         return new Progress.Read(
                 table == null ? "" : table.name(),
                 all,

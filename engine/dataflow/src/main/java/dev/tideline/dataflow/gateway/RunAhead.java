@@ -67,7 +67,7 @@ public final class RunAhead {
         this.query = query;
         this.latestRows = latestRows;
         this.hops = hops;
-        this.rows = new GatewayRows(query, false);
+        this.rows = GatewayRows.scatteredOnce(query);
         this.mostRows = leastBurst();
     }
 

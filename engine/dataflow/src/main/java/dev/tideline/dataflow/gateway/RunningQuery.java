@@ -102,9 +102,23 @@ public final class RunningQuery implements AutoCloseable {
         return budget.usedBytes() - unread.bytesInMemory();
     }
 
-    /** Until the client reads again, so many bytes of unread rows hold no work back. So the query can end, and let go of its state. */
+    /**
+     * Until the client reads again, so many bytes of unread rows hold no work back, or fewer if the disk is short of room.
+     * So the query can end, and let go of its state. Call after {@link #spillUnread}.
+     */
     public void runAhead(long bytes) {
-        aheadBytes = bytes;
+        aheadBytes = unread.invite(bytes);
+    }
+
+    /** Likewise as far as it can, but then it fails, since others cannot do without its memory. */
+    public void runAheadOrFail() {
+        runAhead(Long.MAX_VALUE);
+        if (waitingBytes() > 0) {
+            cancel(new SqlException(
+                    SqlState.RESOURCE_LIMIT,
+                    "Queries whose clients have stopped reading hold half of this node's memory, and its disk has no room "
+                            + "for the rest of this one's rows. Close some cursors."));
+        }
     }
 
     /** Whether it has done all that it can until some partition comes back. */

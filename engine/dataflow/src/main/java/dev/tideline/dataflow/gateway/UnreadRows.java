@@ -15,8 +15,19 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** The rows of a result that its client has yet to take: the older on disk, if need be, and the newer in memory. */
 final class UnreadRows {
+    /** A query runs ahead until its rows take this part of what is left of the disk, so many together leave room too. */
+    private static final int AHEAD_SHARE_OF_DISK = 8;
+
     /** Holding work back cannot stop a join from multiplying its input, and that must not fill the disk. */
-    private static final int MOST_TIMES_THE_POOL = 16;
+    private static final int MOST_SHARE_OF_DISK = 4;
+
+    /** However little room there is, so much may be under way when work is held back. */
+    private static final int UNDER_WAY_TIMES_THE_POOL = 16;
+
+    /** The heap holds about this much for each block on disk. A query runs ahead only until that is a part of the pool. */
+    private static final int BYTES_PER_BLOCK = 128;
+
+    private static final int AHEAD_SHARE_OF_POOL = 16;
 
     private record Spilled(StoredBlock block, long bytes) {}
 
@@ -28,16 +39,20 @@ final class UnreadRows {
     private long heldBytes;
     private volatile long bytes;
 
+    /** The most that were made on purpose, for which the client is not to blame. */
+    private long invitedBytes;
+
     UnreadRows(MemoryBudget budget) {
         this.budget = budget.child();
         this.memory = this.budget.revocable();
     }
 
     synchronized void add(Batch batch) {
-        if (bytes / MOST_TIMES_THE_POOL > budget.limitBytes()) {
+        if (areTooMany()) {
             throw new SqlException(
                     SqlState.RESOURCE_LIMIT,
-                    "The query has made %d MB of rows that its client has not read.".formatted(bytes >> 20));
+                    "The query has made %d MB of rows that its client has not read, and there is no room for more."
+                            .formatted(bytes >> 20));
         }
         long size = Batches.bytes(batch);
         held.add(batch);
@@ -74,6 +89,13 @@ final class UnreadRows {
         memory.resize(0);
     }
 
+    /** How many of so many bytes may be made ahead of the client, given the room on the disk. */
+    synchronized long invite(long wantedBytes) {
+        long granted = blocksTake(AHEAD_SHARE_OF_POOL) ? 0 : Math.min(wantedBytes, roomBytes() / AHEAD_SHARE_OF_DISK);
+        invitedBytes = Math.max(invitedBytes, granted);
+        return granted;
+    }
+
     long bytes() {
         return bytes;
     }
@@ -86,6 +108,21 @@ final class UnreadRows {
     void close() {
         budget.close();
         held.clear();
+    }
+
+    private boolean areTooMany() {
+        double underWay = (double) UNDER_WAY_TIMES_THE_POOL * budget.limitBytes();
+        return bytes - invitedBytes > Math.max(underWay, roomBytes() / MOST_SHARE_OF_DISK)
+                || bytes > underWay && blocksTake(AHEAD_SHARE_OF_POOL / 4);
+    }
+
+    /** Whether what the heap holds of the blocks is more than this part of the pool. */
+    private boolean blocksTake(int share) {
+        return (long) BYTES_PER_BLOCK * spilled.size() > budget.limitBytes() / share;
+    }
+
+    private long roomBytes() {
+        return store == null ? 0 : store.roomBytes();
     }
 
     private Batch read(StoredBlock block) {

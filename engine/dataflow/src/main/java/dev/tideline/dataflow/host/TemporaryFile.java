@@ -25,6 +25,7 @@ final class TemporaryFile implements SpillFile {
     private final FileChannel channel;
     private long size;
     private long checkSpaceAt;
+    private volatile long roomBytes;
 
     TemporaryFile(Path folder) throws IOException {
         this.folder = folder;
@@ -48,6 +49,11 @@ final class TemporaryFile implements SpillFile {
     }
 
     @Override
+    public long roomBytes() {
+        return roomBytes;
+    }
+
+    @Override
     public void delete() {
         DiskWatch.start(() -> {
             channel.close();
@@ -57,7 +63,8 @@ final class TemporaryFile implements SpillFile {
 
     private long appendNow(byte[] bytes) throws IOException {
         if (size >= checkSpaceAt) {
-            if (folder.toFile().getUsableSpace() < LEAST_FREE_BYTES) {
+            roomBytes = Math.max(0, folder.toFile().getUsableSpace() - LEAST_FREE_BYTES);
+            if (roomBytes == 0) {
                 throw new IOException("the disk is nearly full");
             }
             checkSpaceAt = size + CHECK_SPACE_EVERY;

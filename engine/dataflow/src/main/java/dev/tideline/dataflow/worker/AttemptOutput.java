@@ -11,6 +11,7 @@ import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.shuffle.Run;
 import dev.tideline.dataflow.shuffle.ShuffleStore;
+import dev.tideline.operators.group.GroupingInput;
 import dev.tideline.plan.physical.OutputForm;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,9 @@ final class AttemptOutput implements AutoCloseable {
     private final boolean shrinks;
     private final long mostLooseBytes;
     private final long mostCombinedBytes;
+    /** Null unless the output is partial states. */
+    private final GroupingInput grouping;
+
     private final List<Run> parts = new ArrayList<>();
     private final List<Batch> loose = new ArrayList<>();
     private final RevocableMemory looseMemory;
@@ -43,6 +47,11 @@ final class AttemptOutput implements AutoCloseable {
         this.store = store;
         this.budget = budget;
         this.gauges = gauges;
+        this.grouping = switch (output.form()) {
+            case OutputForm.Partials(var plan) -> new GroupingInput(plan);
+            case OutputForm.States(var plan) -> new GroupingInput(plan);
+            default -> null;
+        };
         this.looseMemory = budget.revocable();
         this.shrinks = !(output.form() instanceof OutputForm.Rows(long limit) && limit > Batch.USUAL_ROWS);
         // The coordinator of a brief job takes only what is sent to it.
@@ -71,27 +80,36 @@ final class AttemptOutput implements AutoCloseable {
     private void add(Batch rows) {
         rowsAdded += rows.size();
         if (combined != null) {
-            if (combinedMemory.usedBytes() > mostCombinedBytes) {
-                storePart(combined.drain());
-                combinedMemory.close();
-                startCombining();
-            }
-            combined.add(rows);
+            combine(rows);
             return;
         }
         long bytes = Batches.bytes(rows);
-        if (looseMemory.bytes() <= mostLooseBytes
+        // Loose rows are merged all at once in the end, when nothing can go to the store.
+        boolean mayBeLoose = grouping == null || !grouping.copiesRepeats() && bytes <= mostCombinedBytes;
+        if (mayBeLoose
+                && looseMemory.bytes() <= mostLooseBytes
                 && loose.size() < MOST_LOOSE_BATCHES
                 && looseMemory.tryResize(looseMemory.bytes() + bytes)) {
             loose.add(rows);
         } else if (shrinks || mostCombinedBytes == Long.MAX_VALUE) {
             startCombining();
             takeLoose().forEach(combined::add);
-            combined.add(rows);
+            combine(rows);
         } else {
             storePart(takeLoose());
             looseMemory.resize(bytes);
             loose.add(rows);
+        }
+    }
+
+    private void combine(Batch rows) {
+        for (Batch slice : grouping == null ? List.of(rows) : grouping.slices(rows)) {
+            if (combinedMemory.usedBytes() > mostCombinedBytes) {
+                storePart(combined.drain());
+                combinedMemory.close();
+                startCombining();
+            }
+            combined.add(slice);
         }
     }
 

@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.piles.PileDealer;
+import dev.tideline.operators.group.GroupingInput;
 import dev.tideline.operators.group.PartialGrouping;
 import dev.tideline.plan.Plan;
 
@@ -13,19 +14,23 @@ final class StatesDealer implements Sink {
 
     private final PileDealer dealer;
     private final MemoryBudget memory;
+    private final GroupingInput input;
     private final PartialGrouping groups;
 
     StatesDealer(Plan.Grouped grouping, PileDealer dealer, MemoryBudget budget) {
         this.dealer = dealer;
         this.memory = budget.child();
+        this.input = new GroupingInput(grouping);
         this.groups = PartialGrouping.beforeShuffle(grouping, memory);
     }
 
     @Override
     public void accept(Batch rows) {
-        groups.addRows(rows);
-        if (memory.usedBytes() > Math.min(MOST_BYTES, memory.workingBytes() / 2)) {
-            groups.drain().forEach(dealer::accept);
+        for (Batch slice : input.slices(rows)) {
+            groups.addRows(slice);
+            if (memory.usedBytes() > Math.min(MOST_BYTES, memory.workingBytes() / 2)) {
+                groups.drain().forEach(dealer::accept);
+            }
         }
     }
 

@@ -8,6 +8,7 @@ import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.Slices;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentSink;
@@ -27,6 +28,11 @@ import java.util.stream.Stream;
  * size of the segments depends on that: each row's partition is worked out here, or was with its tile.
  */
 public final class SegmentMaker implements Sink {
+    /** Rows with this much text may make a whole segment one stripe, which is put together and copied as it is encoded. */
+    private static final int LONG_ROW_BYTES = 1024;
+
+    private static final int COPIES_OF_LONG_ROWS = 4;
+    private static final long LEAST_SLICE_BYTES = 1 << 20;
 
     private final Operation.Write write;
     private final Table table;
@@ -118,7 +124,8 @@ public final class SegmentMaker implements Sink {
         }
         for (int at = from; at < to; ) {
             int count = Math.min(to - at, write.mostSegmentRows() - rows);
-            add(Batches.slice(batch, at, count));
+            Slices.even(Batches.slice(batch, at, count), Math.max(mostBytes / COPIES_OF_LONG_ROWS, LEAST_SLICE_BYTES))
+                    .forEach(this::add);
             at += count;
         }
     }
@@ -127,7 +134,8 @@ public final class SegmentMaker implements Sink {
     private void add(Batch run) {
         waiting.add(run);
         rows += run.size();
-        bytes += Batches.bytes(run);
+        boolean isLong = Batches.textBytes(run) > (long) LONG_ROW_BYTES * run.size();
+        bytes += (isLong ? COPIES_OF_LONG_ROWS : 1) * Batches.bytes(run);
         if (rows == write.mostSegmentRows() || bytes >= mostBytes || !memory.tryResize(bytes)) {
             cut();
         }

@@ -28,8 +28,12 @@ final class SortKeyText extends Evaluator {
     Vector evaluate(ActiveRows input) {
         Vector values = operand.evaluate(input);
         VectorBuilder keys = new VectorBuilder(Type.TEXT);
+        long bytes = 0;
         for (int row = 0; row < input.size(); row++) {
-            keys.add(values.isNull(row) ? (nullsFirst ? "0" : "2") : "1" + spell(values.get(row)));
+            String key = values.isNull(row) ? (nullsFirst ? "0" : "2") : "1" + spell(values.get(row));
+            bytes += key.length();
+            BatchTooLargeException.check(bytes, input.size());
+            keys.add(key);
         }
         return keys.build();
     }

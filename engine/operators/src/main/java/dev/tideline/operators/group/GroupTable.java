@@ -26,9 +26,6 @@ final class GroupTable implements SpillableTable {
 
     private static final byte CLOSED = 3;
 
-    /** A table is exported when memory is short, and nobody is charged for the batch on its way out. */
-    private static final long MOST_EXPORTED_BYTES = 2 << 20;
-
     private final Groups groups;
     private final Evaluator condition;
     private final Sink out;
@@ -56,7 +53,7 @@ final class GroupTable implements SpillableTable {
 
     @Override
     public void export(Consumer<Batch> spilled) {
-        int step = Math.clamp(MOST_EXPORTED_BYTES * size() / (1 + retainedBytes()), 1, Batch.USUAL_ROWS);
+        int step = groupsPerBatch();
         for (int from = 0; from < size(); from += step) {
             int count = Math.min(step, size() - from);
             long[] progress = new long[count];
@@ -87,6 +84,10 @@ final class GroupTable implements SpillableTable {
     @Override
     public long retainedBytes() {
         return groups.retainedBytes() + states.length;
+    }
+
+    int groupsPerBatch() {
+        return groups.perBatch();
     }
 
     /** Without keys there is one group, even if no row came. */
@@ -185,7 +186,7 @@ final class GroupTable implements SpillableTable {
 
     private void closeGroups(Choice choice) {
         int size = groups.size();
-        int[] chosen = new int[Math.min(Batch.USUAL_ROWS, size - firstUnclosed)];
+        int[] chosen = new int[Math.min(groupsPerBatch(), size - firstUnclosed)];
         for (int group = firstUnclosed; group < size; ) {
             int count = 0;
             for (; group < size && count < chosen.length; group++) {

@@ -25,6 +25,7 @@ import java.util.function.Supplier;
  */
 public final class Grouping {
     private final Sink out;
+    private final GroupingInput input;
     private final int keyColumns;
     private final boolean streamsNewKeys;
     private final boolean streamsPassingKeys;
@@ -36,6 +37,7 @@ public final class Grouping {
     /** @param atOnce whether the plan is certified as a DISTINCT or a Having whose condition stays true */
     public Grouping(Plan.Grouped plan, boolean atOnce, MemoryBudget budget, Sink out) {
         this.out = out;
+        input = new GroupingInput(plan);
         keyColumns = plan.keys().size();
         Evaluator condition = plan instanceof Plan.Having having ? Evaluator.of(having.condition()) : null;
         streamsNewKeys = atOnce && condition == null && plan.calls().isEmpty();
@@ -50,12 +52,16 @@ public final class Grouping {
     }
 
     public void addRows(Batch rows) {
-        added(groups.current().addRows(folds == null ? rows : folds.add(rows)), rows.size());
+        for (Batch slice : input.slices(rows)) {
+            added(groups.current().addRows(folds == null ? slice : folds.add(slice)), slice.size());
+        }
     }
 
     /** Merges what a {@link PartialGrouping} of the same plan drained. */
     public void addPartials(Batch partials) {
-        added(groups.current().addPartials(partials), partials.size());
+        for (Batch slice : input.slices(partials)) {
+            added(groups.current().addPartials(slice), slice.size());
+        }
     }
 
     /**
@@ -144,8 +150,9 @@ public final class Grouping {
     }
 
     private static void inBatches(GroupTable table, ObjIntConsumer<int[]> action) {
-        for (int from = 0; from < table.size(); from += Batch.USUAL_ROWS) {
-            int count = Math.min(Batch.USUAL_ROWS, table.size() - from);
+        int step = table.groupsPerBatch();
+        for (int from = 0; from < table.size(); from += step) {
+            int count = Math.min(step, table.size() - from);
             action.accept(Room.sequence(from, count), count);
         }
     }

@@ -26,6 +26,9 @@ import java.util.function.Supplier;
  * one batch, so it checks for {@link Cancellation} before each.
  */
 final class Groups {
+    /** Groups often leave when memory is short, and nobody is charged for the batch on its way out. */
+    private static final long MOST_BATCH_BYTES = 2 << 20;
+
     private final Plan.Grouped plan;
     private final GroupHashTable table;
     private final Accumulator[] accumulators;
@@ -83,6 +86,14 @@ final class Groups {
 
     int size() {
         return table.size();
+    }
+
+    /** How many of them should leave in one batch, given their average size. */
+    int perBatch() {
+        long bytes = retainedBytes();
+        return bytes <= MOST_BATCH_BYTES
+                ? Batch.USUAL_ROWS
+                : Math.clamp(MOST_BATCH_BYTES * size() / bytes, 1, Batch.USUAL_ROWS);
     }
 
     /** Returns each row's group, in an array that lasts until the next call. A DISTINCT's array means nothing. */

@@ -91,8 +91,9 @@ public final class PartialGrouping {
         unmerged.clear();
         unmergedBytes = 0;
         unmergedRows = 0;
-        for (int from = 0; from < groups.size(); from += Batch.USUAL_ROWS) {
-            int count = Math.min(Batch.USUAL_ROWS, groups.size() - from);
+        int step = groups.perBatch();
+        for (int from = 0; from < groups.size(); from += step) {
+            int count = Math.min(step, groups.size() - from);
             partials.add(groups.partials(Room.sequence(from, count), count));
         }
         groups = factory.get();

@@ -26,6 +26,9 @@ public final class Sorter implements Sink {
     /** Fewer surplus rows than this are not worth a sort. */
     private static final int MIN_SURPLUS = 1024;
 
+    /** A column's texts are put together in one array. If it is larger than this, the heap needs much room around it. */
+    private static final long SMALL_TEXT_BYTES = 16 << 20;
+
     private final List<SortKey> keys;
     private final long limit;
     private List<Integer> runColumns = List.of();
@@ -38,6 +41,7 @@ public final class Sorter implements Sink {
     private boolean sending;
     private long heldRows;
     private long heldBytes;
+    private long heldTextBytes;
 
     /** No row whose leading word is greater can be in the result. */
     private long cutoff = Long.MAX_VALUE;
@@ -83,7 +87,8 @@ public final class Sorter implements Sink {
             }
         }
         // Sorting takes as much again, and cannot stop halfway to ask for it.
-        if (!memory.tryResize(heldBytes + Math.max(heldBytes, heldRows * RowOrder.BYTES_PER_ROW))) {
+        long sortingBytes = Math.max(heldBytes, heldRows * RowOrder.BYTES_PER_ROW);
+        if (!memory.tryResize(heldBytes + sortingBytes + 3 * Math.max(0, heldTextBytes - SMALL_TEXT_BYTES))) {
             spill();
         }
     }
@@ -184,6 +189,7 @@ public final class Sorter implements Sink {
             held.add(batch);
             heldRows += batch.size();
             heldBytes += Batches.bytes(batch);
+            heldTextBytes += Batches.textBytes(batch);
         }
     }
 
@@ -195,6 +201,7 @@ public final class Sorter implements Sink {
         held.clear();
         heldRows = 0;
         heldBytes = 0;
+        heldTextBytes = 0;
         return all;
     }
 

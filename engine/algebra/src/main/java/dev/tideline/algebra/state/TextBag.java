@@ -1,0 +1,176 @@
+package dev.tideline.algebra.state;
+
+import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.Headroom;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.TextVector;
+import java.util.Arrays;
+
+/**
+ * One group's rows of a STRING_AGG, in UTF-8. A row is three fields: its key, its text and its delimiter. A field is its
+ * length in digits, a colon and its bytes. So a bag is itself a text, and two are merged by putting them end to end.
+ */
+final class TextBag {
+    private static final int MOST_BYTES = 1 << 30;
+    private static final int FIELDS = 3;
+    private static final int SORTED_BETWEEN_CHECKS = 4096;
+
+    private byte[] bytes = new byte[0];
+    private int length;
+    private int rows;
+
+    static int fitting(long bytes) {
+        if (bytes > MOST_BYTES) {
+            throw new SqlException(SqlState.RESOURCE_LIMIT, "A string_agg can be at most 1 GB long.");
+        }
+        return (int) bytes;
+    }
+
+    void addRow(TextVector texts, TextVector delimiters, TextVector keys, int row) {
+        addField(keys, row);
+        addField(texts, row);
+        addField(delimiters, row);
+        rows++;
+    }
+
+    /** Adds all the rows of a bag that {@link #copyTo} wrote. */
+    void addBag(TextVector bags, int row) {
+        int at = length;
+        append(bags, row);
+        for (; at < length; at = nextRow(at)) {
+            rows++;
+        }
+    }
+
+    int length() {
+        return length;
+    }
+
+    /** With room for finishing, which takes a copy of the texts and two numbers for each row. */
+    long retainedBytes() {
+        return (long) bytes.length + length + 2L * Integer.BYTES * rows;
+    }
+
+    void copyTo(byte[] target, int at) {
+        System.arraycopy(bytes, 0, target, at, length);
+    }
+
+    /** The first row's delimiter is left out. */
+    int joinedLength() {
+        int joined = 0;
+        int first = 0;
+        for (int row = 0; row < length; row = nextRow(row)) {
+            int text = end(row);
+            joined += size(text) + size(end(text));
+            first = compareRows(row, first) < 0 ? row : first;
+        }
+        return joined - size(end(end(first)));
+    }
+
+    void joinTo(byte[] target, int from) {
+        int[] order = new int[rows];
+        for (int i = 1; i < rows; i++) {
+            order[i] = nextRow(order[i - 1]);
+        }
+        sort(order.clone(), order, 0, rows);
+        int at = from;
+        for (int i = 0; i < rows; i++) {
+            int text = end(order[i]);
+            at = copyField(text, target, i == 0 ? at : copyField(end(text), target, at));
+        }
+    }
+
+    /** A merge sort, since the library's would box each row. Both arrays begin with the same rows. */
+    private void sort(int[] spare, int[] sorted, int from, int to) {
+        if (to - from < 2) {
+            return;
+        }
+        if (to - from > SORTED_BETWEEN_CHECKS) {
+            Cancellation.check();
+        }
+        int middle = from + to >>> 1;
+        sort(sorted, spare, from, middle);
+        sort(sorted, spare, middle, to);
+        for (int i = from, left = from, right = middle; i < to; i++) {
+            boolean takesLeft = right == to || left < middle && compareRows(spare[left], spare[right]) <= 0;
+            sorted[i] = takesLeft ? spare[left++] : spare[right++];
+        }
+    }
+
+    private int compareRows(int one, int other) {
+        int order = 0;
+        for (int field = 0, a = one, b = other; order == 0 && field < FIELDS; field++, a = end(a), b = end(b)) {
+            order = compareFields(a, b);
+        }
+        return order;
+    }
+
+    private int compareFields(int one, int other) {
+        int at = Arrays.mismatch(bytes, start(one), end(one), bytes, start(other), end(other));
+        return at < 0 || at == size(one) || at == size(other)
+                ? size(one) - size(other)
+                : rank(bytes[start(one) + at]) - rank(bytes[start(other) + at]);
+    }
+
+    /** In the order of Java's strings, where U+E000 to U+FFFF come after the characters of four bytes. */
+    private static int rank(byte value) {
+        int unsigned = Byte.toUnsignedInt(value);
+        return unsigned == 0xEE || unsigned == 0xEF ? unsigned + 0x10 : unsigned;
+    }
+
+    private int copyField(int field, byte[] target, int at) {
+        int size = size(field);
+        System.arraycopy(bytes, start(field), target, at, size);
+        return at + size;
+    }
+
+    private int nextRow(int row) {
+        return end(end(end(row)));
+    }
+
+    private int start(int field) {
+        int at = field;
+        while (bytes[at] != ':') {
+            at++;
+        }
+        return at + 1;
+    }
+
+    private int size(int field) {
+        int size = 0;
+        for (int at = field; bytes[at] != ':'; at++) {
+            size = 10 * size + bytes[at] - '0';
+        }
+        return size;
+    }
+
+    private int end(int field) {
+        return start(field) + size(field);
+    }
+
+    private void addField(TextVector column, int row) {
+        String size = column.dictionary().length(column.codes()[row]) + ":";
+        makeRoom(size.length());
+        for (int i = 0; i < size.length(); i++) {
+            bytes[length++] = (byte) size.charAt(i);
+        }
+        append(column, row);
+    }
+
+    private void append(TextVector column, int row) {
+        int code = column.codes()[row];
+        int size = column.dictionary().length(code);
+        makeRoom(size);
+        System.arraycopy(column.dictionary().bytes(), column.dictionary().offsets()[code], bytes, length, size);
+        length += size;
+    }
+
+    /** It grows by only a quarter, since one group's bag cannot spill. */
+    private void makeRoom(int more) {
+        int needed = fitting((long) length + more);
+        if (needed > bytes.length) {
+            bytes = Headroom.copyOf(bytes, Math.max(needed, bytes.length + bytes.length / 4) + 16);
+        }
+    }
+}
