@@ -186,8 +186,6 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A repeat in another form was saved twice, or refused](repeat-in-another-form.md): reworded after `40003`, or through another staging table.
 - [One writer could use up everybody's load ids](one-user-fills-the-load-ids.md): each user now has a share.
 - [CSV with a value of over 16 MB cannot be loaded](csv-with-a-huge-value-cannot-be-loaded.md): still open.
-- [COPYs that paused in long rows waited for each other](copies-paused-in-long-rows.md): for ever, if one program fed them.
-- [A client for which there was no thread halted the node](no-thread-for-a-client.md): it is now turned away.
 - [`load --load-id ""` saved its rows twice](load-with-an-empty-id-saves-twice.md): an empty id is none.
 - [The shell left its load id behind](shell-leaves-its-load-id-behind.md): it moved to another node after a line that got no reply.
 - [A COPY without a last line break could not be repeated](repeated-copy-is-refused.md): its checksum was counted twice.
@@ -201,6 +199,9 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`load` could not read Parquet with long rows](load-fails-on-wide-parquet.md): not even `export`'s own.
 
 ### Connections and the protocol
+- [COPYs that paused in long rows waited for each other](copies-paused-in-long-rows.md): for ever, if one program fed them.
+- [A client for which there was no thread halted the node](no-thread-for-a-client.md): it is now turned away.
+- [Cursors on system tables filled the heap](cursors-on-system-tables.md): their rows were charged to nobody.
 - [Unread rows failed other users' queries](unread-results-fail-other-users.md): long values are not copied, and stalled clients are bounded.
 - [A small COPY into a wide table halted the gateway](copy-into-wide-table-halts-a-node.md): columns that are not given count too.
 - [Large COPY messages halted the gateway](large-copy-messages-halt-a-node.md): their data is now streamed.

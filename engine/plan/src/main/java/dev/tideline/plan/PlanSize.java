@@ -2,6 +2,10 @@ package dev.tideline.plan;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Bounds what a plan takes once it is written out, as it is for every node that runs it. Parts may be shared, so a plan
@@ -12,6 +16,8 @@ public final class PlanSize {
     private static final int STEP_BYTES = 256;
     private static final int CALL_BYTES = 64;
     private static final int VALUE_BYTES = 24;
+    private static final int ROW_BYTES = 32;
+    private static final int CELL_BYTES = 12;
 
     private long bytes;
 
@@ -22,6 +28,30 @@ public final class PlanSize {
         PlanSize size = new PlanSize();
         size.add(plan);
         return size.bytes;
+    }
+
+    /** Roughly what its literal rows take, such as those of a system table. No bound applies to them here. */
+    public static long ofRows(Plan plan) {
+        return ofRows(plan, Collections.newSetFromMap(new IdentityHashMap<>()));
+    }
+
+    private static long ofRows(Plan plan, Set<Plan> seen) {
+        if (!seen.add(plan)) {
+            return 0;
+        }
+        long total = 0;
+        if (plan instanceof Plan.Rows literal) {
+            for (List<Object> row : literal.rows()) {
+                total += ROW_BYTES;
+                for (Object value : row) {
+                    total += CELL_BYTES + (value instanceof String text ? text.length() : 0);
+                }
+            }
+        }
+        for (Plan input : plan.inputs()) {
+            total += ofRows(input, seen);
+        }
+        return total;
     }
 
     private void add(Plan plan) {

@@ -1,9 +1,11 @@
 package dev.tideline.acceptance.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.acceptance.transactions.WireSession;
+import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -110,6 +112,24 @@ class ClientBuffersTest {
         while (!statesOfUnread().stream().allMatch("cancelled"::equals)) {
             assertThat(statesOfUnread()).doesNotContain("failed");
             Thread.sleep(200);
+        }
+    }
+
+    @Test
+    void cursorsOnSystemTablesComeOutOfTheirUsersShare() throws Exception {
+        String columns = IntStream.range(0, 1000).mapToObj(n -> "c" + n + " INTEGER").collect(Collectors.joining(", "));
+        for (int table = 0; table < 20; table++) {
+            CLUSTER.execute(0, "CREATE TABLE listed%d (%s)".formatted(table, columns));
+        }
+        try (var client = new StreamingClient(CLUSTER.url(4))) {
+            client.run("BEGIN");
+            assertThatThrownBy(() -> {
+                        for (int cursor = 0; cursor < 30; cursor++) {
+                            client.run("DECLARE c" + cursor + " CURSOR FOR SELECT * FROM system.columns");
+                        }
+                    })
+                    .hasMessageContaining("can give one user");
+            client.run("ROLLBACK; SELECT * FROM system.columns");
         }
     }
 
