@@ -21,3 +21,6 @@ not write a snapshot, since an idle node already uses half of so small a heap. T
 **Tests.** `CatalogBudgetTest.tablesOfManyPartitionsFillTheCatalogAndTheClusterStillWritesAndRestarts` and `BudgetTest`.
 
 **Cost.** [The limits](../docs/limits.md#the-catalog). Two new commands and a field of `Member`, all of revision 2. One more commit when a node first starts, or changes its memory.
+
+**A cost found by an independent review.** On nodes of 512 MB, one COPY into all 800 partitions of a table of 1,500 columns used to be saved by an idle cluster, and now gets `53200`: its segments count
+for nearly half of the heap, and the limit is a third. The limit stays, since every node unpacks them at once, whatever else it is doing. Give the nodes more memory, or the table fewer partitions.

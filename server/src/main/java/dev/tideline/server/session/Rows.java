@@ -41,8 +41,10 @@ public final class Rows implements AutoCloseable {
 
     private Rows(List<Column> columns, LongFunction<Batch> source, Runnable onClose, Running running, Rows whole) {
         this.running = running;
-        this.planBytes =
-                running == null ? 0 : 2 * PlanSize.check(running.certificate().plan()) + PlanSize.ofRows(running.certificate().plan());
+        this.planBytes = running == null
+                ? 0
+                : 2 * PlanSize.check(running.certificate().plan())
+                        + PlanSize.ofRows(running.certificate().plan());
         this.columns = columns;
         this.source = source;
         this.onClose = onClose;

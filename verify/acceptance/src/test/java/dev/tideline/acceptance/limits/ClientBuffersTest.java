@@ -117,7 +117,8 @@ class ClientBuffersTest {
 
     @Test
     void cursorsOnSystemTablesComeOutOfTheirUsersShare() throws Exception {
-        String columns = IntStream.range(0, 1000).mapToObj(n -> "c" + n + " INTEGER").collect(Collectors.joining(", "));
+        String columns =
+                IntStream.range(0, 1000).mapToObj(n -> "c" + n + " INTEGER").collect(Collectors.joining(", "));
         for (int table = 0; table < 20; table++) {
             CLUSTER.execute(0, "CREATE TABLE listed%d (%s)".formatted(table, columns));
         }
