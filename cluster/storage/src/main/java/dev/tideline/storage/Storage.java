@@ -108,7 +108,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));
         background.everyBeat(
-                "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory)::search));
+                "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory, scratch)::search));
         background.everyBeat("tiler", whenServing(tiler::tend));
     }
 

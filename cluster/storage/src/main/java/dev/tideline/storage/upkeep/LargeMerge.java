@@ -2,6 +2,7 @@ package dev.tideline.storage.upkeep;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.segment.BehindNulls;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.segment.TileIndex;
@@ -14,7 +15,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
-/** Makes one tiled segment of several, on the local disk, in an amount of memory that does not depend on their size. */
+/**
+ * Makes one tiled segment of several, on the local disk, in an amount of memory that does not depend on their size. It
+ * numbers the rows as they arrived, so that {@link Salvage} can make the parts again.
+ */
 final class LargeMerge implements AutoCloseable {
     /** Called between small steps of the work. It may rest. */
     interface Pause {
@@ -28,6 +32,7 @@ final class LargeMerge implements AutoCloseable {
     private final List<SegmentReader> parts;
     private final int rows;
     private final int tiles;
+    private final boolean keyed;
     private final LoadMemory memory;
     private final Path scratch;
     private final Pause pause;
@@ -38,6 +43,7 @@ final class LargeMerge implements AutoCloseable {
         this.parts = parts;
         this.rows = parts.stream().mapToInt(SegmentReader::rows).sum();
         this.tiles = tiles;
+        this.keyed = !table.partitionKey().isEmpty();
         this.memory = memory;
         this.scratch = scratch;
         this.pause = pause;
@@ -45,7 +51,7 @@ final class LargeMerge implements AutoCloseable {
 
     Merged run() throws IOException, InterruptedException {
         try (LoadMemory.Room _ = memory.awaitSegmentRoom(memory.segmentBytes())) {
-            Optional<SegmentWriter.Head> tiled = table.partitionKey().isEmpty() ? Optional.empty() : writeTiles();
+            Optional<SegmentWriter.Head> tiled = keyed ? writeTiles() : Optional.empty();
             SegmentWriter.Head head = tiled.isPresent() ? tiled.get() : writeInArrivalOrder();
             return new Merged(
                     head, (long) head.directory().length + chunks.size(), join(head.directory(), chunks.bytes()));
@@ -87,24 +93,31 @@ final class LargeMerge implements AutoCloseable {
     }
 
     private void readParts(RowTaker out) throws IOException, InterruptedException {
+        long rowsBefore = 0;
         for (SegmentReader part : parts) {
             for (int stripe = 0; stripe < part.stripes(); stripe++) {
                 pause.take();
-                for (Batch batch : part.readStripe(stripe)) {
-                    out.take(batch);
+                for (Batch batch : keyed ? part.readNumbered(stripe) : part.readStripe(stripe)) {
+                    out.take(keyed ? Arrivals.shifted(batch, rowsBefore) : batch);
                 }
             }
+            rowsBefore += part.rows();
         }
     }
 
     private SegmentWriter newWriter(TileIndex index) throws IOException {
         close();
         chunks = new ScratchFile(scratch);
-        return new SegmentWriter(table.columns().stream().map(Column::type).toList(), index, chunks::append);
+        return new SegmentWriter(
+                table.columns().stream().map(Column::type).toList(),
+                index,
+                keyed,
+                _ -> BehindNulls.EMPTY,
+                chunks::append);
     }
 
     /** The directory comes first in the file, but is known last. Joining them as they are read saves copying the chunks. */
-    private static FileBytes join(byte[] directory, FileBytes chunks) {
+    static FileBytes join(byte[] directory, FileBytes chunks) {
         return (offset, length) -> {
             if (offset >= directory.length) {
                 return chunks.read(offset - directory.length, length);

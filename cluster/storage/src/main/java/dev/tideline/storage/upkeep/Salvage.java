@@ -3,22 +3,24 @@ package dev.tideline.storage.upkeep;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
-import dev.tideline.columns.segment.EncodedSegment;
-import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Uploads;
+import dev.tideline.storage.disk.FileBytes;
 import dev.tideline.storage.disk.FilePart;
 import dev.tideline.storage.disk.Intake;
 import dev.tideline.storage.disk.ReplicaFile;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.LoadMemory;
-import dev.tideline.storage.placement.Shards;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class Salvage {
     private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
     private static final int LOOK_EVERY_BEATS = 4;
+    private static final int PIECE_BYTES = 4 << 20;
     /** So many in a row show that the merge began elsewhere. */
     private static final int MOST_MISSES = 3;
 
@@ -39,19 +42,27 @@ public final class Salvage {
     private final SegmentStore store;
     private final Intake intake;
     private final LoadMemory memory;
+    private final Path scratch;
 
     private Set<Long> sought = Set.of();
     private int filesSearched;
     private long lookAtBeat;
 
     public Salvage(
-            Catalog catalog, PeerHealth peers, Uploads uploads, SegmentStore store, Intake intake, LoadMemory memory) {
+            Catalog catalog,
+            PeerHealth peers,
+            Uploads uploads,
+            SegmentStore store,
+            Intake intake,
+            LoadMemory memory,
+            Path scratch) {
         this.catalog = catalog;
         this.peers = peers;
         this.uploads = uploads;
         this.store = store;
         this.intake = intake;
         this.memory = memory;
+        this.scratch = scratch;
     }
 
     /** Searches the files again whenever there are more of them, or another segment is missing. */
@@ -60,7 +71,10 @@ public final class Salvage {
             return;
         }
         lookAtBeat = peers.beats() + LOOK_EVERY_BEATS;
-        List<ReplicaFile> files = store.setAsideFiles();
+        // In the order of their making, each mostly begins with the first segment that is still missing.
+        List<ReplicaFile> files = store.setAsideFiles().stream()
+                .sorted(Comparator.comparingLong(ReplicaFile::segment))
+                .toList();
         if (files.isEmpty()) {
             return;
         }
@@ -86,53 +100,72 @@ public final class Salvage {
     }
 
     private void search(ReplicaFile file, Iterable<TableSnapshot> tables) throws IOException, InterruptedException {
-        SegmentReader reader = store.openSetAside(file);
-        // Tiling reorders rows, and what it makes may not fit in memory.
-        if (reader.tiles().tiles() > 1
-                || reader.rows() > Shards.STRETCH_ROWS
-                || store.bytes(file) > memory.segmentBytes()) {
-            return;
-        }
-        MergedRows rows = new MergedRows(reader.readAll());
+        MergedRows rows = new MergedRows(store.openSetAside(file), memory.segmentBytes());
         for (TableSnapshot table : tables) {
             for (int partition : rows.possiblePartitions(table.table())) {
-                List<Segment> segments = table.segments(partition);
-                for (int first = 0; first < segments.size(); first++) {
-                    remakeRun(table, segments.subList(first, segments.size()), rows);
-                }
+                search(table.table(), table.segments(partition), rows);
             }
         }
     }
 
-    /** Supposes that the merge began with the first of these. It may have gone on to writes that the catalog has lost. */
-    private void remakeRun(TableSnapshot table, List<Segment> run, MergedRows rows)
+    private void search(Table table, List<Segment> partition, MergedRows rows)
             throws IOException, InterruptedException {
-        int from = 0;
-        int misses = 0;
-        for (Segment segment : run) {
-            if (misses == MOST_MISSES || segment.rows() > rows.size() - from) {
+        for (int first = 0; first < partition.size(); first++) {
+            if (remakeRun(table, partition.subList(first, partition.size()), rows) == rows.size()) {
                 return;
             }
+        }
+        for (Segment segment : partition) {
+            if (rows.isTiled() && isMissing(segment)) {
+                remake(table, segment, rows.byRisingColumns(segment));
+            }
+        }
+    }
+
+    /**
+     * Supposes that the merge began with the first of these. It may have gone on to writes that the catalog has lost.
+     *
+     * @return the rows that came back
+     */
+    private int remakeRun(Table table, List<Segment> run, MergedRows rows) throws IOException, InterruptedException {
+        int from = 0;
+        int misses = 0;
+        int remade = 0;
+        for (Segment segment : run) {
+            if (misses == MOST_MISSES || segment.rows() > rows.size() - from) {
+                break;
+            }
             if (isMissing(segment)) {
-                EncodedSegment remade =
-                        rows.remake(table.table(), from, segment).orElse(null);
-                misses = remade == null ? misses + 1 : 0;
-                if (remade != null) {
-                    save(segment, remade);
-                    LOG.info(
-                            "Segment {} of {} was made again from a file that was set aside",
-                            segment.id(),
-                            table.table().name());
-                }
+                boolean found = remake(table, segment, rows.after(from, segment));
+                misses = found ? 0 : misses + 1;
+                remade += found ? segment.rows() : 0;
             }
             from += segment.rows();
         }
+        return remade;
     }
 
-    private void save(Segment segment, EncodedSegment file) throws IOException, InterruptedException {
+    private boolean remake(Table table, Segment segment, List<Remake.Guess> guesses)
+            throws IOException, InterruptedException {
+        try (Remake remake = new Remake(table, segment, scratch)) {
+            Optional<FileBytes> file = remake.from(guesses);
+            if (file.isPresent()) {
+                save(segment, file.get());
+                LOG.info("Segment {} of {} was made again from a file that was set aside", segment.id(), table.name());
+            }
+            return file.isPresent();
+        }
+    }
+
+    private void save(Segment segment, FileBytes file) throws IOException, InterruptedException {
+        int size = Math.toIntExact(segment.bytes());
         try (Uploads.Ticket ticket = uploads.begin()) {
-            intake.accept(
-                    ticket.upload(), List.of(new FilePart(segment.id(), segment.checksum(), 0, file.bytes(), true)));
+            for (int offset = 0; offset < size; offset += PIECE_BYTES) {
+                byte[] piece = file.read(offset, Math.min(PIECE_BYTES, size - offset));
+                boolean last = offset + piece.length == size;
+                intake.accept(
+                        ticket.upload(), List.of(new FilePart(segment.id(), segment.checksum(), offset, piece, last)));
+            }
         }
     }
 

@@ -139,7 +139,8 @@ public final class Tiler {
 
     private boolean hasDiskFor(List<Segment> parts) throws IOException {
         long needed = parts.stream()
-                .mapToLong(part -> CompactionPolicy.decodedBytes(part) + 2 * part.bytes())
+                .mapToLong(part ->
+                        CompactionPolicy.decodedBytes(part) + 2 * (part.bytes() + (long) Long.BYTES * part.rows()))
                 .sum();
         return Files.createDirectories(scratch).toFile().getUsableSpace() >= needed + SPARE_DISK_BYTES;
     }

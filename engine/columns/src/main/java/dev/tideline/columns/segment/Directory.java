@@ -17,7 +17,8 @@ import java.util.zip.CRC32C;
  * <pre>
  * file      = directory, then the chunks of each stripe of 65,536 rows, column by column
  * directory = "TIDESEG", version byte, directory's length, rows, column layouts, each chunk's length and checksum,
- *             and if there are several tiles, "T" and the rows of each
+ *             and if there are several tiles, "T" and the rows of each; and "A" if the last column is not the table's,
+ *             but numbers the rows from 0 in their order of arrival
  * </pre>
  *
  * <p>Columns are in the order of their {@linkplain dev.tideline.columns.table.Table ids}. A later format keeps the first
@@ -25,16 +26,18 @@ import java.util.zip.CRC32C;
  *
  * @param offsets where each chunk starts, and then where the file ends
  */
-record Directory(int rows, List<Type.Layout> layouts, long[] offsets, long[] checksums, TileIndex tiles) {
+record Directory(
+        int rows, List<Type.Layout> layouts, long[] offsets, long[] checksums, TileIndex tiles, boolean numbered) {
     record Entry(int length, long checksum) {}
 
     private static final int NO_SECTION = -1;
     private static final int TILES_SECTION = 'T';
+    private static final int ARRIVALS_SECTION = 'A';
     private static final long MAGIC = 0x47_45_53_45_44_49_54L;
     private static final long VERSION = 1;
     private static final int PREFIX_BYTES = 2 * Long.BYTES;
 
-    static byte[] encode(List<Type> types, List<Entry> chunks, TileIndex tiles) {
+    static byte[] encode(List<Type> types, List<Entry> chunks, TileIndex tiles, boolean numbered) {
         WireWriter out = new WireWriter();
         out.writeFixed(VERSION << 56 | MAGIC);
         out.writeFixed(0);
@@ -48,6 +51,9 @@ record Directory(int rows, List<Type.Layout> layouts, long[] offsets, long[] che
         if (tiles.tiles() > 1) {
             out.writeByte(TILES_SECTION);
             tiles.write(out);
+        }
+        if (numbered) {
+            out.writeByte(ARRIVALS_SECTION);
         }
         byte[] bytes = out.toBytes();
         LittleEndian.putLong(bytes, Long.BYTES, bytes.length);
@@ -83,15 +89,22 @@ record Directory(int rows, List<Type.Layout> layouts, long[] offsets, long[] che
             offsets[chunk + 1] = offsets[chunk] + in.readUnsigned();
             checksums[chunk] = in.readFixed();
         }
-        int section = in.remaining() > 0 ? in.readByte() & 0xFF : NO_SECTION;
+        int section = nextSection(in);
         TileIndex tiles = section == TILES_SECTION ? TileIndex.read(in, rows) : new TileIndex(rows);
-        if (in.remaining() > 0 || section != NO_SECTION && section != TILES_SECTION) {
+        section = section == TILES_SECTION ? nextSection(in) : section;
+        boolean numbered =
+                section == ARRIVALS_SECTION && layouts.length > 1 && layouts[layouts.length - 1] == Type.Layout.LONG;
+        if (in.remaining() > 0 || section != NO_SECTION && !numbered) {
             throw new NotReadException("its directory has more in it than this build knows");
         }
         if (offsets[checksums.length] != content.length()) {
             throw new IOException("it has the wrong length");
         }
-        return new Directory(rows, List.of(layouts), offsets, checksums, tiles);
+        return new Directory(rows, List.of(layouts), offsets, checksums, tiles, numbered);
+    }
+
+    private static int nextSection(WireReader in) {
+        return in.remaining() > 0 ? in.readByte() & 0xFF : NO_SECTION;
     }
 
     /** Two CRCs with different polynomials: 64 bits, both computed by the processor. */

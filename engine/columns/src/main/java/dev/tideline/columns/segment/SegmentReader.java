@@ -3,6 +3,7 @@ package dev.tideline.columns.segment;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.Headroom;
+import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Reads one segment, verifying all that it reads, and throws {@link SegmentUnavailableException} if it is
@@ -101,6 +103,16 @@ public final class SegmentReader {
         return shelf.directory.tiles();
     }
 
+    /** Whether the file has each row's place in the order of arrival, from 0. With that, tiling can be undone. */
+    public boolean isNumbered() {
+        return shelf.directory.numbered();
+    }
+
+    /** The table's, which a numbered file's numbers are not among. */
+    public int columns() {
+        return storedColumns() - (isNumbered() ? 1 : 0);
+    }
+
     /** As {@link #chunk(int, int)}, but all NULL if the column was added to the table after this was written. */
     public Chunk chunk(int stripe, int column, Type type) {
         if (column < columns()) {
@@ -112,7 +124,7 @@ public final class SegmentReader {
 
     /** One column of a stripe, the rows from {@code stripe * Chunk.MAX_ROWS}. */
     public Chunk chunk(int stripe, int column) {
-        int index = stripe * columns() + Objects.checkIndex(column, columns());
+        int index = stripe * storedColumns() + Objects.checkIndex(column, columns());
         Chunk chunk = shelf.slots[index].get();
         chunk = chunk != null ? chunk : held.get(index);
         if (chunk == null) {
@@ -127,7 +139,7 @@ public final class SegmentReader {
     public SegmentReader holding(int fromRow, int toRow, List<Integer> columns) {
         Map<Integer, Chunk> fetched = new HashMap<>();
         places(fromRow, toRow, columns)
-                .forEach(place -> fetched.put(place, chunk(place / columns(), place % columns())));
+                .forEach(place -> fetched.put(place, chunk(place / storedColumns(), place % storedColumns())));
         held = fetched;
         return this;
     }
@@ -165,10 +177,36 @@ public final class SegmentReader {
 
     /** This is for rewriting a segment, so it leaves the cache alone. */
     public List<Batch> readStripe(int stripe) {
+        return read(stripe, 0, columns());
+    }
+
+    /** As {@link #readStripe}, with the rows' numbers as one more column. Without any, a row's place stands for its number. */
+    public List<Batch> readNumbered(int stripe) {
+        if (isNumbered()) {
+            return read(stripe, 0, storedColumns());
+        }
+        List<Batch> batches = new ArrayList<>();
+        long first = (long) stripe * Chunk.MAX_ROWS;
+        for (Batch batch : readStripe(stripe)) {
+            List<Vector> columns = new ArrayList<>(batch.columns());
+            columns.add(
+                    new LongVector(LongStream.range(first, first + batch.size()).toArray(), null, batch.size()));
+            batches.add(new Batch(batch.size(), columns));
+            first += batch.size();
+        }
+        return batches;
+    }
+
+    /** As {@link #readStripe}, for one column. In a numbered file, the one after the table's has the numbers. */
+    public List<Batch> readColumn(int stripe, int column) {
+        return read(stripe, Objects.checkIndex(column, storedColumns()), 1);
+    }
+
+    private List<Batch> read(int stripe, int firstColumn, int count) {
         RowMask selection = new RowMask();
         Slice slice = new Slice(selection);
-        Chunk[] chunks = new Chunk[columns()];
-        Arrays.setAll(chunks, column -> load(stripe * chunks.length + column));
+        Chunk[] chunks = new Chunk[count];
+        Arrays.setAll(chunks, column -> load(stripe * storedColumns() + firstColumn + column));
         selection.selectFirst(shelf.directory.stripeRows(stripe));
         List<Batch> batches = new ArrayList<>();
         for (slice.rewind(); slice.next(); ) {
@@ -185,10 +223,10 @@ public final class SegmentReader {
         return IntStream.range(fromRow / Chunk.MAX_ROWS, Math.ceilDiv(toRow, Chunk.MAX_ROWS))
                 .flatMap(stripe -> columns.stream()
                         .filter(column -> column < columns())
-                        .mapToInt(column -> stripe * columns() + column));
+                        .mapToInt(column -> stripe * storedColumns() + column));
     }
 
-    private int columns() {
+    private int storedColumns() {
         return shelf.directory.layouts().size();
     }
 

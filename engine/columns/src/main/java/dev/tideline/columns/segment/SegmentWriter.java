@@ -2,13 +2,17 @@ package dev.tideline.columns.segment;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.table.ColumnStatistics;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /** Encodes rows as a segment, holding one stripe at a time. {@link Directory} describes the file. */
 public final class SegmentWriter {
@@ -17,6 +21,8 @@ public final class SegmentWriter {
 
     private final List<Type> types;
     private final TileIndex tiles;
+    private final boolean numbered;
+    private final IntFunction<BehindNulls> behindNulls;
     private final Consumer<byte[]> out;
     private final List<StatisticsCollector> collectors;
     private final List<Directory.Entry> entries = new ArrayList<>();
@@ -29,7 +35,23 @@ public final class SegmentWriter {
      * @param out takes the chunks in the order of the file
      */
     public SegmentWriter(List<Type> types, TileIndex tiles, Consumer<byte[]> out) {
-        this.types = types;
+        this(types, tiles, false, _ -> BehindNulls.EMPTY, out);
+    }
+
+    /**
+     * @param numbered whether the rows come with one more column, their {@linkplain SegmentReader#isNumbered numbers}
+     * @param behindNulls for each column; it varies only when a file of an earlier build is made again
+     */
+    public SegmentWriter(
+            List<Type> types,
+            TileIndex tiles,
+            boolean numbered,
+            IntFunction<BehindNulls> behindNulls,
+            Consumer<byte[]> out) {
+        this.behindNulls = behindNulls;
+        this.numbered = numbered;
+        this.types =
+                numbered ? Stream.concat(types.stream(), Stream.of(Type.BIGINT)).toList() : types;
         this.tiles = tiles;
         this.out = out;
         collectors =
@@ -72,7 +94,7 @@ public final class SegmentWriter {
         if (written != tiles.rows()) {
             throw new IllegalStateException(written + " rows came for a segment of " + tiles.rows());
         }
-        byte[] directory = Directory.encode(types, entries, tiles);
+        byte[] directory = Directory.encode(types, entries, tiles, numbered);
         return new Head(
                 directory,
                 Directory.checksum(directory),
@@ -87,9 +109,15 @@ public final class SegmentWriter {
             if (rows.column(column).layout() != types.get(column).layout()) {
                 throw new IllegalArgumentException("Column " + column + " does not hold " + types.get(column));
             }
-            byte[] chunk = Chunk.encode(rows.column(column));
+            Vector values = rows.column(column);
+            byte[] chunk = Chunk.encode(
+                    values instanceof TextVector text
+                            ? behindNulls.apply(column).fill(text)
+                            : values);
             entries.add(new Directory.Entry(chunk.length, Directory.checksum(chunk)));
             out.accept(chunk);
+        }
+        for (int column = 0; column < collectors.size(); column++) {
             collectors.get(column).add(rows.column(column));
         }
     }

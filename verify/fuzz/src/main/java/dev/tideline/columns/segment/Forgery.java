@@ -18,7 +18,8 @@ public record Forgery(byte[] bytes, long checksum) {
         byte[] directory = Directory.encode(
                 List.of(type),
                 List.of(new Directory.Entry(chunk.length, Directory.checksum(chunk))),
-                new TileIndex(rows));
+                new TileIndex(rows),
+                false);
         return ofFile(ByteBuffer.allocate(directory.length + chunk.length)
                 .put(directory)
                 .put(chunk)

@@ -1,0 +1,306 @@
+package dev.tideline.storage.upkeep;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.LittleEndian;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.chunk.RowMask;
+import dev.tideline.columns.chunk.Slice;
+import dev.tideline.columns.segment.BehindNulls;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.segment.TileIndex;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.wire.WireWriter;
+import dev.tideline.storage.ingest.LoadMemory;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The parts of a merged file are made again byte for byte, or not at all. */
+class RemakeTest {
+    private static final List<Column> COLUMNS = List.of(
+            new Column("key", Type.BIGINT, false),
+            new Column("time", Type.BIGINT, false),
+            new Column("port", Type.TEXT, true),
+            new Column("note", Type.TEXT, true),
+            new Column("count", Type.BIGINT, true),
+            new Column("weight", Type.DOUBLE, true));
+    private static final List<Type> TYPES = COLUMNS.stream().map(Column::type).toList();
+    private static final Table TABLE = new Table(1, "t", COLUMNS, List.of(0), 1);
+    private static final LongUnaryOperator RISING = row -> 3 * row;
+    private static final LongUnaryOperator DAYS = row -> row / 100;
+
+    private record File(Segment listed, byte[] bytes) {
+        SegmentReader open() {
+            return SegmentReader.of(bytes, listed.checksum());
+        }
+
+        MergedRows rows() {
+            return new MergedRows(open(), 32 << 20);
+        }
+    }
+
+    @TempDir
+    Path scratch;
+
+    @Test
+    void whateverStoodBehindItsNullsAPartOfACompactedFileComesBack() throws Exception {
+        File first = write(rows(0, 500, DAYS));
+        File second = write(rows(500, 70_000, DAYS));
+        MergedRows merged = compact(first, second).rows();
+
+        assertThat(comesBack(first, merged.after(0, first.listed()))).isTrue();
+        assertThat(comesBack(second, merged.after(500, second.listed()))).isTrue();
+        assertThat(comesBack(first, merged.after(1, first.listed()))).isFalse();
+    }
+
+    @Test
+    void soDoesOneOfAnEarlierBuildWhoseColumnsDifferInThat() throws Exception {
+        File part = write(
+                List.of(rows(0, 70_000, DAYS)),
+                new TileIndex(70_000),
+                column -> column == 2 ? BehindNulls.ANOTHER_ROW : BehindNulls.EMPTY);
+        assertThat(part.bytes()).isNotEqualTo(write(rows(0, 70_000, DAYS)).bytes());
+        MergedRows merged = compact(part, write(rows(70_000, 70_100, DAYS))).rows();
+
+        assertThat(comesBack(part, merged.after(0, part.listed()))).isTrue();
+    }
+
+    @Test
+    void thePartsOfATiledFileComeBackHoweverOftenTheyWereMerged() throws Exception {
+        File[] parts = {write(rows(0, 900, DAYS)), write(rows(900, 70_000, DAYS)), write(rows(70_000, 70_001, DAYS))};
+        File first = write(rows(0, 50, DAYS));
+        File once = tile(4, compact(parts[0], parts[1]), parts[2]);
+        SegmentReader twice =
+                tile(16, first, once, write(rows(70_001, 71_000, DAYS))).open();
+        MergedRows merged = new MergedRows(twice, 200_000);
+
+        int rowsBefore = 50;
+        for (File part : parts) {
+            assertThat(comesBack(part, merged.after(rowsBefore, part.listed()))).isTrue();
+            assertThat(comesBack(part, merged.after(rowsBefore - 1, part.listed())))
+                    .isFalse();
+            rowsBefore += part.listed().rows();
+        }
+    }
+
+    @Test
+    void soDoesAPartThatHadTilesItselfWhicheverBuildMadeIt() throws Exception {
+        int rows = Segment.MOST_UNTILED_ROWS + 1;
+        File numbered = tile(TilingPolicy.tiles(rows), write(rows(0, rows, DAYS)));
+        for (File part : List.of(numbered, asOfAnEarlierBuild(numbered))) {
+            MergedRows merged = tile(2 * TilingPolicy.tiles(rows), write(rows(0, 70, DAYS)), part)
+                    .rows();
+            assertThat(comesBack(part, merged.after(70, part.listed()))).isTrue();
+        }
+    }
+
+    @Test
+    void aScanSeesOnlyTheTablesColumnsInANumberedFile() throws Exception {
+        File tiled = tile(4, write(rows(0, 70_000, DAYS)));
+        SegmentReader numbered = tiled.open().holding(0, 70_000, List.of(1, 4));
+        SegmentReader plain = asOfAnEarlierBuild(tiled).open();
+
+        assertThat(tiled.listed().statistics()).hasSameSizeAs(TYPES);
+        assertThat(numbered.readAll()).allMatch(batch -> batch.columns().size() == TYPES.size());
+        for (int column = 0; column <= TYPES.size(); column++) {
+            assertThat(firstValue(numbered, column)).isEqualTo(firstValue(plain, column));
+        }
+    }
+
+    @Test
+    void thePartsOfAFileThatAnEarlierBuildTiledComeBackByAColumnThatRose() throws Exception {
+        File[] parts = {write(rows(0, 900, RISING)), write(rows(900, 70_000, RISING))};
+        MergedRows merged = asOfAnEarlierBuild(tile(8, parts)).rows();
+
+        for (File part : parts) {
+            assertThat(comesBack(part, merged.byRisingColumns(part.listed()))).isTrue();
+        }
+    }
+
+    @Test
+    void otherRowsWithTheSameCountAndBoundsDoNotPassForAPart() throws Exception {
+        File part = write(rows(0, 900, RISING));
+        MergedRows other =
+                tile(8, write(rows(0, 900, row -> row == 400 ? 1201 : 3 * row))).rows();
+
+        for (var guesses : List.of(other.after(0, part.listed()), other.byRisingColumns(part.listed()))) {
+            assertThat(guesses).isNotEmpty();
+            assertThat(comesBack(part, guesses)).isFalse();
+        }
+    }
+
+    @Test
+    void thePartsOfAFileThatAnEarlierBuildTiledComeBackThoughNoColumnRose() throws Exception {
+        File part = write(rows(0, 900, DAYS));
+        MergedRows merged =
+                asOfAnEarlierBuild(tile(8, part, write(rows(900, 2000, DAYS)))).rows();
+
+        knownIssue(comesBack(part, merged.after(0, part.listed()))
+                || comesBack(part, merged.byRisingColumns(part.listed())));
+    }
+
+    @Test
+    void aPartOfAnEarlierBuildComesBackThoughATextOfItsOwnStoodBehindItsNulls() throws Exception {
+        Batch rows = rows(0, 900, DAYS);
+        File part = asWrittenWithWhateverIsBehindNulls(rows);
+        assertThat(compact(part).bytes()).isEqualTo(write(rows).bytes());
+
+        knownIssue(comesBack(part, compact(part).rows().after(0, part.listed())));
+    }
+
+    /** As the acceptance tests' mark: skipped while the promise is broken, and failing once it is kept. */
+    private static void knownIssue(boolean cameBack) {
+        Assumptions.assumeTrue(cameBack, "Known issue override-deletes-rows-that-it-lists: the part did not come back");
+        throw new AssertionError("This no longer shows. Make it an ordinary test, and remove its line in the README.");
+    }
+
+    private static Object firstValue(SegmentReader reader, int column) {
+        RowMask selection = new RowMask();
+        selection.selectFirst(1);
+        Slice slice = new Slice(selection);
+        slice.rewind();
+        slice.next();
+        return reader.chunk(1, column, column < TYPES.size() ? TYPES.get(column) : Type.BIGINT)
+                .read(slice)
+                .get(0);
+    }
+
+    private boolean comesBack(File part, List<Remake.Guess> guesses) throws IOException {
+        try (Remake remake = new Remake(TABLE, part.listed(), scratch)) {
+            var file = remake.from(guesses);
+            if (file.isPresent()) {
+                assertThat(file.get().read(0, part.bytes().length)).isEqualTo(part.bytes());
+            }
+            return file.isPresent();
+        }
+    }
+
+    private static File compact(File... parts) {
+        List<Batch> batches =
+                Stream.of(parts).flatMap(part -> part.open().readAll().stream()).toList();
+        return write(
+                batches, new TileIndex(batches.stream().mapToInt(Batch::size).sum()), _ -> BehindNulls.EMPTY);
+    }
+
+    private static File asOfAnEarlierBuild(File tiled) {
+        SegmentReader reader = tiled.open();
+        return write(reader.readAll(), reader.tiles(), _ -> BehindNulls.EMPTY);
+    }
+
+    /** One stripe, put together by hand, since the writer no longer makes such a file. */
+    private static File asWrittenWithWhateverIsBehindNulls(Batch rows) {
+        File today = write(rows);
+        List<byte[]> chunks = rows.columns().stream().map(Chunk::encode).toList();
+        WireWriter out = new WireWriter();
+        out.writeFixed(LittleEndian.getLong(today.bytes(), 0));
+        out.writeFixed(0);
+        out.writeUnsigned(rows.size());
+        out.writeUnsigned(TYPES.size());
+        TYPES.forEach(type -> out.writeByte(type.layout().ordinal()));
+        for (byte[] chunk : chunks) {
+            out.writeUnsigned(chunk.length);
+            out.writeFixed(checksum(chunk));
+        }
+        byte[] directory = out.toBytes();
+        LittleEndian.putLong(directory, Long.BYTES, directory.length);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        bytes.writeBytes(directory);
+        chunks.forEach(bytes::writeBytes);
+        return file(
+                new SegmentWriter.Head(
+                        directory, checksum(directory), today.listed().statistics()),
+                bytes.toByteArray());
+    }
+
+    private static long checksum(byte[] bytes) {
+        CRC32C upper = new CRC32C();
+        CRC32 lower = new CRC32();
+        upper.update(bytes);
+        lower.update(bytes);
+        return upper.getValue() << 32 | lower.getValue();
+    }
+
+    private File tile(int tiles, File... parts) throws IOException, InterruptedException {
+        List<SegmentReader> readers = Stream.of(parts).map(File::open).toList();
+        LoadMemory memory = new LoadMemory(32 << 20, 32 << 20);
+        try (LargeMerge merge = new LargeMerge(TABLE, readers, tiles, memory, scratch, () -> {})) {
+            LargeMerge.Merged merged = merge.run();
+            return file(merged.head(), merged.bytes().read(0, (int) merged.length()));
+        }
+    }
+
+    private static File write(Batch rows) {
+        var file = SegmentWriter.encode(TYPES, List.of(rows));
+        return file(new SegmentWriter.Head(null, file.checksum(), file.statistics()), file.bytes());
+    }
+
+    private static File write(List<Batch> rows, TileIndex tiles, IntFunction<BehindNulls> behindNulls) {
+        ByteArrayOutputStream chunks = new ByteArrayOutputStream();
+        SegmentWriter writer = new SegmentWriter(TYPES, tiles, false, behindNulls, chunks::writeBytes);
+        rows.forEach(writer::add);
+        SegmentWriter.Head head = writer.finish();
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        bytes.writeBytes(head.directory());
+        bytes.writeBytes(chunks.toByteArray());
+        return file(head, bytes.toByteArray());
+    }
+
+    private static File file(SegmentWriter.Head head, byte[] bytes) {
+        int rows = (int) head.statistics().getFirst().rows();
+        return new File(new Segment(1, head.checksum(), 0, rows, bytes.length, head.statistics(), List.of()), bytes);
+    }
+
+    /** Every seventh row is NULL where it may be, and has a value behind that which no other row has, as NULLIF leaves. */
+    private static Batch rows(long from, long to, LongUnaryOperator time) {
+        int size = (int) (to - from);
+        long[] rows = LongStream.range(from, to).toArray();
+        boolean[] nulls = new boolean[size];
+        int[] codes = new int[size];
+        for (int row = 0; row < size; row++) {
+            nulls[row] = rows[row] % 7 == 0;
+            codes[row] = nulls[row] ? 0 : 1 + (int) (rows[row] / 1000 % 2);
+        }
+        TextVector words = (TextVector) Vector.of(Type.TEXT, List.<Object>of("n/a", "Oslo", "Riga"));
+        Vector texts = new TextVector(words.gather(codes, size).codes(), words.dictionary(), nulls, size);
+        long[] counts = LongStream.of(rows)
+                .map(row -> row % 7 == 0 ? -row : row % 50 * 10)
+                .toArray();
+        double[] weights = LongStream.of(rows)
+                .mapToDouble(row -> row % 7 == 0 ? Math.PI : row % 50 / 4.0)
+                .toArray();
+        return new Batch(
+                size,
+                List.of(
+                        new LongVector(
+                                LongStream.of(rows)
+                                        .map(row -> row * 7919 % 1009)
+                                        .toArray(),
+                                null,
+                                size),
+                        new LongVector(LongStream.of(rows).map(time).toArray(), null, size),
+                        texts,
+                        texts,
+                        new LongVector(counts, nulls, size),
+                        new DoubleVector(weights, nulls, size)));
+    }
+}
