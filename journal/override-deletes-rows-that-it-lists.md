@@ -17,9 +17,23 @@ counts say, encodes each piece, and stores it if the checksum is the listed one.
 An independent review found that a disk which was full at the upgrade had no room for its first note, so nothing was ever deleted from it again. The sweeper now goes on
 without that first note, as if the earlier build had swept, until there is room (`LastCopiesTest.aDiskWithNoRoomForItsFirstNoteIsSweptAllTheSame`).
 
-**What it cannot do.** Tiling reorders rows, so the parts of a tiled file do not come back. Nor does a segment in which something unusual stood behind a NULL text. Their
-rows stay in the kept files, but their table cannot be read, and there is no command to load such a file.
+A second review found three kinds of part that did not come back, though their rows were kept:
+- **Parts of a tiled file.** Tiling forgot how the rows of different tiles had followed one another. A tiled file now has one more column, which numbers its rows as they
+  arrived, through any number of merges. No query reads it. Sorting by it undoes the tiling, and the listed checksum is still the proof.
+- **Parts of a large file without tiles,** as in a table without a key. It was passed over for its size. Files are now read a stripe at a time.
+- **Parts with NULL texts.** The text that a NULL row pointed to was stored, as after `NULLIF`, and a merge lost it. Now it is always stored empty (`BehindNulls`).
 
-**Test.** `LastCopiesTest.whenTheCatalogGoesBackMergedFilesAreKeptAndTheirPartsMadeAgain`.
+**Still open: files that earlier builds wrote.** Their rows stay in the kept files, but their table cannot be read, and there is no command to load such a file.
+- *A file that an earlier build tiled has no numbers.* `Salvage` tries each column of whole numbers, dates or times in their place, which works if one rose with every row.
+  Otherwise the order is in no file, and a checksum of 64 bits cannot give back several bits for each row. Listing the merged file in its parts' place was rejected: the catalog
+  has nothing of a part that ignores order but counts and bounds, and other rows can have the same.
+- *A part that an earlier build wrote, with NULL texts.* For each column `Salvage` tries an empty text behind them, and another row's. A text that no other row had is gone
+  with the merge. A column that had one thing in some stripes and the other in the rest is not tried.
 
-**Cost.** After an override, the files of lost writes take room until the operator deletes that folder.
+One more form is not tried, whichever build wrote it: a listed part with tiles, whose merge was written without any because a stripe would not fit in memory.
+
+**Tests.** `LastCopiesTest.whenTheCatalogGoesBackMergedFilesAreKeptAndTheirPartsMadeAgain`, `SalvageTest` and `RemakeTest`. In the last, the two whose names have
+"ComeBackThough" or "ComesBackThough" show what is open for earlier builds' files, and are reported as skipped while they fail.
+
+**Cost.** After an override, the files of lost writes take room until the operator deletes that folder. While it is there, they are searched whenever a segment lacks
+a copy, and a tiled one is read at least once for each of its parts. The numbers take two to three bytes for each tiled row, which about doubles a tiled table of three narrow columns, and add a section to such a file's directory.
