@@ -30,10 +30,11 @@ A second review found three kinds of part that did not come back, though their r
 - *A part that an earlier build wrote, with NULL texts.* For each column `Salvage` tries an empty text behind them, and another row's. A text that no other row had is gone
   with the merge. A column that had one thing in some stripes and the other in the rest is not tried.
 
-One more form is not tried, whichever build wrote it: a listed part with tiles, whose merge was written without any because a stripe would not fit in memory.
+One rare form is open in this build's files too. A merge of tiled segments is written without tiles if a stripe would not fit in memory. If the catalog lists such a file, and it
+was tiled afterwards, the numbers give its rows' order of arrival, which is not the order in which it held them. That would need the bounds of its own parts, which nothing records.
 
-**Tests.** `LastCopiesTest.whenTheCatalogGoesBackMergedFilesAreKeptAndTheirPartsMadeAgain`, `SalvageTest` and `RemakeTest`. In the last, the two whose names have
-"ComeBackThough" or "ComesBackThough" show what is open for earlier builds' files, and are reported as skipped while they fail.
+**Tests.** `LastCopiesTest.whenTheCatalogGoesBackMergedFilesAreKeptAndTheirPartsMadeAgain`, `SalvageTest` and `RemakeTest`. In the last, the three that end with
+`knownIssue` show what is open, and are reported as skipped while they fail.
 
 **Cost.** After an override, the files of lost writes take room until the operator deletes that folder. While it is there, they are searched whenever a segment lacks
 a copy, and a tiled one is read at least once for each of its parts. The numbers take two to three bytes for each tiled row, which about doubles a tiled table of three narrow columns, and add a section to such a file's directory.

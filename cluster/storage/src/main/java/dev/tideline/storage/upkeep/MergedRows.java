@@ -70,12 +70,24 @@ final class MergedRows {
     }
 
     /** Supposes that so many of the file's rows arrived before the part's. */
-    List<Guess> after(int rowsBefore, Segment part) {
-        if (reader.isNumbered()) {
-            return sortedBy(new Bounds(reader.columns(), rowsBefore, rowsBefore + part.rows() - 1), part);
+    List<Guess> after(Table table, int rowsBefore, Segment part) {
+        List<Guess> guesses = new ArrayList<>();
+        if (!isTiled()) {
+            Consumer<Consumer<Batch>> rows = out -> read(rowsBefore, rowsBefore + part.rows(), out);
+            TileIndex whole = new TileIndex(part.rows());
+            if (part.rows() > Segment.MOST_UNTILED_ROWS && !table.partitionKey().isEmpty()) {
+                for (TileIndex tiles : List.of(tilesOf(rows, table, part), whole)) {
+                    guesses.add(numbered(tiles, rows, rowsBefore));
+                    guesses.add(unnumbered(tiles, rows));
+                }
+            } else {
+                guesses.add(unnumbered(whole, rows));
+            }
         }
-        Consumer<Consumer<Batch>> rows = out -> read(rowsBefore, rowsBefore + part.rows(), out);
-        return isTiled() ? List.of() : List.of(unnumbered(new TileIndex(part.rows()), rows));
+        if (reader.isNumbered()) {
+            guesses.addAll(sortedBy(new Bounds(reader.columns(), rowsBefore, rowsBefore + part.rows() - 1), part));
+        }
+        return guesses;
     }
 
     /**
@@ -109,15 +121,26 @@ final class MergedRows {
                 TileIndex index = new TileIndex(counts);
                 Consumer<Consumer<Batch>> rows = out -> spans.forEach(span -> readSorted(span, bounds, mostRows, out));
                 if (large && bounds.column() == reader.columns()) {
-                    guesses.add(new Guess(
-                            index,
-                            true,
-                            out -> rows.accept(batch -> out.accept(Arrivals.shifted(batch, -bounds.least())))));
+                    guesses.add(numbered(index, rows, bounds.least()));
                 }
                 guesses.add(unnumbered(index, rows));
             }
         }
         return guesses;
+    }
+
+    private static TileIndex tilesOf(Consumer<Consumer<Batch>> rows, Table table, Segment part) {
+        int[] counts = new int[TilingPolicy.tiles(part.rows())];
+        rows.accept(batch -> {
+            for (long position : KeyRange.positions(batch.columns(table.partitionKey()), batch.size())) {
+                counts[TileIndex.tileOf(position, counts.length)]++;
+            }
+        });
+        return new TileIndex(counts);
+    }
+
+    private static Guess numbered(TileIndex tiles, Consumer<Consumer<Batch>> rows, long first) {
+        return new Guess(tiles, true, out -> rows.accept(batch -> out.accept(Arrivals.shifted(batch, -first))));
     }
 
     private static Guess unnumbered(TileIndex tiles, Consumer<Consumer<Batch>> rows) {

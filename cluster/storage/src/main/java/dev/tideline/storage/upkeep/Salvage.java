@@ -136,7 +136,7 @@ public final class Salvage {
                 break;
             }
             if (isMissing(segment)) {
-                boolean found = remake(table, segment, rows.after(from, segment));
+                boolean found = remake(table, segment, rows.after(table, from, segment));
                 misses = found ? 0 : misses + 1;
                 remade += found ? segment.rows() : 0;
             }

@@ -68,9 +68,9 @@ class RemakeTest {
         File second = write(rows(500, 70_000, DAYS));
         MergedRows merged = compact(first, second).rows();
 
-        assertThat(comesBack(first, merged.after(0, first.listed()))).isTrue();
-        assertThat(comesBack(second, merged.after(500, second.listed()))).isTrue();
-        assertThat(comesBack(first, merged.after(1, first.listed()))).isFalse();
+        assertThat(comesBack(first, merged.after(TABLE, 0, first.listed()))).isTrue();
+        assertThat(comesBack(second, merged.after(TABLE, 500, second.listed()))).isTrue();
+        assertThat(comesBack(first, merged.after(TABLE, 1, first.listed()))).isFalse();
     }
 
     @Test
@@ -82,7 +82,7 @@ class RemakeTest {
         assertThat(part.bytes()).isNotEqualTo(write(rows(0, 70_000, DAYS)).bytes());
         MergedRows merged = compact(part, write(rows(70_000, 70_100, DAYS))).rows();
 
-        assertThat(comesBack(part, merged.after(0, part.listed()))).isTrue();
+        assertThat(comesBack(part, merged.after(TABLE, 0, part.listed()))).isTrue();
     }
 
     @Test
@@ -96,8 +96,9 @@ class RemakeTest {
 
         int rowsBefore = 50;
         for (File part : parts) {
-            assertThat(comesBack(part, merged.after(rowsBefore, part.listed()))).isTrue();
-            assertThat(comesBack(part, merged.after(rowsBefore - 1, part.listed())))
+            assertThat(comesBack(part, merged.after(TABLE, rowsBefore, part.listed())))
+                    .isTrue();
+            assertThat(comesBack(part, merged.after(TABLE, rowsBefore - 1, part.listed())))
                     .isFalse();
             rowsBefore += part.listed().rows();
         }
@@ -110,7 +111,9 @@ class RemakeTest {
         for (File part : List.of(numbered, asOfAnEarlierBuild(numbered))) {
             MergedRows merged = tile(2 * TilingPolicy.tiles(rows), write(rows(0, 70, DAYS)), part)
                     .rows();
-            assertThat(comesBack(part, merged.after(70, part.listed()))).isTrue();
+            assertThat(comesBack(part, merged.after(TABLE, 70, part.listed()))).isTrue();
+            MergedRows untiled = tile(1, write(rows(0, 70, DAYS)), part).rows();
+            assertThat(comesBack(part, untiled.after(TABLE, 70, part.listed()))).isTrue();
         }
     }
 
@@ -143,7 +146,7 @@ class RemakeTest {
         MergedRows other =
                 tile(8, write(rows(0, 900, row -> row == 400 ? 1201 : 3 * row))).rows();
 
-        for (var guesses : List.of(other.after(0, part.listed()), other.byRisingColumns(part.listed()))) {
+        for (var guesses : List.of(other.after(TABLE, 0, part.listed()), other.byRisingColumns(part.listed()))) {
             assertThat(guesses).isNotEmpty();
             assertThat(comesBack(part, guesses)).isFalse();
         }
@@ -155,7 +158,7 @@ class RemakeTest {
         MergedRows merged =
                 asOfAnEarlierBuild(tile(8, part, write(rows(900, 2000, DAYS)))).rows();
 
-        knownIssue(comesBack(part, merged.after(0, part.listed()))
+        knownIssue(comesBack(part, merged.after(TABLE, 0, part.listed()))
                 || comesBack(part, merged.byRisingColumns(part.listed())));
     }
 
@@ -165,7 +168,15 @@ class RemakeTest {
         File part = asWrittenWithWhateverIsBehindNulls(rows);
         assertThat(compact(part).bytes()).isEqualTo(write(rows).bytes());
 
-        knownIssue(comesBack(part, compact(part).rows().after(0, part.listed())));
+        knownIssue(comesBack(part, compact(part).rows().after(TABLE, 0, part.listed())));
+    }
+
+    @Test
+    void aPartThatWasTiledLaterComesBackThoughItWasMergedFromTilesWithoutAny() throws Exception {
+        int rows = Segment.MOST_UNTILED_ROWS + 1;
+        File part = tile(1, tile(8, write(rows(0, rows, DAYS))));
+
+        knownIssue(comesBack(part, tile(TilingPolicy.tiles(rows), part).rows().after(TABLE, 0, part.listed())));
     }
 
     /** As the acceptance tests' mark: skipped while the promise is broken, and failing once it is kept. */
