@@ -13,3 +13,6 @@ An expression too deep for a worker to read gave XX000, and now gives 53200 (`De
 **Test.** `AbsurdStatementsTest.sessionsDoNotKeepTheStacksOfDeepStatements`, and `deepStatementsAreAnswered` for what must go on working.
 
 **Cost.** The start of a deep statement's planning is done twice, and it may wait for other deep ones. A thousand sessions can still touch 500 MB together.
+
+**What an independent review found.** Two walks of the plan were left on the small stack, so an INSERT of 300 `SELECT`s joined by UNION ALL got 53200, as did a query of 700.
+One now borrows a stack, and the other does not recurse (`AbsurdStatementsTest.aDeepQueryOfConstantsIsStored`, `QuerySizeTest`). `EXPLAIN ANALYZE` of about 500, and a statement with about 1,000 nested subqueries, can still get 53200.

@@ -71,7 +71,8 @@ final class Queries {
 
     /** Like {@link #start}, but workers may store the rows themselves, and then give none. */
     Execution startInto(Table table, String text, Plan plan, StatementSnapshot view, Caller caller) {
-        return start(text, () -> plan, view, caller, false, Optional.of(table).filter(_ -> !isValues(plan)));
+        boolean values = DeepStack.call(() -> isValues(plan));
+        return start(text, () -> plan, view, caller, false, values ? Optional.empty() : Optional.of(table));
     }
 
     /** Like {@link #start}, with figures for each step. */

@@ -6,7 +6,11 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.Pruning;
-import java.util.Comparator;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.List;
 
 /** A query is as large as its largest scan, and waits only behind others of its size. */
 public enum QuerySize {
@@ -18,17 +22,19 @@ public enum QuerySize {
 
     private static final long FEW_ROWS = 1_000_000;
 
+    /** Does not recurse, since it runs on a session's small stack, and a chain of unions is deep. */
     public static QuerySize of(Plan plan, Snapshot snapshot) {
-        return switch (plan) {
-            case Plan.Filter filter
-            when filter.input() instanceof Plan.Scan scan -> of(scan, filter.condition(), snapshot);
-            case Plan.Scan scan -> of(scan, Expression.TRUE, snapshot);
-            default ->
-                plan.inputs().stream()
-                        .map(input -> of(input, snapshot))
-                        .max(Comparator.naturalOrder())
-                        .orElse(LOOKUP);
-        };
+        EnumSet<QuerySize> sizes = EnumSet.of(LOOKUP);
+        Deque<Plan> steps = new ArrayDeque<>(List.of(plan));
+        while (!steps.isEmpty()) {
+            switch (steps.pop()) {
+                case Plan.Filter filter
+                when filter.input() instanceof Plan.Scan scan -> sizes.add(of(scan, filter.condition(), snapshot));
+                case Plan.Scan scan -> sizes.add(of(scan, Expression.TRUE, snapshot));
+                case Plan other -> other.inputs().forEach(steps::push);
+            }
+        }
+        return Collections.max(sizes);
     }
 
     private static QuerySize of(Plan.Scan scan, Expression condition, Snapshot snapshot) {

@@ -69,6 +69,14 @@ class AbsurdStatementsTest {
         }
     }
 
+    /** The filters become one, so only what reads the plan before the rewriter meets its depth. */
+    @Test
+    void aDeepQueryOfConstantsIsStored() throws SQLException {
+        String deep = "(SELECT x FROM ".repeat(600) + "(VALUES (1), (2)) v (x)" + " WHERE x > 1) t".repeat(600);
+        cluster.execute(0, "CREATE TABLE deep AS SELECT x FROM " + deep);
+        assertThat(cluster.query(0, "SELECT x FROM deep")).containsExactly("2");
+    }
+
     /** With stacks of 8 MB, these sessions held 560 MB. */
     @Test
     void sessionsDoNotKeepTheStacksOfDeepStatements() throws SQLException, IOException {
