@@ -9,6 +9,9 @@ SELECT id, sum(f) OVER (ORDER BY id ROWS BETWEEN 3 FOLLOWING AND 1 FOLLOWING), c
 SELECT id, count(*) OVER (ORDER BY i RANGE 1 PRECEDING), sum(id) OVER (ORDER BY d DESC RANGE BETWEEN 0.5 PRECEDING AND 1 FOLLOWING) FROM a
 SELECT id, count(*) OVER (ORDER BY ts RANGE BETWEEN INTERVAL '1 day' PRECEDING AND CURRENT ROW), count(*) OVER (ORDER BY dt RANGE BETWEEN '1 day' FOLLOWING AND '1 month' FOLLOWING) FROM a
 SELECT id, count(*) OVER (ORDER BY i RANGE BETWEEN 5 PRECEDING AND 5 FOLLOWING), count(*) OVER (ORDER BY f RANGE 1 PRECEDING), rank() OVER (ORDER BY f DESC) FROM x
+SELECT id, count(*) OVER (ORDER BY f RANGE BETWEEN 'Infinity'::float8 PRECEDING AND 'Infinity'::float8 FOLLOWING), count(*) OVER (ORDER BY f RANGE BETWEEN 'Infinity'::float8 PRECEDING AND 'Infinity'::float8 PRECEDING), count(*) OVER (ORDER BY f RANGE BETWEEN 'Infinity'::float8 FOLLOWING AND 'Infinity'::float8 FOLLOWING) FROM x
+SELECT id, count(*) OVER (ORDER BY f DESC RANGE BETWEEN 'Infinity'::float8 PRECEDING AND 'Infinity'::float8 FOLLOWING), count(*) OVER (ORDER BY f DESC RANGE BETWEEN 'Infinity'::float8 PRECEDING AND 'Infinity'::float8 PRECEDING), count(*) OVER (ORDER BY f DESC RANGE BETWEEN 'Infinity'::float8 FOLLOWING AND 'Infinity'::float8 FOLLOWING) FROM x
+SELECT id, count(*) OVER (ORDER BY f::real RANGE 'Infinity'::real PRECEDING) FROM x WHERE f NOT IN (1e308, 5e-324)
 SELECT p.id, q.id, sum(p.d) OVER (ORDER BY p.id, q.id), max(q.t) OVER (PARTITION BY p.p ORDER BY p.id, q.id ROWS 70 PRECEDING) FROM x p, x q
 SELECT k, sum(sum(d)) OVER (ORDER BY k), 100.0 * count(*) / sum(count(*)) OVER (), rank() OVER (ORDER BY count(*)) FROM a GROUP BY k HAVING count(*) > 1
 SELECT id, count(*) FILTER (WHERE p) OVER (ORDER BY id), count(*) OVER (RANGE BETWEEN CURRENT ROW AND CURRENT ROW), count(*) OVER ()::text FROM a

@@ -80,16 +80,32 @@ final class FrameBinder {
         List<TypedExpression> terms = new ArrayList<>(List.of(widened));
         for (SqlNode edge : offsets) {
             boolean down = (form(edge) == Form.PRECEDING) != key.descending();
-            terms.add(Arithmetic.apply(
-                    down ? Function.SUBTRACT : Function.ADD,
-                    widened,
-                    rangeOffset(edge, key.value().type())));
+            TypedExpression offset = rangeOffset(edge, key.value().type());
+            TypedExpression moved = Arithmetic.apply(down ? Function.SUBTRACT : Function.ADD, widened, offset);
+            if (isInfinite(offset)) {
+                // Infinity less infinity is NaN. As in PostgreSQL, such an edge shuts no number out.
+                Expression cancels = Conditions.compare(Function.EQUAL, widened, infinity(down));
+                boolean isUpper = (edge == window.getUpperBound()) != key.descending();
+                List<Expression> edges = Coercions.unify(List.of(infinity(isUpper), moved), "RANGE");
+                moved = TypedExpression.of(Conditions.choose(cancels, edges.getFirst(), edges.getLast()));
+            }
+            terms.add(moved);
         }
         List<Expression> values = Coercions.unify(terms, "RANGE");
         order = List.of(new WindowStep.Key(values.getFirst(), key.descending(), key.nullsFirst()));
         for (int index = 0; index < offsets.size(); index++) {
             movedKeys.put(offsets.get(index), values.get(index + 1));
         }
+    }
+
+    private boolean isInfinite(TypedExpression offset) {
+        return (offset.is(Type.Kind.DOUBLE) || offset.is(Type.Kind.REAL))
+                && Expressions.isTrue(scope.binding().fold(Conditions.compare(Function.EQUAL, offset, infinity(true))));
+    }
+
+    private static TypedExpression infinity(boolean positive) {
+        return TypedExpression.of(
+                new Literal(positive ? Double.POSITIVE_INFINITY : Double.NEGATIVE_INFINITY, Type.DOUBLE));
     }
 
     /** An edge may lie beyond the key's own type. */

@@ -1,0 +1,13 @@
+# An infinite RANGE offset gave infinite keys an empty frame
+
+2027-01-05
+
+**How it showed.** Under `RANGE BETWEEN 'Infinity'::float8 PRECEDING AND 'Infinity'::float8 FOLLOWING`, a row whose key was infinite counted no rows. PostgreSQL counts every number.
+
+**Cause.** A frame's edge is the key moved by the offset, and infinity less infinity is NaN.
+
+**Fix.** Where the two would cancel, the edge shuts no number out, as in PostgreSQL. Frames with finite offsets are planned as before.
+
+**Test.** The lines with `'Infinity'` in `sql/windows.sql`.
+
+**Cost.** None.
