@@ -244,6 +244,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Regular expressions extracted other text](regexp-extracts-other-text.md): RE2 takes the first alternative, and PostgreSQL the longest.
 - [Doubles stand in for two kinds of decimal](doubles-stand-in-for-decimals.md): still open, for `exp` and for literals of more than 38 digits.
 - [Tiny decimals lose digits, and huge ones overflow](tiny-and-huge-decimals.md): still open, since an expression has one scale for all its rows.
+- [An infinite RANGE offset gave infinite keys an empty frame](infinite-range-offset.md): infinity less infinity is NaN.
 - [Rare forms of SQL gave wrong answers](rare-forms-give-wrong-answers.md): nine small causes, in functions and in the binder.
 
 ### Limits on statements
@@ -283,3 +284,16 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Groupings and sorts of long texts got 53200](long-texts-get-53200.md): batches were cut by rows and not by bytes.
 - [Long series and chains got 53200](long-series-gets-53200.md): the rows that the gateway found by running ahead could not spill.
 - [One group's string_agg must fit in memory](one-string-agg-must-fit.md): open.
+
+### Admitted, and still open
+- [What we had admitted, and what became of it](what-was-admitted.md): every caveat in the documents, judged against the contract.
+- [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come.
+- [Tables and views that earlier builds defined keep their faults](what-earlier-builds-defined.md)
+- [A LIMIT over a recursion may take other rows than the first, or not end it](limit-over-a-recursion-takes-any-rows.md)
+- [A sorted subquery loses its order in UNION ALL](order-is-lost-in-union-all.md)
+- [A portal sees writes that were made after its Bind](portal-sees-writes-after-its-bind.md)
+- [Large queries through one gateway can still fail each other](queries-side-by-side-get-53200.md)
+- [A query fails if its gateway's own disk does](gateway-needs-its-own-disk.md)
+- [A step that spills stops streaming](a-step-that-spills-stops-streaming.md): though EXPLAIN says that it streams.
+- [Some valid SQL is refused as if it were wrong](valid-sql-is-called-wrong.md)
+- [Some invalid requests are accepted](invalid-requests-are-accepted.md)

@@ -4,6 +4,7 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.columns.wire.Versions;
@@ -14,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -37,15 +39,7 @@ class OldFolderTest {
     @CsvSource({"folder-2.tar.xz, 8750", "folder-3.tar.xz, 8850"})
     void itOpensWithAllThatWasInItThoughTheFirstStartCrashes(String archive, int portInArchive) throws Exception {
         try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {
-            Finished unpacked = Finished.run(
-                    "",
-                    "tar",
-                    "-xf",
-                    ARCHIVES.resolve(archive).toString(),
-                    "-C",
-                    cluster.directory().toString());
-            assertThat(unpacked.exitCode()).as(unpacked.errors()).isZero();
-            cluster.local().secure();
+            unpack(archive, cluster);
             crashWhileStarting(cluster);
             cluster.restart();
             for (String age : AGES) {
@@ -70,6 +64,29 @@ class OldFolderTest {
                 assertTicks(cluster, node);
             }
         }
+    }
+
+    @Test
+    @KnownIssue(name = "what-earlier-builds-defined", failsWith = "cannot change")
+    void anOldViewCanBeReplacedByItself() throws Exception {
+        try (TestCluster cluster = TestCluster.createAt(8750, 5, "768m")) {
+            unpack("folder-2.tar.xz", cluster);
+            cluster.restart();
+            cluster.execute(
+                    0, "CREATE OR REPLACE VIEW early_totals AS SELECT sum(id) AS total, avg(id) AS average FROM early");
+        }
+    }
+
+    private static void unpack(String archive, TestCluster cluster) {
+        Finished unpacked = Finished.run(
+                "",
+                "tar",
+                "-xf",
+                ARCHIVES.resolve(archive).toString(),
+                "-C",
+                cluster.directory().toString());
+        assertThat(unpacked.exitCode()).as(unpacked.errors()).isZero();
+        cluster.local().secure();
     }
 
     /** Two nodes are killed as soon as one has marked its folder. The others have not begun. */

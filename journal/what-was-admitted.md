@@ -1,0 +1,94 @@
+# What we had admitted, and what became of it
+
+2027-01-05
+
+An independent review listed every fault, exception and doubt that these pages and the documents admitted at 82c65289, and some small differences from PostgreSQL. Here each is judged against
+[the contract](../docs/contract.md) and the four promises. A caveat in the documents excuses nothing. A test that is named beside an open bug is expected to fail.
+"Not tested" means that we have only the earlier admission, or a reading of the code.
+
+## Data
+| what was admitted | verdict |
+|---|---|
+| `COMMIT` counted damaged copies. | [Fixed](commit-counts-damaged-copies.md). |
+| `load` read a file twice if it was named twice. | [Fixed](load-alters-or-drops-values.md). |
+| Without TLS, messages had only TCP's checksum. | [Fixed](flipped-bit-on-a-link-is-saved.md). |
+| Load ids were shared by all users and tables. | [Fixed](user-without-role-swallows-a-load.md), but for ids from before the upgrade. |
+| A write gets `CommandComplete` before its Sync has saved it. | **[Open](write-is-complete-before-its-sync.md)**: `OpenProtocolIssuesTest`. |
+| A virtual machine that is restored with its memory passes no fence. | **Open**, not tested. It has an old disk, and is promised to catch up before it votes, but nothing tells it that it went back. |
+| Three bad disks, or all five voters wiped, are not covered. A fork that loses only the last two seconds may pass unnoticed. | No broken promise. Two bad disks are promised, and a fork takes more. |
+| If two wiped nodes never came back before a stop, the voters give the other seeds only 30 s. | No broken promise. That is a margin for three bad disks. |
+| The override, and a change of voters that is abandoned, are not modelled. | A gap in the evidence, and still there. Tests found that the override [deleted rows](override-deletes-rows-that-it-lists.md), and that entry says what is left of it. |
+| A Spark task that dies after its commit, or is run twice, stores its rows twice. | No broken promise. The client commits twice, under no load id. |
+| JDBC cuts a long batch into several Syncs, so it is not all or nothing. | No broken promise. Each part is a transaction, as in PostgreSQL, and a block makes them one. |
+| Nothing checks that a load id lasts seven days. | No broken promise is known. `HistoryTest` checks the seven days. No run has lasted a week, or had a clock that jumps. |
+| No power cut was tried on tiles or frontiers, no drain under workers' writes, no fault while tiling a table without a key or tiling again, and no two builds together. | Gaps in the evidence, which this check did not close. A power cut did find [one bug](power-cut-sets-every-log-aside.md) in the catalog's log. |
+
+## Answers
+| what was admitted | verdict |
+|---|---|
+| `USING KEY` gave its value or an overflow, by timing. | [Fixed](using-key-overflows-by-timing.md), but **open** for the cases that the entry lists. |
+| So did a product whose factors cancel. | [Fixed](product-fails-by-timing.md). |
+| A failing row that the answer does not need may or may not be reached. | No broken promise. PostgreSQL leaves that to the plan too, and whatever is called final is right. |
+| A subquery fails on rows that nobody asks for. | **[Open](subquery-fails-on-rows-nobody-asks-for.md)**: `SameAsPostgresTest`. |
+| Large variances and products of averages overflow. | **[Open](tiny-and-huge-decimals.md)**: `ValuesTest`. |
+| Some invalid SQL is accepted, and any database name connects. | **[Open](invalid-requests-are-accepted.md)**: `OpenDifferencesTest`. |
+| An old view lists its old types. | **[Open](what-earlier-builds-defined.md)**: `OldFolderTest`. |
+| A query that has sent rows fails if its second plan is not repeatable, and we knew of none that did. | There was one. [Fixed](stored-limit-fails-after-starting-over.md). |
+| An exception on the control thread was only logged. | [Fixed](exceptions-on-the-control-thread.md). |
+| The label may be false on large tables. | **[Open](a-step-that-spills-stops-streaming.md)** for a step that spills: `OpenLimitsTest`. That `streams` becomes `sealed` as partitions grow breaks nothing, since `EXPLAIN` says so. That a seal closes keys is still the planner's word alone; we know of no false `sealed`, and did not hunt for one. |
+
+## Crashes and hangs
+| what was admitted | verdict |
+|---|---|
+| `EarlyDaysTest` once hung where it should have got 58000. | Bugs that would explain it are fixed, such as [a frozen gateway](first-query-freezes-gateway.md) and [a missed deadline](lost-segment-hangs-slow-scan.md). It left no dump, so which it was is not known. |
+| A heap that fills where no check is reached halts its node, and the wrong query may be blamed. Relays do not charge the pieces that they gather. | **Open**, not tested. The known ways are fixed, such as [long texts](text-aggregates-halt-a-node.md) and [large messages](large-copy-messages-halt-a-node.md), and [a halt should no longer spread](a-query-halts-replicas-in-turn.md). Memory that no budget counts remains. |
+| The causes of one node's long silence, and of one failure each of `IdleCursorsTest` and `ManyMembersTest`, were only inferred. | They still are. No broken promise is known. |
+| A huge product that has moved to the workers writes until the disk is full, though its client wants few rows. | **Open**, not tested. A task's rows leave only when it ends, so it does not stream as its label says. [More](what-a-busy-machine-showed.md#a-product-that-filled-the-disk). |
+| An endless recursion goes on until the disks are nearly full. | No broken promise. It can be cancelled, as in PostgreSQL, and [leaves room for saved data](finite-recursion-gets-53200.md). |
+| A look at a frontier has no budget of time, and a new timer could starve scans. | No broken promise. The first costs time and can be cancelled, and the second is a warning about code that is not yet written. |
+| A long recursion in waves gets its 58000 well after the deadline. | **Open**, not tested. [The hang](lost-segment-hangs-recursion.md) is fixed, but the error still waits for as long as the other partitions give new rows. |
+| The rows of a burst that ran ahead are not sent before that error. | No broken promise. Rows before an error must be true, and need not be all. |
+| A slow holder of a large result, or a slow gateway, slows the query. One simulated seed is ten times slower than it was. A prompt node may be shunned. | No broken promise. These cost only time. |
+| A node whose disk hangs never came up. | [Fixed](node-with-a-hung-disk-never-starts.md) for reads of files. If even listing a folder hangs, it counts as a node that is down. |
+| A gateway that is paused for over five minutes loses its pins, and its query may get 58000. | **Open**, not tested. A pause should cost only time. It happens only if the files were merged or dropped meanwhile, and is never a wrong answer. [More](deletion-and-compaction.md). |
+| After a full stop, one dead voter keeps the cluster down until the override. So does a third that restarts while two are down. | No broken promise. The contract says that a starting node may have to wait. |
+| The soak fails at 5 and 15 minutes, since resident memory still rises, and it imposes no faults. | **Open** as a check that fails, and not run again for this entry. [An hour passed](../docs/operations.md) on an earlier build, so no leak is known. |
+
+## 53200 and 58000 where the contract allows neither
+| what was admitted | verdict |
+|---|---|
+| One group's `string_agg` must fit in memory, and so must one over a frame. | **[Open](one-string-agg-must-fit.md)**: `OneLargeGroupTest`, for the group. |
+| Rows that the gateway keeps to broadcast or scatter cannot spill, and fail a query that cannot start over. | **Open**, not tested. |
+| A query that others crowd out after it has sent 64 MB gets 53200. | Fixed for [scans](streaming-scan-is-crowded-out.md) and [broadcasts](broadcast-joins-deadlock-on-memory.md). **Open**, not tested, for one that holds memory itself and stays crowded out. |
+| Recursions were limited in rows and rounds, and in the rows that they ran ahead. | Fixed: [the counts](finite-recursion-gets-53200.md), [wide waves](wide-wave-fails-recursion.md) and [long chains](long-series-gets-53200.md). **Open**, not tested, for thousands of rounds on a small gateway, and for a recursion that must stay there beneath an unordered `LIMIT`. |
+| An idle cursor's unread rows were limited to 16 times the memory. | [Fixed](paused-cursor-gets-53200.md), but **open** for the two cases that the entry lists. |
+| A large allocation gets 53200 if no room can be made, and a full heap can fail bystanders. | **[Open](queries-side-by-side-get-53200.md)**. Seen twice in two tries, and has no test. |
+| A join's hot key fills one node's disk, while the others have room. | **Open**, not tested. [It was seen](../docs/benchmarks.md) with over 11 GB of spill. |
+| A chain of joins without keys that streams, or a broadcast that finds no room after the first group has left, may get 53200. | **Open**, not tested. Starting over may have cured some of it, but nothing shows that. |
+| Damage to a gateway's spill file, or losing a worker partway through a large piece, gives 58000. | **[Open](gateway-needs-its-own-disk.md)**: `OpenLimitsTest`, for the damage. |
+| TPC-DS at scale 10, where 13 queries once ran out of memory, has not been run. | It still has not. Any 53200 there would be a bug. |
+
+## Security
+[Security](../docs/security.md) and [Limits](../docs/limits.md) admit that parallel guesses pass the throttle, that user names can be told, that a flood can displace logins from its own address, that a weak cluster secret
+can be guessed offline, that any certificate of the authority is a node and none can be revoked, that a Parquet file can exhaust `load`, and that roles cover all tables. All that is still so. The contract promises
+none of the opposite. Roles had only been read, and attacking them found [two](dropped-user-comes-back-as-admin.md) [bugs](revoked-reader-still-reads.md), which are fixed.
+
+## Small differences from PostgreSQL
+| what was seen | verdict |
+|---|---|
+| `SELECT TRIM()` was an internal error, and an aggregate of the outer query inside a subquery got 42803. | [Fixed](rare-forms-give-wrong-answers.md). They get 42601 and `0A000`. |
+| `RANGE` with an infinite offset gave infinite keys the wrong frame. | [Fixed](infinite-range-offset.md). |
+| Seven valid forms get other states than `0A000`, and an `INSERT` that races a `DROP` gets 42P01. | **[Open](valid-sql-is-called-wrong.md)**: `OpenDifferencesTest`, but for the race. |
+| A portal sees writes made after its Bind. | **[Open](portal-sees-writes-after-its-bind.md)**: `OpenProtocolIssuesTest`. |
+| A second Parse or Bind of a name, extra parameters and format code 2 are accepted. | **[Open](invalid-requests-are-accepted.md)**, with no test. |
+| `(a, b) NOT IN (SELECT ...)` on nullable columns tries all pairs. Once, a small query beside it had no answer for a minute. | Its own slowness breaks no promise. The other query's wait would, if it was more than a busy machine. Not explained, and not tested. |
+| One generated query with nested correlations passed a timeout of a minute. | Whether it was slow or stuck is not known. Not tested. |
+| `RANGE` with `'1 month'` differs at the ends of months. | No broken promise. The review found that Tideline follows the definition of the frame, and PostgreSQL does not. |
+| `power(1.1, $1)` got `0A000` after a Describe. | It is [now](powers-of-decimals-lose-a-cent.md) answered, and a refusal broke no promise. |
+| Half a microsecond in a time's text was rounded otherwise. | Not seen again: 2,001 such timestamps agreed with PostgreSQL. The review did not keep its example. |
+
+## What the fixes left
+- [A sorted subquery loses its order in `UNION ALL`](order-is-lost-in-union-all.md).
+- [A `LIMIT` over a recursion may take other rows than the first, or not end it](limit-over-a-recursion-takes-any-rows.md).
+- [Tables that earlier builds made from a query still round](what-earlier-builds-defined.md).
+- [A step that only the gateway can run needs that node's disk](gateway-needs-its-own-disk.md).
