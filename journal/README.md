@@ -167,6 +167,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Copies on disks
 - [A paused commit was saved with no copy](paused-commit-is-saved-with-no-copy.md)
 - [A commit counted damaged copies](commit-counts-damaged-copies.md)
+- [A commit failed though a live node had its file](commit-waits-for-a-silent-voucher.md)
 - [Two nodes ran on one folder](two-nodes-share-one-folder.md)
 - [Swapped disks made nodes delete every copy](swapped-disks-delete-every-copy.md)
 - [A node that was refilled while it ran could not start again](node-refilled-while-running-cannot-restart.md)
@@ -258,9 +259,6 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A node's first query could freeze it](first-query-freezes-gateway.md): two threads initialised a circle of classes from both ends.
 - [DDL ignored its timeout](ddl-ignores-its-timeout.md): waiting for the voters could not be cancelled.
 - [A LIMIT did not end a recursion](limit-does-not-end-a-recursion.md)
-
-### Queries refused for their size
-- [COPYs side by side failed each other](parallel-copies-get-53200.md): they now take turns. This is also `many-copies-fail-each-other`.
 - [A lost segment never failed a query whose replicas were slow to refuse it](lost-segment-hangs-slow-scan.md)
 - [A recursion over several lost segments never failed](lost-segment-hangs-recursion.md)
 - [Broadcast joins on several gateways deadlocked on memory](broadcast-joins-deadlock-on-memory.md)
@@ -274,6 +272,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A query that halted a worker was handed to its other replicas](a-query-halts-replicas-in-turn.md)
 
 ### Queries refused for their size
+- [COPYs side by side failed each other](parallel-copies-get-53200.md): they now take turns. This is also `many-copies-fail-each-other`.
 - [One node that could not spill failed large queries everywhere](one-bad-disk-fails-large-queries.md)
 - [A scan that had sent rows was failed by other queries](streaming-scan-is-crowded-out.md)
 - [A stored LIMIT failed after starting over](stored-limit-fails-after-starting-over.md): the second plan moved it off the gateway.

@@ -10,6 +10,7 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Revisions;
 import dev.tideline.catalog.state.Vouching;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
@@ -58,6 +59,33 @@ class PausedCommitterTest {
         start(5, NO_BEATS);
         pauseTheCommitWhile(() -> holders.subList(0, 2).forEach(this::replaceDisk));
         assertSavedThreeTimes();
+    }
+
+    @Test
+    void aFileIsFetchedFromLateHoldersIfTheOneThatVouchedFallsSilent() {
+        start(5, NO_BEATS);
+        try (WriteSet changes = staged()) {
+            cluster.hearOnly(holders.get(0), gateway, number -> number == 0);
+            holders.subList(1, 3).forEach(late -> cluster.hearOnly(late, gateway, number -> number > 0));
+            assertThat(changes.commit()).isInstanceOf(Outcome.Saved.class);
+        }
+        assertThreeSoundCopies();
+    }
+
+    @Test
+    void theWaitForAFileCanBeCancelled() {
+        start(5, NO_BEATS);
+        try (WriteSet changes = staged()) {
+            var askedForFile = new AtomicBoolean();
+            cluster.hearOnly(holders.get(0), gateway, number -> {
+                askedForFile.set(number > 0);
+                return number == 0;
+            });
+            holders.subList(1, 3).forEach(node -> cluster.setDeaf(node, true));
+            assertThatExceptionOfType(SqlException.class)
+                    .isThrownBy(() -> Cancellation.run(Cancellation.when(askedForFile::get), changes::commit))
+                    .returns(SqlState.CANCELLED, SqlException::state);
+        }
     }
 
     @Test

@@ -27,8 +27,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -102,6 +104,12 @@ final class StorageCluster implements AutoCloseable {
     /** A deaf node still looks up, as one that has just been paused does. */
     void setDeaf(int node, boolean deaf) {
         transports[node].ignore(_ -> deaf);
+    }
+
+    /** From now on, the node hears only those of a sender's messages whose numbers pass, counting from 0. */
+    void hearOnly(int node, int sender, IntPredicate numbers) {
+        var next = new AtomicInteger();
+        transports[node].ignore(from -> from == sender && !numbers.test(next.getAndIncrement()));
     }
 
     void cutLink(int one, int other) {

@@ -21,11 +21,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Gets segments onto three disks each, under one upload, ready to be committed. */
 public final class Staging implements AutoCloseable {
@@ -107,7 +107,9 @@ public final class Staging implements AutoCloseable {
      */
     public Map<Long, Segment> restore(List<Segment> segments, LongFunction<Table> tableOfSegment, IntPredicate counts) {
         List<Long> lacking = new ArrayList<>();
-        for (Segment segment : Confirmation.of(segments, replicas)) {
+        List<Segment> confirmed = Confirmation.of(segments, replicas);
+        for (int index = 0; index < segments.size(); index++) {
+            Segment segment = confirmed.get(index);
             List<Integer> kept =
                     segment.replicas().stream().filter(counts::test).toList();
             if (kept.size() < COPIES) {
@@ -117,7 +119,8 @@ public final class Staging implements AutoCloseable {
                 // Maintenance moves it later, if the first shard is not its place.
                 ReplicationFile.Targets targets = (count, holders, usable) ->
                         placement.choose(segment.partition(), 0, count, holders, usable.and(counts));
-                FileBytes bytes = FileBytes.of(fetch(table, segment));
+                FileBytes bytes =
+                        FileBytes.of(fetch(table, segment, segments.get(index).replicas()));
                 enqueue(table, new ReplicationFile(segment.withReplicas(kept), bytes, COPIES, targets));
                 lacking.add(segment.id());
             }
@@ -170,13 +173,12 @@ public final class Staging implements AutoCloseable {
         waitingBytes = 0;
     }
 
-    private byte[] fetch(Table table, Segment segment) {
-        return segment.replicas().stream()
-                .map(node ->
-                        replicas.fetch(node, segment).exceptionally(_ -> null).join())
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElseThrow(() -> tooFewReplicas(table, segment));
+    /** Those that vouched are asked first. They may have died since, and the others may only have been late. */
+    private byte[] fetch(Table table, Segment segment, List<Integer> holders) {
+        List<Integer> nodes = Stream.concat(segment.replicas().stream(), holders.stream())
+                .distinct()
+                .toList();
+        return Confirmation.fetch(segment, nodes, replicas).orElseThrow(() -> tooFewReplicas(table, segment));
     }
 
     static SqlException tooFewReplicas(Table table, Segment segment) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -56,6 +57,23 @@ public final class Confirmation {
         } finally {
             inquiries.values().forEach(inquiry -> inquiry.ended.complete(null));
         }
+    }
+
+    /** Asks these nodes in turn, and does not wait long for one before it asks the next. Empty if none has the file. */
+    public static Optional<byte[]> fetch(Segment segment, List<Integer> nodes, Replicas replicas) {
+        var file = new CompletableFuture<Optional<byte[]>>();
+        List<CompletableFuture<?>> requests = new ArrayList<>();
+        long patienceMillis = LEAST_PATIENCE_MILLIS + segment.bytes() / COPIED_BYTES_PER_MILLI;
+        for (int next = 0; next < nodes.size() && !file.isDone(); next++) {
+            requests.add(replicas.fetch(nodes.get(next), segment)
+                    .handle((bytes, _) -> bytes != null && file.complete(Optional.of(bytes))));
+            await(CompletableFuture.anyOf(file, requests.getLast())
+                    .completeOnTimeout(null, patienceMillis, TimeUnit.MILLISECONDS));
+        }
+        CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new))
+                .thenRun(() -> file.complete(Optional.empty()));
+        await(file);
+        return file.join();
     }
 
     private static List<Integer> vouchers(Segment segment, Map<Integer, Inquiry> inquiries) {
