@@ -141,6 +141,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 
 ## Bugs
 One entry for each: how it showed, its cause, the fix, its test and its cost. Those still open are also in [the known issues](../README.md#known-issues).
+[What the fixes cost](what-the-fixes-cost.md) has the sum.
 
 ### The catalog's log and its voters
 - [The leader froze as it stepped down](leader-freezes-as-it-steps-down.md): Ratis was called on the network thread, under a lock of ours.
