@@ -21,5 +21,12 @@ fixpoint. It is the same on the gateway, in waves and in rounds.
 **Cost.** A query with `USING KEY` that meets any error in a value runs its recursion up to three times. One that streams its keys from rounds takes the second plan at once,
 since it might send too many to start over, and so runs it twice. Plans have one more function, `SUCCEEDS`.
 
-**What remains.** The first error stands if the seed or the step holds a `LIMIT` with no order, a window with ties or another `USING KEY`, since two copies might then differ, or if the
-query cannot start over. The outcome is then the right answer or the error, as before.
+**Inputs that choose their rows.** At first the error stood if the seed or the step held a `LIMIT` with no order, a window with ties or another `USING KEY`, since two copies might
+differ. After an independent review, the binder settles the first two by sorting on all columns, as it does for a `WITH` query that is used twice. One `USING KEY` beneath is
+copied like any input, since its best values are the same each time. `RecursionByTimingTest.norCanAWorseValueOverflowAmongLegsThatAreChosen` shows all three.
+It costs this: such a `LIMIT` reads all its input, and so no longer ends a recursion beneath it that branches or joins; and with the second plan, the inner `USING KEY` runs up to six times.
+
+**What remains.** The outcome is the right answer or the error, by timing, in these cases:
+- `USING KEY` three deep, since each level multiplies the copies. `SameAsPostgresTest.norAboveTwo` shows it, and is expected to fail.
+- An input that is a `LIMIT` over plain counting, which is left unsorted so that it ends.
+- A query that cannot start over.

@@ -27,6 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a recursion gives does not depend on which partition comes first. */
 class RecursionByTimingTest {
+    private static final Sizes IN_ROUNDS =
+            new Sizes(20, 1000, 1000, 0, 0, 0, 20, 1 << 20, new Memory(1 << 20, 1 << 20, 1 << 20, 1));
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void aTotalThatIsOutOfRangeForNowFailsNoShortestPaths(int lateNode) {
@@ -65,9 +68,8 @@ class RecursionByTimingTest {
     }
 
     static Stream<Arguments> overflowingSteps() {
-        Sizes inRounds = new Sizes(20, 1000, 1000, 0, 0, 0, 20, 1 << 20, new Memory(1 << 20, 1 << 20, 1 << 20, 1));
         Sizes inWaves = new Sizes(20, 1000, 1000, 8192, 20_000, 0, 20, 1 << 20, Memory.USUAL);
-        return Stream.of(Sizes.USUAL, inWaves, inRounds)
+        return Stream.of(Sizes.USUAL, inWaves, IN_ROUNDS)
                 .flatMap(sizes -> Stream.of(1, 2)
                         .flatMap(late -> Stream.of(Type.INTEGER, Type.BIGINT, Type.DOUBLE)
                                 .map(type -> Arguments.of(sizes, late, type))));
@@ -110,6 +112,41 @@ class RecursionByTimingTest {
         assertThat(places.rows()).hasSize(4).doesNotHaveDuplicates();
         for (String wanted : List.of("*", "place")) {
             Client noDetour = withLateNode(data, sizes, lateNode, paths.formatted("AND dst <> 2", wanted));
+            assertThat(noDetour.error().state()).isEqualTo(SqlState.OVERFLOW);
+        }
+    }
+
+    static Stream<Arguments> legsThatAreChosen() {
+        Stream<String> legs = Stream.of(
+                "SELECT * FROM legs LIMIT 10",
+                "SELECT * FROM (SELECT * FROM legs ORDER BY dst LIMIT 20) s WHERE src < dst + length + 2 LIMIT 10",
+                "SELECT * FROM (SELECT *, row_number() OVER (ORDER BY src) AS n FROM legs) s WHERE n < 10",
+                """
+                WITH RECURSIVE direct (src, dst, length) USING KEY (src, dst, min(length)) AS (
+                  SELECT * FROM legs UNION SELECT src, dst, length + 1 FROM direct) SELECT * FROM direct""");
+        return legs.flatMap(rows -> Stream.of(Sizes.USUAL, IN_ROUNDS).map(sizes -> Arguments.of(rows, sizes)));
+    }
+
+    /** The legs are read again to learn whether the overflow counts, so they must be the same legs each time. */
+    @ParameterizedTest
+    @MethodSource("legsThatAreChosen")
+    void norCanAWorseValueOverflowAmongLegsThatAreChosen(String chosen, Sizes sizes) {
+        long dear = 1L << 62;
+        Dataset data = new Dataset();
+        Table legs = table(2, "legs", Type.BIGINT, "src", "dst", "length");
+        data.addSegment(legs, 0, List.of(List.of(0L, 1L, dear), List.of(1L, 3L, dear)));
+        data.addSegment(legs, 1, List.of(List.of(0L, 2L, 0L), List.of(2L, 1L, 0L)));
+        String paths = """
+                WITH RECURSIVE best (place, cost) USING KEY (place, min(cost)) AS (
+                  SELECT 0, 0 UNION SELECT dst, cost + length FROM best JOIN (%s) chosen ON src = place %s)
+                SELECT * FROM best""";
+
+        for (int lateNode : List.of(1, 2)) {
+            Client client = withLateNode(data, sizes, lateNode, paths.formatted(chosen, ""));
+            assertThat(client.error()).isNull();
+            assertThat(client.rows())
+                    .containsExactlyInAnyOrder(List.of(0L, 0L), List.of(1L, 0L), List.of(2L, 0L), List.of(3L, dear));
+            Client noDetour = withLateNode(data, sizes, lateNode, paths.formatted(chosen, "AND dst <> 2"));
             assertThat(noDetour.error().state()).isEqualTo(SqlState.OVERFLOW);
         }
     }

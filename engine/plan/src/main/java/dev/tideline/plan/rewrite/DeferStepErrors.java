@@ -47,14 +47,23 @@ public final class DeferStepErrors {
         boolean chooses = switch (step) {
             case Plan.Limit limit -> Plans.width(limit) > 0 && !isSorted(limit.input());
             case Plan.Window window -> !window.isRepeatable();
-            case Plan.Recursion inner -> inner.best().isPresent();
+            // Its best values are the same each time. But every level multiplies the copies of those beneath it.
+            case Plan.Recursion inner ->
+                inner.best().isPresent() && inner.inputs().stream().anyMatch(DeferStepErrors::usesKey);
             default -> false;
         };
         return !chooses && step.inputs().stream().allMatch(DeferStepErrors::isRepeatable);
     }
 
     private static boolean isSorted(Plan rows) {
-        return rows instanceof Plan.Sort || rows instanceof Plan.Project project && isSorted(project.input());
+        return Plans.isRowByRow(rows) || rows instanceof Plan.Limit
+                ? isSorted(rows.inputs().getFirst())
+                : rows instanceof Plan.Sort;
+    }
+
+    private static boolean usesKey(Plan step) {
+        return step instanceof Plan.Recursion recursion && recursion.best().isPresent()
+                || step.inputs().stream().anyMatch(DeferStepErrors::usesKey);
     }
 
     private static Plan deferring(Plan.Recursion strict) {

@@ -161,7 +161,8 @@ final class CommonTables {
                             "With USING KEY a better value must pass the same conditions, reach the same keys and give a value"
                                     + " that is no worse. No rule proves that of this recursive term.");
                 }
-                return Result.of(binding, recursion);
+                // After an error in the step, its inputs are read again to learn whether the error counts.
+                return Result.of(binding, best.isPresent() ? Repeatable.of(recursion) : recursion);
             }
             columns = needed;
         }

@@ -293,6 +293,31 @@ class SameAsPostgresTest {
     }
 
     @Test
+    void aValueThatIsReplacedDoesNotOverflowAboveAnotherKeyedRecursion() {
+        assertThat(distancesAbove("inmost")).isEqualTo("3 2000000000");
+    }
+
+    @Test
+    @KnownIssue(name = "using-key-overflows-by-timing", failsWith = "22003")
+    void norAboveTwo() {
+        assertThat(distancesAbove("middle")).isEqualTo("3 2000000000");
+    }
+
+    /** Place 1 starts at a cost that cannot be added to, and is then reached for nothing. */
+    private static Object distancesAbove(String start) {
+        Answer answer = Answer.of(twins.tideline(), """
+                WITH RECURSIVE inmost (place, cost) USING KEY (place, min(cost)) AS (
+                  VALUES (0, 0), (1, 2000000000) UNION SELECT place, cost FROM inmost),
+                middle (place, cost) USING KEY (place, min(cost)) AS (
+                  SELECT * FROM inmost UNION SELECT place, cost FROM middle),
+                best (place, cost) USING KEY (place, min(cost)) AS (
+                  SELECT * FROM %s UNION SELECT dst, cost + length
+                  FROM best JOIN (VALUES (0, 1, 0), (1, 2, 2000000000)) legs (src, dst, length) ON src = place)
+                SELECT count(*) || ' ' || max(cost) FROM best""".formatted(start));
+        return answer.error() != null ? answer.error() : answer.rows().getFirst().getFirst();
+    }
+
+    @Test
     void tpch() throws Exception {
         Tpch.load(twins, 0.02);
         for (int number = 1; number <= Tpch.QUERIES; number++) {
