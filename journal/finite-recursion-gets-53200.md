@@ -15,4 +15,9 @@ passes. Workers now keep only the latest 128 idle jobs of a query. The gateway k
 
 **Tests.** `RecursionByTimingTest.aFiniteRecursionMayBeOfAnyLength`, `RoundsTest.endlessRoundsRunOutOfTheirBudgetAndNotOfTheHeap` and `FixpointTest.unionAllOverACycleGoesOnUntilItIsCancelled`.
 
-**Cost.** A `UNION ALL` over a cycle, or a cycle of negative cost, no longer fails by itself within seconds. Thousands of rounds that cannot run ahead may still get 53200 on a small gateway.
+**Cost.** A `UNION ALL` over a cycle, or a cycle of negative cost, no longer fails by itself within seconds.
+
+**What remains.** A finite recursion with thousands of rounds that cannot run ahead gets 53200 on a small gateway. On five nodes of 512 MB, with two million rows found, 2,500 rounds were answered,
+and 30,000 failed after as long as those had taken. Any round may have to be done again, so the gateway cannot forget one. The cure is to fold old rounds into a checkpoint, and was not tried.
+`endlessRoundsRunOutOfTheirBudgetAndNotOfTheHeap` shows the limit in the simulation. No test on real nodes does, since timing decides when a recursion moves to rounds. A larger gateway
+helps, and so does an `ORDER BY` for a `LIMIT` in the step.

@@ -51,11 +51,16 @@ class RecursionByTimingTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void everyHopSeesTheSameChoiceOfALimit(long seed) {
+        assertOneTag(seed, "");
+        assertOneTag(seed, "ORDER BY dst / 10000");
+    }
+
+    private static void assertOneTag(long seed, String order) {
         String sql = """
                 WITH RECURSIVE walk (n, tag) AS (
                   SELECT src + 2000, CAST(NULL AS BIGINT) FROM edges UNION ALL SELECT 0, NULL
-                  UNION SELECT n + 1, (SELECT dst FROM edges WHERE dst > 1000 LIMIT 1) FROM walk WHERE n < 100)
-                SELECT count(tag), min(tag) - max(tag) FROM walk""";
+                  UNION SELECT n + 1, (SELECT dst FROM edges WHERE dst > 1000 %s LIMIT 1) FROM walk WHERE n < 100)
+                SELECT count(tag), min(tag) - max(tag) FROM walk""".formatted(order);
         Sizes sizes = new Sizes(200, 1000, 1000, 8, 10, 10, 20, 20_000, new Memory(1 << 20, 1 << 20, 1 << 20, 4096));
         Snapshot snapshot = GRAPH.place(seed, 8);
         SimulatedCluster cluster =

@@ -200,10 +200,29 @@ class RoundsTest {
     void endlessRoundsRunOutOfTheirBudgetAndNotOfTheHeap() {
         Trial trial = new Trial().table("t", 1000, 1).on(sizes(0, 2000), 4, 4 << 20, _ -> List.of(1, 2, 3));
         Client client = inRounds(trial.run("""
-                WITH RECURSIVE r(n, d) USING KEY (n, min(d)) AS (
-                  SELECT x, x FROM t UNION SELECT n, d - (SELECT x + 1 FROM t ORDER BY x LIMIT 1) FROM r WHERE n = 0)
-                SELECT min(d) FROM r"""));
+                WITH RECURSIVE r(n, d) AS (
+                  SELECT x, x FROM t UNION SELECT n, d - (SELECT x + 1 FROM t LIMIT 1) FROM r WHERE n = 0)
+                SELECT count(*) FROM r"""));
         assertThat(client.error().state()).isEqualTo(SqlState.RESOURCE_LIMIT);
+    }
+
+    /** Sorts settle their ties, so the gateway's copy of such a LIMIT takes the rows that the workers' took. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "SELECT x + 1 FROM t ORDER BY x / 100 LIMIT 1",
+                "WITH RECURSIVE k(n, d) USING KEY (n, min(d)) AS (SELECT 0, 1 UNION SELECT n, d + 1 FROM k) SELECT d FROM k"
+            })
+    void aDeepRecursionRunsAheadIfItsStepChoosesAlikeEachTime(String one) {
+        Trial trial = new Trial().table("t", 1000, 8).on(sizes(2000, 2000), 4, 4 << 20, _ -> List.of(1, 2, 3));
+        Client client = inRounds(trial.run("""
+                WITH RECURSIVE r(n, d) AS (
+                  SELECT x, x FROM t UNION SELECT n, d + (%s) FROM r WHERE n = 0 AND d < 3000)
+                SELECT count(*) FROM r""".formatted(one)));
+
+        assertThat(client.error()).isNull();
+        assertThat(client.rows()).containsExactly(List.of(4000L));
     }
 
     /** The gateway gathers the chain's edges, so that only rounds cost tasks. One for each hop would take thousands. */

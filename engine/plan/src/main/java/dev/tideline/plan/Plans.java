@@ -135,6 +135,19 @@ public final class Plans {
         return !chooses && plan.inputs().stream().allMatch(Plans::hasOneAnswer);
     }
 
+    /** Whether copies of this very plan give the same rows. If none is rewritten, their sorts settle ties alike. */
+    public static boolean isRepeatable(Plan plan) {
+        boolean chooses = plan instanceof Plan.Limit limit && width(plan) > 0 && !isSorted(limit.input())
+                || plan instanceof Plan.Window window && !window.isRepeatable();
+        return !chooses && plan.inputs().stream().allMatch(Plans::isRepeatable);
+    }
+
+    public static boolean isSorted(Plan plan) {
+        return isRowByRow(plan) || plan instanceof Plan.Limit
+                ? isSorted(plan.inputs().getFirst())
+                : plan instanceof Plan.Sort;
+    }
+
     public static int width(Plan plan) {
         return switch (plan) {
             case Plan.Scan scan -> scan.ordinals().size();

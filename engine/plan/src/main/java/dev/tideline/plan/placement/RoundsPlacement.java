@@ -45,7 +45,7 @@ final class RoundsPlacement {
         // The gateway's copy of the step works out its other inputs anew, and must get what the workers have.
         if (readsFound(recursion.step())
                 && !planner.large.contains(recursion.step())
-                && Plans.hasOneAnswer(recursion.step())) {
+                && Plans.isRepeatable(recursion.step())) {
             runAhead(detached).ifPresent(sources::add);
         }
         PhysicalNode rows =

@@ -25,6 +25,9 @@ import java.util.Optional;
  * are no better than those found. It costs a second copy of the recursion, and so is kept for a query that has met an error.
  */
 public final class DeferStepErrors {
+    /** Each level of USING KEY multiplies the copies of those beneath it. */
+    private static final int MOST_LEVELS = 2;
+
     private DeferStepErrors() {}
 
     /** Takes a plan that has been rewritten already, since no column of the last step may be pruned. Empty if nothing changes. */
@@ -38,32 +41,16 @@ public final class DeferStepErrors {
     /** Whether its step computes anything. Its inputs are read several times, and so must give the same rows each time. */
     private static boolean suits(Plan.Recursion recursion) {
         return recursion.best().isPresent()
-                && recursion.inputs().stream().allMatch(DeferStepErrors::isRepeatable)
+                && Plans.isRepeatable(recursion)
+                && levels(recursion) <= MOST_LEVELS
                 && !skipping(recursion.step(), recursion).equals(recursion.step());
     }
 
-    /** The copies are not rewritten, so their sorts have the same columns, and settle ties alike. */
-    private static boolean isRepeatable(Plan step) {
-        boolean chooses = switch (step) {
-            case Plan.Limit limit -> Plans.width(limit) > 0 && !isSorted(limit.input());
-            case Plan.Window window -> !window.isRepeatable();
-            // Its best values are the same each time. But every level multiplies the copies of those beneath it.
-            case Plan.Recursion inner ->
-                inner.best().isPresent() && inner.inputs().stream().anyMatch(DeferStepErrors::usesKey);
-            default -> false;
-        };
-        return !chooses && step.inputs().stream().allMatch(DeferStepErrors::isRepeatable);
-    }
-
-    private static boolean isSorted(Plan rows) {
-        return Plans.isRowByRow(rows) || rows instanceof Plan.Limit
-                ? isSorted(rows.inputs().getFirst())
-                : rows instanceof Plan.Sort;
-    }
-
-    private static boolean usesKey(Plan step) {
-        return step instanceof Plan.Recursion recursion && recursion.best().isPresent()
-                || step.inputs().stream().anyMatch(DeferStepErrors::usesKey);
+    /** How deeply USING KEY is nested. */
+    private static int levels(Plan step) {
+        int own = step instanceof Plan.Recursion recursion && recursion.best().isPresent() ? 1 : 0;
+        return own
+                + step.inputs().stream().mapToInt(DeferStepErrors::levels).max().orElse(0);
     }
 
     private static Plan deferring(Plan.Recursion strict) {

@@ -31,7 +31,8 @@ final class Repeatable {
     private static Plan ordered(Plan plan, long rowsNeeded) {
         return switch (plan) {
             case Plan.Project _ -> Plans.mapInputs(plan, input -> ordered(input, rowsNeeded));
-            case Plan.Filter _ when isSorted(plan) -> Plans.mapInputs(plan, input -> ordered(input, Plan.Sort.ALL));
+            case Plan.Filter _
+            when Plans.isSorted(plan) -> Plans.mapInputs(plan, input -> ordered(input, Plan.Sort.ALL));
             case Plan.Limit _ -> plan;
             case Plan.Sort sort -> {
                 List<SortKey> keys = new ArrayList<>(sort.keys());
@@ -60,11 +61,5 @@ final class Repeatable {
 
     private static Plan beneathRowByRow(Plan plan) {
         return Plans.isRowByRow(plan) ? beneathRowByRow(plan.inputs().getFirst()) : plan;
-    }
-
-    private static boolean isSorted(Plan plan) {
-        return Plans.isRowByRow(plan) || plan instanceof Plan.Limit
-                ? isSorted(plan.inputs().getFirst())
-                : plan instanceof Plan.Sort;
     }
 }

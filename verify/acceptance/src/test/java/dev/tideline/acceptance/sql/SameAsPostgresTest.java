@@ -314,7 +314,9 @@ class SameAsPostgresTest {
                   SELECT * FROM %s UNION SELECT dst, cost + length
                   FROM best JOIN (VALUES (0, 1, 0), (1, 2, 2000000000)) legs (src, dst, length) ON src = place)
                 SELECT count(*) || ' ' || max(cost) FROM best""".formatted(start));
-        return answer.error() != null ? answer.error() : answer.rows().getFirst().getFirst();
+        return answer.error() != null
+                ? answer.error()
+                : answer.rows().getFirst().getFirst();
     }
 
     @Test
