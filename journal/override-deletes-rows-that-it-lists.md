@@ -23,6 +23,8 @@ A second review found three kinds of part that did not come back, though their r
 - **Parts of a large file without tiles,** as in a table without a key. It was passed over for its size. Files are now read a stripe at a time.
 - **Parts with NULL texts.** The text that a NULL row pointed to was stored, as after `NULLIF`, and a merge lost it. Now it is always stored empty (`BehindNulls`).
 
+A third review found that emptying those texts copied all the others, so that a stripe of long texts could overflow a heap that had held it before. It now shares them (`BehindNullsTest`).
+
 **Still open: files that earlier builds wrote.** Their rows stay in the kept files, but their table cannot be read, and there is no command to load such a file.
 - *A file that an earlier build tiled has no numbers.* `Salvage` tries each column of whole numbers, dates or times in their place, which works if one rose with every row.
   Otherwise the order is in no file, and a checksum of 64 bits cannot give back several bits for each row. Listing the merged file in its parts' place was rejected: the catalog

@@ -1,7 +1,8 @@
 package dev.tideline.columns.segment;
 
-import dev.tideline.columns.DictionaryBuilder;
+import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.TextVector;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** The text that a NULL row points to means nothing, but it is stored. Choosing it makes the same rows the same bytes. */
@@ -16,18 +17,24 @@ public enum BehindNulls {
         if (nulls == null || this == EMPTY && isEmptyBehindNulls(text)) {
             return text;
         }
-        DictionaryBuilder texts = new DictionaryBuilder();
-        int[] codes = new int[text.size()];
-        texts.addAll(text, codes, 0);
+        Dictionary texts = withEmptyText(text.dictionary());
+        int[] codes = Arrays.copyOf(text.codes(), text.size());
         int filler = IntStream.range(0, this == EMPTY ? 0 : codes.length)
                 .filter(row -> !nulls[row])
                 .map(row -> codes[row])
                 .findFirst()
-                .orElseGet(() -> texts.add(new byte[0], 0, 0));
+                .orElse(texts.size() - 1);
         for (int row = 0; row < codes.length; row++) {
             codes[row] = nulls[row] ? filler : codes[row];
         }
-        return new TextVector(codes, texts.build(), nulls, text.size());
+        return new TextVector(codes, texts, nulls, text.size());
+    }
+
+    /** It comes last. The bytes are shared, since the heap may have no room for another copy. */
+    private static Dictionary withEmptyText(Dictionary texts) {
+        int[] offsets = Arrays.copyOf(texts.offsets(), texts.size() + 2);
+        offsets[texts.size() + 1] = offsets[texts.size()];
+        return new Dictionary(texts.bytes(), offsets, texts.size() + 1);
     }
 
     private static boolean isEmptyBehindNulls(TextVector text) {
