@@ -45,19 +45,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- These tests mostly wait for timers, so one class runs for every eight cores. At least one. -->
-          <forkCount>0.125C</forkCount>
-          <systemPropertyVariables>
-            <fork>0${surefire.forkNumber}</fork>
-          </systemPropertyVariables>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

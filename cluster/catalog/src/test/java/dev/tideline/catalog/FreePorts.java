@@ -6,11 +6,10 @@ import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Ports below the range that outgoing connections take, never the same one twice. Each test process has its own. */
+/** Ports below the range that outgoing connections take, never the same one twice. */
 public final class FreePorts {
-    private static final AtomicInteger NEXT = new AtomicInteger(14_100
-            + 2000 * (Integer.parseInt(System.getProperty("fork", "1")) % 8)
-            + ThreadLocalRandom.current().nextInt(600));
+    private static final AtomicInteger NEXT =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(16_100, 16_700));
 
     private FreePorts() {}
 
