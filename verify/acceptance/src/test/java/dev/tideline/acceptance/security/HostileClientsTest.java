@@ -130,7 +130,9 @@ class HostileClientsTest extends SecuredCluster {
     void savepointsAndThePlansOfCursorsCountToo() throws SQLException {
         CLUSTER.execute(0, "CREATE USER keeper PASSWORD 'k' IN ROLE reader", "CREATE TABLE one AS SELECT 'a' AS t");
         String largePlan = "SELECT greatest(t%s) FROM one".formatted(", repeat('b', 60000)".repeat(50));
-        for (String keep : List.of("SAVEPOINT s#" + "x".repeat(1 << 20), "DECLARE c# CURSOR FOR " + largePlan)) {
+        // A name has at most 10,000 characters, so a megabyte of names takes many savepoints.
+        String savepoints = ("SAVEPOINT s#" + "x".repeat(1 << 13) + ";").repeat(1 << 7);
+        for (String keep : List.of(savepoints, "DECLARE c# CURSOR FOR " + largePlan)) {
             try (StreamingClient client = new StreamingClient(url(4, "keeper", "k"))) {
                 client.run("BEGIN");
                 client.run(keep.replace("#", ""));
