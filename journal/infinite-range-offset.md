@@ -11,3 +11,6 @@
 **Test.** The lines with `'Infinity'` in `sql/windows.sql`.
 
 **Cost.** None.
+
+**What an independent review found.** An offset that was NULL or NaN gave counts that meant nothing, where PostgreSQL refuses it. Both now get `22013`, though PostgreSQL's code for NULL is `22004`
+(`PlannerTest.aRangeOffsetThatIsNoDistanceIsRefused`).

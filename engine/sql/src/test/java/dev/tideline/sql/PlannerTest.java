@@ -152,6 +152,26 @@ class PlannerTest {
                 .isEqualTo(plan(query));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "f RANGE NULL::float8 PRECEDING",
+                "i RANGE BETWEEN 1 PRECEDING AND NULL::int FOLLOWING",
+                "at RANGE NULL::interval PRECEDING",
+                "f RANGE 'NaN'::float8 PRECEDING",
+                "f RANGE 'NaN'::real PRECEDING"
+            })
+    void aRangeOffsetThatIsNoDistanceIsRefused(String frame) {
+        assertRefused("SELECT count(*) OVER (ORDER BY " + frame + ") FROM t", "22013");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"i RANGE $1 PRECEDING", "f RANGE $1::float8 PRECEDING", "at RANGE $1::interval PRECEDING"})
+    void aRangeOffsetCanBeDescribedBeforeItHasAValue(String frame) {
+        var query = (Statement.Query) Statements.parse("SELECT count(*) OVER (ORDER BY " + frame + ") FROM t");
+        assertThat(PLANNER.describe(query, CONTEXT).parameterTypes()).hasSize(1);
+    }
+
     @Test
     void describesAParameterByItsFirstUseInPostgresOrder() {
         assertThat(PLANNER.describe(

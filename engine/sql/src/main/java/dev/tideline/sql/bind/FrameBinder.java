@@ -99,8 +99,16 @@ final class FrameBinder {
     }
 
     private boolean isInfinite(TypedExpression offset) {
+        return comparesToInfinity(Function.EQUAL, offset);
+    }
+
+    private boolean isNaN(TypedExpression offset) {
+        return comparesToInfinity(Function.GREATER, offset);
+    }
+
+    private boolean comparesToInfinity(Function comparison, TypedExpression offset) {
         return (offset.is(Type.Kind.DOUBLE) || offset.is(Type.Kind.REAL))
-                && Expressions.isTrue(scope.binding().fold(Conditions.compare(Function.EQUAL, offset, infinity(true))));
+                && Expressions.isTrue(scope.binding().fold(Conditions.compare(comparison, offset, infinity(true))));
     }
 
     private static TypedExpression infinity(boolean positive) {
@@ -127,6 +135,13 @@ final class FrameBinder {
         if (!(negative instanceof Literal) || Expressions.isTrue(negative)) {
             throw new SqlException(
                     SqlState.INVALID_FRAME_SIZE, "a frame's offset must be a constant, and not negative");
+        }
+        // A parameter is NULL while its statement is only being described.
+        boolean isNull = negative instanceof Literal(Object value, Type _)
+                && value == null
+                && !scope.binding().isDescribing();
+        if (isNull || isNaN(offset)) {
+            throw new SqlException(SqlState.INVALID_FRAME_SIZE, "a frame's offset must not be NULL or NaN");
         }
         return offset;
     }
