@@ -4,6 +4,8 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.util.EnumSet;
 import java.util.Set;
+import org.pcollections.HashTreePSet;
+import org.pcollections.PSet;
 
 /**
  * Which transaction a session's load id belongs to. Any other under it would be dropped as a repeat, or make the first
@@ -27,8 +29,8 @@ final class LoadId {
     /** Whether the owner got as far as its commit, so that a repeat has no more writes than it had. */
     private boolean ownerIsWhole;
 
-    /** Whether the owner may have been saved. */
-    private boolean ownerIsInDoubt;
+    /** Those to which a write under this id may have been saved. */
+    private PSet<String> tablesInDoubt = HashTreePSet.empty();
 
     /** Until there is an owner: the wording of a write that failed before it had its values, or else zero. */
     private long awaitedWording;
@@ -38,6 +40,15 @@ final class LoadId {
 
     LoadId(String text) {
         this.text = text;
+    }
+
+    /** What a SET makes of it. The same id then serves any write, but that settles no doubt. */
+    LoadId setTo(String newText) {
+        LoadId next = new LoadId(newText);
+        if (newText.equals(text)) {
+            next.tablesInDoubt = tablesInDoubt;
+        }
+        return next;
     }
 
     String text() {
@@ -79,7 +90,7 @@ final class LoadId {
 
     /** Refuses rows that would go to this table without the id, if they may be the owner's again in other words. */
     void requireUnrelated(String table) {
-        if (ownerIsInDoubt && owner.tables().contains(table)) {
+        if (tablesInDoubt.contains(table)) {
             throw new SqlException(
                     SqlState.WRONG_STATE,
                     "Nothing was saved: tideline.load_id is kept for a write to this table that may be saved."
@@ -96,7 +107,9 @@ final class LoadId {
             owner = writes;
         }
         ownerIsWhole |= whole;
-        ownerIsInDoubt |= why == SqlState.OUTCOME_UNKNOWN;
+        if (why == SqlState.OUTCOME_UNKNOWN) {
+            tablesInDoubt = tablesInDoubt.plusAll(writes.tables());
+        }
         return true;
     }
 

@@ -208,7 +208,7 @@ public final class Settings {
         values.put(setting, value);
         if (setting == Setting.LOAD_ID) {
             hiddenLoadId = !local ? null : hiddenLoadId != null ? hiddenLoadId : loadId;
-            loadId = new LoadId(value);
+            loadId = loadId.setTo(value);
         }
     }
 }

@@ -40,6 +40,7 @@ class LoadIdTest implements Client {
         send("COPY first", "a");
         send("COPY first", "c");
         assertThat(saved).containsExactly("a", "b", "c");
+        assertThat(notices).singleElement().asString().contains("without tideline.load_id");
     }
 
     @Test
@@ -205,6 +206,19 @@ class LoadIdTest implements Client {
         run("SET tideline.load_id = 'one'");
         send("COPY first 'X'", "a");
         assertThat(saved).containsExactly("a");
+    }
+
+    @Test
+    void aWriteStaysInDoubtWhenItsIdIsSetAgainAndTheRepeatFails() throws IOException {
+        fails(SqlState.OUTCOME_UNKNOWN, "COPY first 'x'", "a");
+        run("SET tideline.load_id = 'one'");
+        fails(SqlState.UNREACHABLE, "COPY first 'x'", "a");
+        assertThatThrownBy(() -> send("COPY first 'X'", "a")).hasMessageContaining("may be saved");
+
+        run("SET tideline.load_id = 'two'");
+        fails(SqlState.UNREACHABLE, "COPY first 'x'", "b");
+        send("COPY first 'X'", "c");
+        assertThat(saved).containsExactly("a", "c");
     }
 
     @Test
