@@ -12,10 +12,21 @@ subquery is joined with are taken only from rows that do get there, and only tho
 
 **Tests.** `sql/guards.sql`; `Idioms` in the query fuzzer.
 
-**Cost.** A condition that can fail is tried later than before. If it is a join's only equality, as in `FROM a, b WHERE a.k IN (...) AND 10 / a.k = b.k`, it is no key at first.
-`KeysForProducts` makes it one where the subquery could move down to its own table. Otherwise all pairs are tried: write the equality in ON, or before the subquery.
+**Cost.** A condition that can fail is tried later than before.
 
 What a subquery works out from its own tables is [still not guarded](subquery-fails-on-rows-nobody-asks-for.md).
 
 **What an independent review found.** Each guarded operand is a column that reads all those before it, and `Bounds` and `Estimates` followed every path to them. So a CASE or an OR of
 twenty `x + 1 IN (SELECT ...)` was planned for minutes. Both now remember the columns that they have met (`ValuesTest.aLongChainOfGuardedSubqueriesIsPlanned`).
+
+A second review found two things that had worked before the fix.
+
+- In `FROM a, b WHERE a.k > (SELECT ...) AND a.code::int = b.k` the equality waited for the subquery, so all pairs were tried. Now `FromItems` applies such a subquery to the item
+  that it tests, and the equality joins what is left. A subquery that tests both sides comes after that equality, and after the plain conditions before it, and so guards none of them. The same holds in PostgreSQL's hash join, and here also if the other side is the enclosing query.
+  Under an outer join, as in `a CROSS JOIN b LEFT JOIN c`, the items are not taken apart, and the equality is a key only where `KeysForProducts` finds that the subquery has moved down.
+  The test is `SameAsPostgresTest.anEqualityThatCanFailIsStillAKeyAfterASubquery`.
+- After each condition that had waited, the next correlated subquery took its outer values from all that came before, so the plan doubled, and ten of them passed the limit of 500 reads.
+  That is now done only while the plan reads at most 8 tables. Beyond that the condition is applied to the earlier rows, skipping those on which it fails
+  (`SameAsPostgresTest.subqueriesMayAlternateWithConditionsThatCanFail`). Each subquery then tries all earlier conditions again, so the time grows with the square of their number.
+
+A chain of guarded subqueries that are correlated by more than equalities, or use `> ALL`, doubled the plan in the same way. Once it reads 100 tables, which takes about six of them, the later operands are not guarded.

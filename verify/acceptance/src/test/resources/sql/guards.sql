@@ -20,7 +20,17 @@ SELECT id, CASE WHEN k <> 0 THEN (SELECT max(c.id / a.k) FROM c WHERE c.id < 10 
 SELECT k, CASE WHEN k <> 0 THEN (SELECT max(c.id / a.k) FROM c) END FROM a GROUP BY ROLLUP (k)
 SELECT id, (SELECT max(c.id / a.k) FROM c) FROM a WHERE EXISTS (SELECT 1 FROM c WHERE c.id > a.k) AND k * id > 0
 SELECT CASE WHEN (SELECT count(*) FROM c) = 1 THEN (SELECT id FROM c) ELSE (SELECT t = 'a' FROM c WHERE id = 1)::int END
+SELECT a.id, c.id FROM a JOIN c ON a.k > (SELECT min(k) FROM a) AND 10 / a.k = c.id AND a.id > c.id
+SELECT a.id, b.id, c.id FROM a, b, c WHERE a.k > (SELECT min(k) FROM a) AND b.k > (SELECT min(k) FROM b) AND 10 / a.k = c.id AND 10 / b.k = c.id
+SELECT a.id, b.id, c.id FROM c, b, a WHERE a.k > (SELECT min(k) FROM a) AND 10 / a.k = c.id AND b.id = a.id
+SELECT a.id, c.id FROM a, c WHERE a.k <> 0 AND EXISTS (SELECT 1 FROM b WHERE b.id = a.id + c.id) AND 10 / a.k = c.id
+SELECT a.id, c.id FROM a, c WHERE EXISTS (SELECT 1 FROM nothing) AND 10 / a.k = 10 / c.k
+SELECT id, (SELECT count(*) FROM a, c WHERE a.id > b.id AND a.k > (SELECT min(k) FROM a z WHERE z.id <> b.id) AND 10 / nullif(a.k, 0) = c.id AND c.k <> b.k) FROM b
+SELECT a.id, c.id FROM a LEFT JOIN c ON c.id IN (SELECT k FROM b) AND a.id::text::int = c.id
+SELECT a.id, c.id FROM a LEFT JOIN c ON a.id > (SELECT min(k) FROM b WHERE b.id > a.id) AND a.id::text::int = c.id
+SELECT * FROM a, c WHERE c.id NOT IN (SELECT k FROM b WHERE k > 3) AND a.id::text::int = c.id
 -- And what is not guarded still fails.
 SELECT id FROM a WHERE k < 0 OR 10 / k IN (SELECT id FROM c)
 SELECT id FROM a WHERE k >= (SELECT min(k) FROM a) AND 10 / k > 2
 SELECT CASE WHEN k > 0 THEN (SELECT id FROM c) END FROM a
+SELECT a.id FROM a, c WHERE a.k >= (SELECT min(k) FROM a) AND 10 / a.k = c.id

@@ -9,7 +9,11 @@ import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.sql.typing.Conditions;
+import dev.tideline.sql.typing.Literals;
+import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -21,6 +25,12 @@ import org.apache.calcite.util.Litmus;
 
 /** One SELECT while it is being bound: its rows so far, which grow as subqueries are joined in. */
 final class Block {
+    /** How many tables the rows may read, if each later subquery is to read them all again. */
+    private static final int FEW_READS = 8;
+
+    /** Beyond this, one more doubling or two would pass the planner's limit. */
+    private static final int MANY_READS = 100;
+
     private Relation relation;
     /** The rows before any subquery was joined in; null until one is. */
     private Relation beforeSubqueries;
@@ -33,7 +43,7 @@ final class Block {
     private final Map<SqlNode, Expression> alreadyBound = new IdentityHashMap<>();
     private final List<Map.Entry<SqlNode, Expression>> boundByText = new ArrayList<>();
     private boolean hasGroupingSets;
-    private int reads;
+    private final List<TypedExpression> reads = new ArrayList<>();
 
     /** What tells the current rows apart, once random() has needed that. */
     private List<Expression> identity;
@@ -58,13 +68,25 @@ final class Block {
         return drawing;
     }
 
-    void noteRead() {
-        reads++;
+    void noteRead(TypedExpression column) {
+        reads.add(column);
     }
 
     /** How often its columns have been named so far. */
     int reads() {
-        return reads;
+        return reads.size();
+    }
+
+    /** The values of the columns that have been named so far. */
+    List<Expression> named() {
+        return reads.stream()
+                .filter(TypedExpression.Typed.class::isInstance)
+                .map(TypedExpression::value)
+                .toList();
+    }
+
+    boolean isGrouped() {
+        return ungrouped != null;
     }
 
     Relation relation() {
@@ -115,7 +137,22 @@ final class Block {
     /** Applies a condition that had to wait for a subquery. Later subqueries must not meet the rows that it drops. */
     void filterLate(Expression condition) {
         relation = relation.filter(condition);
-        beforeSubqueries = null;
+        if (beforeSubqueries == null || leaves(relation.plan()) <= FEW_READS) {
+            beforeSubqueries = null;
+        } else if (beforeSubqueries.covers(condition)) {
+            // Starting afresh each time would double the plan. A row that fails here is one that a subquery drops,
+            // or else the query fails anyway.
+            Expression succeeds = Expressions.test(Function.SUCCEEDS, condition);
+            beforeSubqueries = beforeSubqueries.filter(Conditions.choose(succeeds, condition, Literals.FALSE));
+        }
+    }
+
+    boolean isTooLargeToDouble() {
+        return leaves(relation.plan()) > MANY_READS;
+    }
+
+    private static int leaves(Plan plan) {
+        return Math.max(1, plan.inputs().stream().mapToInt(Block::leaves).sum());
     }
 
     void join(JoinKind kind, Relation right, Expression condition) {

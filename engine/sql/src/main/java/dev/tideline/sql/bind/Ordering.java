@@ -9,6 +9,7 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.SortKey;
+import dev.tideline.plan.WindowCall;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
@@ -86,6 +87,25 @@ record Ordering(SqlNodeList keys, SqlNode offset, SqlNode limit) {
             order = rows.order().keys();
         }
         return new Result(arranged(rows, order, skipped, kept), result.fields());
+    }
+
+    /** Whether this takes the first rows of a recursion, which so far come in the order in which they are derived. */
+    boolean limitsRecursion(Scope scope) {
+        Relation rows = scope.block().relation();
+        return keys.isEmpty()
+                && !rows.isCorrelated()
+                && rows.order().isEmpty()
+                && Repeatable.beneathRowByRow(rows.plan()) instanceof Plan.Recursion
+                && count(scope, limit, "LIMIT", Plan.Sort.ALL) != Plan.Sort.ALL;
+    }
+
+    /** Takes those rows and numbers them, before the joins of the select list's subqueries scatter them. */
+    Relation firstDerived(Scope scope) {
+        Relation first = apply(scope, new Result(scope.block().relation(), List.of()), List.of())
+                .relation();
+        WindowStep numbering = new WindowStep(scope.binding(), List.of(), List.of());
+        Expression number = numbering.position(WindowCall.Position.Kind.ROW_NUMBER);
+        return numbering.over(first).withOrder(ImpliedOrder.written(List.of(WindowStep.Key.ascending(number))));
     }
 
     /** The rows as the client is to get them. */

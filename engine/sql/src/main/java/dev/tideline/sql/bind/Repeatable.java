@@ -16,7 +16,7 @@ final class Repeatable {
     static Plan of(Plan plan) {
         return Plans.transformUp(plan, step -> switch (step) {
             case Plan.Sort sort when sort.limit() != Plan.Sort.ALL -> ordered(sort, sort.limit());
-            case Plan.Window window -> window.withoutTies();
+            case Plan.Window window when !followsSequence(window) -> window.withoutTies();
             case Plan.Limit limit
             when !isSequence(limit.input()) ->
                 new Plan.Limit(
@@ -59,7 +59,11 @@ final class Repeatable {
                 && beneathRowByRow(recursion.step()) instanceof Plan.WorkTable;
     }
 
-    private static Plan beneathRowByRow(Plan plan) {
+    private static boolean followsSequence(Plan.Window window) {
+        return window.sortKeys().isEmpty() && window.input() instanceof Plan.Limit limit && isSequence(limit.input());
+    }
+
+    static Plan beneathRowByRow(Plan plan) {
         return Plans.isRowByRow(plan) ? beneathRowByRow(plan.inputs().getFirst()) : plan;
     }
 }

@@ -45,7 +45,7 @@ record Scope(Binding binding, Scope outer, Block block, Names names, Map<String,
                     : scope.names.tables().get(path.get(path.size() - 2));
             Optional<Field> field = candidates == null ? Optional.empty() : Names.find(candidates, name);
             if (field.isPresent()) {
-                scope.block.noteRead();
+                scope.block.noteRead(field.get().term());
                 return scope == this ? field.get().term() : field.get().term().map(scope.block::overGroups);
             }
             if (path.size() > 1 && candidates != null) {

@@ -70,6 +70,16 @@ final class SelectBinder {
                 .flatMap(clause -> Syntax.find(clause, node -> node.getKind() == SqlKind.OVER).stream())
                 .toList();
         new WindowBinder(scope, select.getWindowList()).apply(windowCalls);
+        boolean keepsEachRow =
+                !select.isDistinct() && !isDistinctOn(select.getSelectList().getFirst());
+        if (keepsEachRow && Syntax.hasSubquery(select.getSelectList()) && ordering.limitsRecursion(scope)) {
+            scope.block().replace(ordering.firstDerived(scope));
+            return bindOutputs(scope, select, items, Ordering.NONE);
+        }
+        return bindOutputs(scope, select, items, ordering);
+    }
+
+    private static Result bindOutputs(Scope scope, SqlSelect select, List<Item> items, Ordering ordering) {
         List<Field> fields = items.stream()
                 .map(item -> new Field(item.name(), item.bind(scope)))
                 .toList();

@@ -19,6 +19,7 @@ import dev.tideline.sql.typing.TypedExpression;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
@@ -52,20 +53,39 @@ final class Subqueries {
         };
     }
 
+    /** @param plain null if it has a subquery, which is bound only when its turn comes */
+    record Conjunct(SqlNode node, Expression plain) {
+        boolean hasSubquery() {
+            return plain == null;
+        }
+    }
+
     /**
      * Applies a WHERE, HAVING or inner ON. Conditions without a subquery go first, and so thin out the rows, unless
      * they can fail: a subquery that is written before them may be their guard.
      */
     void restrict(SqlNode condition, String clause) {
+        List<Conjunct> conjuncts = Syntax.flatten(condition, SqlKind.AND).stream()
+                .flatMap(node -> Syntax.hasSubquery(node)
+                        ? Stream.of(new Conjunct(node, null))
+                        : Expressions.conjuncts(new ExpressionBinder(scope).condition(node, clause)).stream()
+                                .map(plain -> new Conjunct(node, plain)))
+                .toList();
+        List<SqlNode> tests = conjuncts.stream()
+                .filter(Conjunct::hasSubquery)
+                .map(Conjunct::node)
+                .toList();
+        // Groups have no items, and random() is drawn for whole rows.
+        if (!tests.isEmpty() && !block.isGrouped() && tests.stream().noneMatch(RandomDraws::occursIn)) {
+            conjuncts = new FromItems(scope, clause).joinByLateKeys(conjuncts);
+        }
         List<Expression> first = new ArrayList<>();
         List<Runnable> later = new ArrayList<>();
-        for (SqlNode conjunct : Syntax.flatten(condition, SqlKind.AND)) {
-            if (Syntax.hasSubquery(conjunct)) {
-                later.add(() -> restrictBySubquery(conjunct, clause));
-                continue;
-            }
-            Expression plain = new ExpressionBinder(scope).condition(conjunct, clause);
-            if (later.isEmpty() || !block.relation().mayFail(plain)) {
+        for (Conjunct conjunct : conjuncts) {
+            Expression plain = conjunct.plain();
+            if (conjunct.hasSubquery()) {
+                later.add(() -> restrictBySubquery(conjunct.node(), clause));
+            } else if (later.isEmpty() || !block.relation().mayFail(plain)) {
                 first.add(plain);
             } else {
                 later.add(() -> block.filterLate(plain));
@@ -76,7 +96,7 @@ final class Subqueries {
     }
 
     /** Tests of subqueries become semi and anti joins, which stream. */
-    private void restrictBySubquery(SqlNode conjunct, String clause) {
+    void restrictBySubquery(SqlNode conjunct, String clause) {
         SqlNode inner = conjunct;
         boolean negated = false;
         for (; inner.getKind() == SqlKind.NOT; inner = ((SqlCall) inner).operand(0)) {
@@ -108,7 +128,7 @@ final class Subqueries {
             }
             // PostgreSQL too makes a join of this, and draws once for the tables in it.
             Result any = scope.binding().draws().once(() -> QueryBinder.bind(scope, withoutLimit(query)));
-            return new Search(guard.protect(any.relation(), block), Expression.TRUE, false);
+            return new Search(protect(any.relation()), Expression.TRUE, false);
         }
         List<TypedExpression> left = Syntax.members(test.operand(0)).stream()
                 .map(new ExpressionBinder(scope, guard)::term)
@@ -122,13 +142,26 @@ final class Subqueries {
         }
         boolean negated = test.getKind() == SqlKind.NOT_IN || test.getKind() == SqlKind.ALL;
         Expression condition = RowComparison.of(comparison, left, result.terms());
-        return new Search(result.relation(), guard.protect(condition, result.relation(), block), negated);
+        SubqueryGuard affordable = guardIf(isEquality(condition) && Decorrelation.isEquated(result.relation()));
+        return new Search(result.relation(), affordable.protect(condition, result.relation(), block), negated);
     }
 
     private Result bind(SqlNode query) {
         RandomDraws draws = scope.binding().draws();
         Result result = draws.once(() -> draws.unlessCorrelated(() -> QueryBinder.bind(scope, query)));
-        return new Result(guard.protect(result.relation(), block), result.fields());
+        return new Result(protect(result.relation()), result.fields());
+    }
+
+    private Relation protect(Relation subquery) {
+        return guardIf(Decorrelation.isEquated(subquery)).protect(subquery, block);
+    }
+
+    /**
+     * A guarded value depends on the subqueries before it. Unless it is only a join's key, this one must then read all
+     * those again, so a long chain would double the plan at each link. Its later links go unguarded instead.
+     */
+    private SubqueryGuard guardIf(boolean onlyKeys) {
+        return guard.admitsAll() || onlyKeys || !block.isTooLargeToDouble() ? guard : SubqueryGuard.NONE;
     }
 
     /** Whether there is a first row does not depend on how many more are wanted. */

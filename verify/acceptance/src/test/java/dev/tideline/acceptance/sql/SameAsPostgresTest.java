@@ -146,6 +146,71 @@ class SameAsPostgresTest {
     }
 
     @Test
+    void rowsComeInTheOrderThatARecursionOrAUnionGivesThem() throws IOException, SQLException {
+        try (Connection connection = cluster.connect(1)) {
+            connection.createStatement().execute("SET statement_timeout = '60s'");
+            for (String query : cases("sequences").toList()) {
+                assertThat(Answer.of(twins.postgres(), query).difference(Answer.of(connection, query), true))
+                        .as(query)
+                        .isEmpty();
+            }
+        }
+    }
+
+    /** All pairs would be 40 billion. The cast fails on the rows that each condition drops. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "n > (SELECT max(id) FROM c)",
+                "n NOT IN (SELECT id FROM c)",
+                "NOT EXISTS (SELECT 1 FROM c WHERE id >= n)",
+                "(SELECT count(*) FROM c WHERE id >= n) = 0",
+                "(n > 100 OR n - 7 IN (SELECT m FROM generate_series(1, 100) g (m)))",
+                "n > (SELECT max(id) FROM c) AND code::int = m AND random() < 2",
+                "n > (SELECT max(id) FROM c) AND (code::int, 1) = (m, 1)",
+                "n > (SELECT max(id) FROM c) AND m + n > (SELECT min(id) FROM c)"
+            })
+    void anEqualityThatCanFailIsStillAKeyAfterASubquery(String guard) throws SQLException {
+        assertCountsCodes("coded, (SELECT n AS m FROM coded) o WHERE " + guard + " AND code::int = m");
+    }
+
+    @Test
+    void aCorrelationThatCanFailIsStillAKeyAfterASubquery() throws SQLException {
+        assertCountsCodes("""
+                (SELECT n, n % 2 AS k FROM coded) o WHERE EXISTS (SELECT 1 FROM coded i
+                  WHERE i.n > 7 AND i.n % 7 + 1 IN (SELECT id FROM c WHERE id >= o.k) AND i.code::int = o.n)""");
+    }
+
+    private static void assertCountsCodes(String rows) throws SQLException {
+        twins.tideline().createStatement().execute("""
+                CREATE TABLE IF NOT EXISTS coded AS
+                SELECT n, CASE WHEN n > 7 THEN n::text ELSE 'none' END AS code FROM generate_series(1, 200000) g (n)""");
+        try (Connection connection = cluster.connect(2)) {
+            connection.createStatement().execute("SET statement_timeout = '60s'");
+            Answer answer = Answer.of(connection, "SELECT count(*) FROM " + rows);
+            assertThat(answer.message()).isNull();
+            assertThat(answer.rows()).containsExactly(List.of(new BigDecimal(199_993)));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a WHERE %s", "a, c WHERE %s AND 10 / a.k = c.id"})
+    void subqueriesMayAlternateWithConditionsThatCanFail(String form) {
+        List<String> conditions = new ArrayList<>();
+        for (int step = 0; step < 12; step++) {
+            conditions.add("(SELECT count(*) FROM b WHERE b.k < a.k * %d) > 0".formatted(step + 1));
+            conditions.add("100 / a.k > " + step);
+        }
+        conditions.add("100 / (a.k + 1) < 50 AND (SELECT max(b.id / (a.k - 1)) FROM b) > 0");
+        // PostgreSQL would try the divisions first, so it is asked what all that comes to.
+        Answer expected = Answer.of(twins.postgres(), "SELECT a.id FROM " + form.formatted("a.k > 1"));
+        Answer actual =
+                Answer.of(twins.tideline(), "SELECT a.id FROM " + form.formatted(String.join(" AND ", conditions)));
+        assertThat(expected.rows()).isNotEmpty();
+        assertThat(expected.difference(actual, false)).isEmpty();
+    }
+
+    @Test
     @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "22012")
     void aSubqueryMeetsOnlyTheRowsThatAreAskedFor() {
         Stream<String> queries = Stream.of(

@@ -173,10 +173,16 @@ class ValuesTest {
         }
     }
 
-    @Test
-    void aLongChainOfGuardedSubqueriesIsPlanned() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "IN (SELECT late FROM parcels)",
+                "IN (SELECT late FROM parcels WHERE late < years)",
+                "> ALL (SELECT late FROM parcels)"
+            })
+    void aLongChainOfGuardedSubqueriesIsPlanned(String test) {
         String bands = IntStream.range(0, 30)
-                .mapToObj(band -> "WHEN years - %d IN (SELECT late FROM parcels) THEN %1$d".formatted(band))
+                .mapToObj(band -> "WHEN years - %d %s THEN %1$d".formatted(band, test))
                 .collect(Collectors.joining(" "));
         assertThat(twins.difference("SELECT CASE " + bands + " END FROM loans")).isEmpty();
     }
