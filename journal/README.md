@@ -203,6 +203,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Connections and the protocol
 - [COPYs that paused in long rows waited for each other](copies-paused-in-long-rows.md): for ever, if one program fed them.
 - [A client for which there was no thread halted the node](no-thread-for-a-client.md): it is now turned away.
+- [A small message from another node could make a node allocate gigabytes](counts-in-messages.md): its counts were believed.
 - [Cursors on system tables filled the heap](cursors-on-system-tables.md): their rows were charged to nobody.
 - [Unread rows failed other users' queries](unread-results-fail-other-users.md): long values are not copied, and stalled clients are bounded.
 - [A small COPY into a wide table halted the gateway](copy-into-wide-table-halts-a-node.md): columns that are not given count too.

@@ -1,6 +1,7 @@
 package dev.tideline.catalog.copy;
 
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.columns.table.Cells;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -27,6 +28,13 @@ public record Tree(List<Integer> voters, int size) {
                 level = new Level(level.start + level.width, level.width * FAN_OUT);
             }
             return level;
+        }
+    }
+
+    /** One may come in a message, and the levels of two billion nodes would overflow and never end. */
+    public Tree {
+        if (size > Cells.MOST_NODES) {
+            throw new IllegalArgumentException("No cluster has " + size + " nodes");
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tideline.catalog.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +9,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TreeTest {
+    @Test
+    void aTreeWhoseLevelsWouldOverflowIsRefused() {
+        assertThatIllegalArgumentException().isThrownBy(() -> new Tree(List.of(0, 1, 2), Integer.MAX_VALUE));
+    }
+
     @Test
     void everyNodeIsReachedOnceAndAsksTheNodeThatReachesIt() {
         for (int size : List.of(45, 46, 200, 365, 366, 1000, 3000)) {

@@ -7,6 +7,9 @@ package dev.tideline.columns.table;
 public final class Cells {
     public static final int NODES_PER_CELL = 16;
 
+    /** Far more than any cluster has. A message that claims more is refused. */
+    public static final int MOST_NODES = 1 << 20;
+
     private Cells() {}
 
     /** How many cells nodes 0 to {@code nodeCount - 1} form. The last one takes the remainder. */

@@ -15,12 +15,12 @@ import java.util.List;
 /** Batches on the wire: whole arrays at a time, and of a dictionary only the entries in use. */
 final class VectorFormat {
     private static final Type.Layout[] LAYOUTS = Type.Layout.values();
+    private static final int ROWS_PER_PADDING_BYTE = 64;
 
     private VectorFormat() {}
 
     static void writeBatch(WireWriter out, Batch batch) {
-        out.writeUnsigned(batch.size());
-        out.writeUnsigned(batch.columns().size());
+        writeHeader(out, batch.size(), batch.columns().size());
         for (Vector column : batch.columns()) {
             write(out, column, batch.size());
         }
@@ -28,8 +28,10 @@ final class VectorFormat {
 
     static Batch readBatch(WireReader in) {
         int size = in.readBelow(Integer.MAX_VALUE);
+        int width = in.readCount();
+        in.skip(padding(size, width));
         List<Vector> columns = new ArrayList<>();
-        for (int left = in.readCount(); left > 0; left--) {
+        for (int left = width; left > 0; left--) {
             columns.add(read(in, size));
         }
         return new Batch(size, columns);
@@ -49,9 +51,21 @@ final class VectorFormat {
         WireWriter out = new WireWriter();
         // The batch is not null.
         out.writeBoolean(true);
+        writeHeader(out, size, columns);
+        return out.toBytes();
+    }
+
+    private static void writeHeader(WireWriter out, int size, int columns) {
         out.writeUnsigned(size);
         out.writeUnsigned(columns);
-        return out.toBytes();
+        for (int left = padding(size, columns); left > 0; left--) {
+            out.writeByte(0);
+        }
+    }
+
+    /** Rows without columns take some room too, or a few bytes could claim billions, and steps allocate for each row. */
+    private static int padding(int size, int columns) {
+        return columns == 0 ? size / ROWS_PER_PADDING_BYTE : 0;
     }
 
     /** What comes before the numbers of a column of longs that has no NULL. */

@@ -46,7 +46,11 @@ public sealed interface Message {
             ShuffleInputs shuffled,
             boolean rollCall,
             @Ignorable List<Integer> throttled)
-            implements ToJob {}
+            implements ToJob {
+        public Assign {
+            ClaimedCounts.splits(splits);
+        }
+    }
 
     /** A large definition goes ahead of the first assignment, so that one copy of it serves every worker. */
     record Define(JobId job, byte[] definition) implements ToJob {}
@@ -140,7 +144,11 @@ public sealed interface Message {
     record Dismiss(JobId job) implements ToRelay {}
 
     /** A relay's catalog lacks the pages of the entries that begin with these splits. */
-    record Lacking(JobId job, int[] firstSplits) implements ToCoordinator {}
+    record Lacking(JobId job, int[] firstSplits) implements ToCoordinator {
+        public Lacking {
+            ClaimedCounts.splits(firstSplits);
+        }
+    }
 
     /** What a relay has gathered since it last spoke, which may be nothing. */
     record Relayed(

@@ -28,7 +28,15 @@ public sealed interface SplitData {
     }
 
     /** A row range of an immutable segment. */
-    record Morsel(long segment, long checksum, int fromRow, int toRow) {}
+    record Morsel(long segment, long checksum, int fromRow, int toRow) {
+        /** Far more than any segment has, and few enough that counting them off in steps cannot overflow. */
+        private static final int MOST_ROWS = 1 << 30;
+
+        public Morsel {
+            ClaimedCounts.within(fromRow, 0, MOST_ROWS, "A row's number");
+            ClaimedCounts.within(toRow, 0, MOST_ROWS, "A row's number");
+        }
+    }
 
     /**
      * One morsel, or all those of a partition whose keys are finished where they lie.

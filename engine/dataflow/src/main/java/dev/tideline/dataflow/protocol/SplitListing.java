@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.columns.table.Cells;
+import dev.tideline.plan.physical.Operation;
 import java.util.List;
 
 /**
@@ -21,21 +23,46 @@ public record SplitListing(Cut cut, List<Entry> entries, byte[] counted) {
 
         /** For key ranges. Each partition's stay together, and in their order. */
         public static final int LARGEST_PARTITION_FIRST = -4;
+
+        /** Small enough for its rows to stay in the processor's cache, and for a core to be shared fairly. */
+        public static final int MORSEL_ROWS = 1 << 16;
+
+        public Cut {
+            if (splitRows != 0) {
+                ClaimedCounts.within(splitRows, MORSEL_ROWS, Integer.MAX_VALUE, "The size of a split");
+            }
+        }
     }
 
     /** Splits with consecutive numbers. */
     public sealed interface Entry {}
 
-    public record Spelled(int first, List<Split> splits) implements Entry {}
+    public record Spelled(int first, List<Split> splits) implements Entry {
+        public Spelled {
+            ClaimedCounts.splits(first);
+            for (Split split : splits) {
+                split.replicas().forEach(node -> ClaimedCounts.within(node, 0, Cells.MOST_NODES, "A node's number"));
+            }
+        }
+    }
 
     /**
      * @param chosen the words of a bit set over the page's segments, or null for all of them
      * @param whole they make one split together
      */
-    public record Named(int first, int partition, long digest, long[] chosen, boolean whole) implements Entry {}
+    public record Named(int first, int partition, long digest, long[] chosen, boolean whole) implements Entry {
+        public Named {
+            ClaimedCounts.splits(first);
+        }
+    }
 
     /** All the key ranges of a partition. */
-    public record Divided(int first, int partition, int ranges, List<NamedPage> pages) implements Entry {}
+    public record Divided(int first, int partition, int ranges, List<NamedPage> pages) implements Entry {
+        public Divided {
+            ClaimedCounts.splits(first);
+            ClaimedCounts.within(ranges, 1, Operation.Scan.KeyRanges.MOST, "The count of key ranges");
+        }
+    }
 
     /** @param scan the id of the scan that reads it, or {@link #SOURCE} for the one that is cut into splits */
     public record NamedPage(int scan, long digest, long[] chosen) {

@@ -1,15 +1,12 @@
 package dev.tideline.dataflow.protocol;
 
-import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.columns.wire.WireReader;
 import dev.tideline.columns.wire.WireWriter;
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.BitSet;
 
 /** A set of split numbers as gaps and lengths, so that a whole cell's take a few bytes. */
 public final class SplitSet {
-    private static final int MOST_SPLITS = 1 << 25;
-
     private SplitSet() {}
 
     public static byte[] pack(int[] splits) {
@@ -28,17 +25,16 @@ public final class SplitSet {
         return out.toBytes();
     }
 
-    public static int[] unpack(byte[] runs) {
+    /** A bit for each, since five bytes may stand for millions. */
+    public static BitSet unpack(byte[] runs) {
         WireReader in = new WireReader(runs);
-        IntStream.Builder splits = IntStream.builder();
+        BitSet splits = new BitSet();
         for (int end = 0; in.remaining() > 0; ) {
-            int start = end + in.readBelow(MOST_SPLITS);
-            end = start + in.readBelow(MOST_SPLITS);
-            if (end > MOST_SPLITS) {
-                throw new MalformedException("No job has so many units");
-            }
-            IntStream.range(start, end).forEach(splits);
+            int start = end + in.readBelow(ClaimedCounts.MOST_SPLITS);
+            end = start + in.readBelow(ClaimedCounts.MOST_SPLITS);
+            ClaimedCounts.splits(end);
+            splits.set(start, end);
         }
-        return splits.build().toArray();
+        return splits;
     }
 }

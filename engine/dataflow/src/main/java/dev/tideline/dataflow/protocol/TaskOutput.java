@@ -5,11 +5,16 @@ import dev.tideline.columns.Batches;
 import dev.tideline.columns.table.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 
 /** The whole result of some splits. An empty result is still a piece: it is how they get counted. */
 public record TaskOutput(int[] splits, Content content, Readings readings) {
+    public TaskOutput {
+        ClaimedCounts.splits(splits);
+    }
+
     public sealed interface Content {
         long bytes();
     }
@@ -51,6 +56,11 @@ public record TaskOutput(int[] splits, Content content, Readings readings) {
             long[] rowsByBucket,
             long[] bytesByGrain)
             implements Content {
+        public Held {
+            ClaimedCounts.within(fromBucket, 0, SplitData.Buckets.COUNT, "A bucket");
+            ClaimedCounts.within(toBucket, 0, SplitData.Buckets.COUNT, "A bucket");
+        }
+
         public static Held nothing(int node) {
             return new Held(node, 0, 0, 0, 0, 0, 0, new long[0], new long[0]);
         }
@@ -142,8 +152,10 @@ public record TaskOutput(int[] splits, Content content, Readings readings) {
 
     /** For the way up the tree, where a piece covers many splits. */
     public record Packed(byte[] runs, Content content, Readings readings) {
-        public TaskOutput unpacked() {
-            return new TaskOutput(SplitSet.unpack(runs), content, readings);
+        public TaskOutput unpacked(int mostSplits) {
+            BitSet splits = SplitSet.unpack(runs);
+            ClaimedCounts.within(splits.cardinality(), 0, mostSplits, "The count of a piece's splits");
+            return new TaskOutput(splits.stream().toArray(), content, readings);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.roster;
 
+import static dev.tideline.dataflow.protocol.SplitListing.Cut.MORSEL_ROWS;
+
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.dataflow.protocol.Split;
@@ -18,8 +20,6 @@ import java.util.function.IntFunction;
  * its own cell. Their numbers go by where they are stored, so that a cell's are consecutive.
  */
 public final class ScanSplits extends AbstractList<Split> {
-    /** Small enough for its rows to stay in the processor's cache, and for a core to be shared fairly. */
-    private static final int MORSEL_ROWS = 1 << 16;
 
     /** Beyond this, finer splits would balance the load no better, and only cost more to schedule. */
     private static final int MOST_SPLITS_PER_NODE = 512;

@@ -80,8 +80,7 @@ public final class SplitSource {
                                     () -> lacking.accept(named.first()));
             }
         }
-        BitSet counted = new BitSet();
-        IntStream.of(SplitSet.unpack(listing.counted())).forEach(counted::set);
+        BitSet counted = SplitSet.unpack(listing.counted());
         return Optional.of(new SplitSource(listing.cut(), bundles, counted))
                 .filter(_ -> bundles.size() == listing.entries().size());
     }

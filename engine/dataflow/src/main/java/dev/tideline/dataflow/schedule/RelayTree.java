@@ -73,6 +73,7 @@ public final class RelayTree implements StageScheduler {
     private final Job job;
     private final byte[] definition;
     private final SplitSource splits;
+    private final int splitCount;
     private final Client client;
     private final Ledger ledger;
     private final AwakeClock clock;
@@ -89,7 +90,8 @@ public final class RelayTree implements StageScheduler {
         this.definition = definition;
         this.splits = splits;
         this.client = client;
-        this.ledger = new Ledger(splits.size(), job.idempotent());
+        this.splitCount = splits.size();
+        this.ledger = new Ledger(splitCount, job.idempotent());
         this.clock = new AwakeClock(jobRegistry.host(), 0);
         this.nodeCount = jobRegistry.host().nodeCount();
     }
@@ -195,7 +197,7 @@ public final class RelayTree implements StageScheduler {
             branch.unheeded = 0;
         }
         for (TaskOutput.Packed packed : relayed.pieces()) {
-            TaskOutput piece = packed.unpacked();
+            TaskOutput piece = packed.unpacked(splitCount);
             if (!client.hasRoomFor(piece)) {
                 // Once the relay is done, another is given what is missing.
                 continue;

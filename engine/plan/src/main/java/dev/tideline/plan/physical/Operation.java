@@ -71,7 +71,10 @@ public sealed interface Operation {
          * @param count how many ranges of key hashes each partition makes: a power of two, and perhaps one
          * @param groupsFirst it deals the partial states of the grouping above, which are thought to be far fewer
          */
-        public record KeyRanges(int count, boolean groupsFirst) implements ByKey {}
+        public record KeyRanges(int count, boolean groupsFirst) implements ByKey {
+            /** Finer splits would balance the load no better, and each names all of its partition's segments. */
+            public static final int MOST = 256;
+        }
 
         /** Runs of neighbouring rows of one partition, long enough to be written as large segments. */
         public record Stretches(long mostRows) implements Cut {}

@@ -15,9 +15,6 @@ import java.util.stream.Collectors;
 record RangeCutting(PhysicalPlanner planner, PartitionSizes sizes) {
     private static final int RANGES_PER_LARGEST_SPLIT = 16;
 
-    /** Finer splits would balance the load no better, and each names all of its partition's segments. */
-    private static final int MOST_RANGES = 256;
-
     private static final int LEAST_EARLY_RANGES = 16;
 
     /** However small splits are set to be, most ranges should have some rows. */
@@ -51,7 +48,8 @@ record RangeCutting(PhysicalPlanner planner, PartitionSizes sizes) {
         double afterPass = rowsLeft(top) * share * RANGES_PER_LARGEST_SPLIT / planner.capacity.mostSplitRows();
         double cheapToRead =
                 Math.min(1 / sizes.untiledShare() / 2, (double) sizes.mostRows() / Segment.MOST_UNTILED_ROWS);
-        return Integer.highestOneBit(Math.clamp((long) Math.max(afterPass, cheapToRead), 1, MOST_RANGES));
+        return Integer.highestOneBit(
+                Math.clamp((long) Math.max(afterPass, cheapToRead), 1, Operation.Scan.KeyRanges.MOST));
     }
 
     private double rowsLeft(PhysicalNode node) {

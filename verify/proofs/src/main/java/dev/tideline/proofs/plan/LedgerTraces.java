@@ -84,7 +84,7 @@ final class LedgerTraces {
         for (int from = 0, to; from < gathered.size(); from = to) {
             to = random.nextInt(from, gathered.size()) + 1;
             List<TaskOutput> batch = gathered.subList(from, to);
-            TaskOutput joined = TaskOutput.together(batch, NO_ROWS).packed().unpacked();
+            TaskOutput joined = TaskOutput.together(batch, NO_ROWS).packed().unpacked(Integer.MAX_VALUE);
             String covers = CoqText.list(
                     batch.stream().map(output -> text(output.splits())).toList());
             goals.add(CoqText.agreement(
