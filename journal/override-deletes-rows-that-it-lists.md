@@ -40,3 +40,5 @@ was tiled afterwards, the numbers give its rows' order of arrival, which is not 
 
 **Cost.** After an override, the files of lost writes take room until the operator deletes that folder. While it is there, they are searched whenever a segment lacks
 a copy, and a tiled one is read at least once for each of its parts. The numbers take two to three bytes for each tiled row, which about doubles a tiled table of three narrow columns, and add a section to such a file's directory.
+
+**The search can be long** (from an independent review's reading, not measured). It tries each start position, and reads a tiled file again for each. On very large tables that may keep a core busy for hours.

@@ -141,6 +141,7 @@ class HostileClientsTest extends SecuredCluster {
                         client.run(keep.replace("#", "" + count));
                     }
                 });
+                // The limit on the number of savepoints gives 53200 too.
                 assertThat(refusal).contains("one user");
                 client.run("ROLLBACK");
                 client.run(LARGE_QUERY);
