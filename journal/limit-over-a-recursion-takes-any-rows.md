@@ -14,5 +14,6 @@ subquery's join (`Ordering.firstDerived`). Such a query now waits for all its ro
 **Why the rest is open.** That cure does not carry over. A written join or a subquery in `WHERE` may drop or repeat rows, so nobody knows beforehand how many to take. Numbering all rows and sorting
 afterwards would wait for the recursion's end, which the `LIMIT` may be there to bring about. The `LIMIT` would have to wait only until no earlier row can come, and joins do not report that. That was not built.
 The rows may also be others if the `LIMIT` is in a query further out than the subquery, or if the recursion branches or joins and the subquery is correlated by more than equalities, which reads the `LIMIT` twice.
+An independent review found the same beside a subquery if the recursion is a bounded `UNION`, or the query has a window, and that `EXISTS` over such a `LIMIT` may not end an endless recursion.
 
 **Tests.** `OpenDifferencesTest.aLimitAboveAWrittenJoinTakesTheFirstRowsOfARecursion` and `OpenLimitsTest.aLimitThatIsReadTwiceEndsARecursionThatBranches`, both expected to fail.

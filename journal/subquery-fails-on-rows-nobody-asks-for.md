@@ -17,3 +17,8 @@ It is always an error, never a wrong answer. `nullif(x, 0)`, or a condition insi
 cannot tell what can fail: without statistics, any `a + b` can. Done for all such subqueries, it would change the plans and the waits of many that are answered today. It was not tried.
 
 **Test.** `SameAsPostgresTest.aSubqueryMeetsOnlyTheRowsThatAreAskedFor`, which is expected to fail.
+
+**More forms**, from an independent review. No fix was tried.
+- A condition that refers to the enclosing query guards nothing: `(SELECT count(*) FROM a WHERE a.k = o.id AND 10 / a.k > 1)` fails on a zero that no outer row matches.
+  `OpenDifferencesTest.aCorrelationGuardsTheConditionsAfterIt` is expected to fail. One such query, with a join and another subquery inside, passed at 82c65289 because its join happened to drop the zeros first, and now fails.
+- A subquery that reads two items of the `FROM` clause does not guard a later join equality, as in `a.k IN (SELECT id FROM c z WHERE z.id <> o.id) AND 10 / a.k = c.id`. That has no test.

@@ -29,7 +29,7 @@ The commits were the second of two runs of `seq 2000 | sed 's/.*/INSERT INTO t V
 
 ## Availability
 - A starting node [logs that it has started](paused-commit-is-saved-with-no-copy.md), and so waits while the catalog takes no writes.
-- After a `40003`, other writes of that connection to the same tables [get 55000](load-id-goes-to-unrelated-write.md), until the write is repeated or the load id is set or reset.
+- After a `40003`, other writes of that connection to the same tables [get 55000](repeat-in-another-form.md), until the write is repeated or the load id is set or reset.
 - A folder [belongs to one address](swapped-disks-delete-every-copy.md).
 - For 30 s after overload, [a dead leader is replaced more slowly](busy-machine-leaves-no-leader.md).
 - A node whose network thread [stands still for two minutes](leader-freezes-as-it-steps-down.md) stops.
