@@ -10,7 +10,9 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.io.ObjectInputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A query passes through the modules once, and each knows only what it must. */
@@ -29,6 +31,8 @@ class ModuleOrderTest {
             "server",
             "cli",
             "bench");
+    private static final Pattern TIME_OF_DAY = Pattern.compile(
+            "java\\.(lang\\.System\\.currentTimeMillis|time\\.\\w+\\.(now|system)|\\S*[lL]astModified)");
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("dev.tideline");
@@ -109,6 +113,23 @@ class ModuleOrderTest {
                 .dependOnClassesThat()
                 .belongToAnyOf(ProcessBuilder.class)
                 .check(CLASSES);
+    }
+
+    /** A clock may jump, so deadlines, leases and ages are measured, and only what is shown to people reads it. */
+    @Test
+    void onlyNowAndTheListsOfQueriesReadTheTimeOfDay() {
+        assertThat(CLASSES.stream()
+                        .filter(type ->
+                                type.getPackageName().matches("dev\\.tideline\\.(?!cli|bench|drill|fuzz|proofs).*"))
+                        .filter(type -> type.getCodeUnits().stream()
+                                .flatMap(code -> Stream.concat(
+                                        code.getMethodCallsFromSelf().stream(),
+                                        code.getMethodReferencesFromSelf().stream()))
+                                .anyMatch(use -> TIME_OF_DAY
+                                        .matcher(use.getTarget().getFullName())
+                                        .lookingAt()))
+                        .map(type -> type.getSimpleName()))
+                .containsExactlyInAnyOrder("Execution", "Interruption", "Slot", "WarmUp");
     }
 
     private static void forbid(String name, String... packages) {

@@ -11,6 +11,7 @@ import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.server.system.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -216,6 +217,19 @@ class SecurityTest extends SecuredCluster {
                 .endsWith("403");
         assertThat(curl(site.replace("https", "http") + "/whoami", "-u", "ivy:i:v"))
                 .containsExactly("000");
+    }
+
+    @Test
+    void noPortSpeaksAnOlderTls() {
+        int sql = CLUSTER.local().sqlPort(1);
+        for (String port : List.of(
+                sql + " -starttls postgres", "" + (sql + Ports.HTTP_OFFSET), "" + (sql + Ports.TRANSPORT_OFFSET))) {
+            String client = "openssl s_client -connect 127.0.0.1:" + port;
+            assertThat(Finished.run("", (client + " -tls1_3").split(" ")).output())
+                    .contains("BEGIN CERTIFICATE");
+            assertThat(Finished.run("", (client + " -no_tls1_3").split(" ")).output())
+                    .contains("no peer certificate available");
+        }
     }
 
     @Test

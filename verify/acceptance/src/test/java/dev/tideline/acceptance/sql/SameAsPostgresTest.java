@@ -292,6 +292,8 @@ class SameAsPostgresTest {
             BigDecimal all = new BigDecimal(300_000);
             assertThat(runs).allSatisfy(row -> assertThat(row).startsWith(all, all, 0.0, "t"));
             assertThat(runs.getFirst().getLast()).isNotEqualTo(runs.getLast().getLast());
+            assertThat(TestCluster.query(connection, """
+                    SELECT count(DISTINCT now() + k * interval '1 day'), min(now() + k * interval '1 day') = now() FROM alike""")).containsExactly("50|t");
         }
     }
 

@@ -68,6 +68,20 @@ class OperationsTest {
     }
 
     @Test
+    void aWholeRackIsLostUnderLoad() throws Exception {
+        try (TestCluster cluster = TestCluster.create(9, "512m")) {
+            cluster.local().inRacks(List.of("a", "b", "c")).start();
+            SteadyClients clients = new SteadyClients(cluster, () -> 1);
+            clients.awaitWrites(10);
+            cluster.kill(0, 3, 6);
+            clients.awaitWrites(10);
+            // What was listed with fewer than three copies meanwhile is the truth.
+            assertThat(clients.stop()).allMatch(trouble -> trouble.endsWith("had fewer than three copies"));
+            assertThat(cluster.query(2, "SELECT SUM(one) FROM t")).containsExactly("" + clients.rows());
+        }
+    }
+
+    @Test
     void nodesRestartOneAtATimeAndNoStatementFails() throws Exception {
         try (TestCluster cluster = TestCluster.start(5)) {
             AtomicInteger gateway = new AtomicInteger(4);

@@ -1,7 +1,10 @@
 package dev.tideline.acceptance.upkeep;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tideline.acceptance.TestCluster;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -42,6 +45,16 @@ final class SteadyClients {
                     }
                 }
             }));
+        }
+    }
+
+    void awaitWrites(int more) throws InterruptedException {
+        long wanted = saved.get() + more;
+        for (long end = System.nanoTime() + Duration.ofMinutes(2).toNanos(); saved.get() < wanted; ) {
+            assertThat(System.nanoTime() - end)
+                    .as("no writes, but %s", troubles)
+                    .isNegative();
+            Thread.sleep(50);
         }
     }
 

@@ -1,10 +1,12 @@
 package dev.tideline.acceptance.upkeep;
 
 import static dev.tideline.acceptance.Finished.tideline;
+import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
+import dev.tideline.server.system.Ports;
 import org.junit.jupiter.api.Test;
 
 /** What an operator sees when a voter is missing after a full stop, and the way out. docs/restarts.md tells it too. */
@@ -35,6 +37,9 @@ class WaitingVotersTest {
                 assertThat(status.exitCode()).isOne();
             }
             assertThat(cluster.local().log(2)).content().contains("is waiting for voters [4]", "--trust-disk");
+            assertFails("57P03", () -> cluster.query(2, "SELECT 1"));
+            assertThat(httpStatus(cluster, 2, "health")).isEqualTo("200");
+            assertThat(httpStatus(cluster, 2, "ready")).isEqualTo("503");
 
             cluster.kill(0, 1, 2, 3);
             assertThat(tideline("up", "--dir", folder, "--only", "0,1,2,3", "--trust-disk")
@@ -43,6 +48,13 @@ class WaitingVotersTest {
             cluster.execute(1, "INSERT INTO t VALUES (4)");
             cluster.restart(4);
             assertThat(cluster.query(4, "SELECT SUM(n) FROM t")).containsExactly("10");
+            assertThat(httpStatus(cluster, 4, "ready")).isEqualTo("200");
         }
+    }
+
+    private static String httpStatus(TestCluster cluster, int node, String page) {
+        String url = "http://127.0.0.1:" + (cluster.local().sqlPort(node) + Ports.HTTP_OFFSET) + "/" + page;
+        return Finished.run("", "curl", "-s", "--noproxy", "*", "-o", "/dev/null", "-w", "%{http_code}", url)
+                .output();
     }
 }
