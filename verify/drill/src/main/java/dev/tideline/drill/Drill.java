@@ -5,6 +5,7 @@ import dev.tideline.drill.clients.DrillWorkload;
 import dev.tideline.drill.clients.Gateways;
 import dev.tideline.drill.clients.Observer;
 import dev.tideline.drill.faults.FaultKind;
+import dev.tideline.drill.faults.ForeignDisks;
 import dev.tideline.drill.faults.Inspector;
 import dev.tideline.drill.faults.Saboteur;
 import dev.tideline.drill.history.Event;
@@ -26,6 +27,9 @@ record Drill(Path historyFile, Duration duration, DrillWorkload.Crowd crowd, lon
         Thread cleanUp = new Thread(() -> cluster.kill(cluster.nodes()));
         Runtime.getRuntime().addShutdownHook(cleanUp);
         try (Recorder recorder = new Recorder(historyFile)) {
+            if (faults.contains(FaultKind.FOREIGN_DISKS)) {
+                new ForeignDisks(cluster).runEarlierCluster();
+            }
             cluster.withJavaOptions(_ -> List.of(WORKERS_WRITE)).start();
             Gateways gateways =
                     new Gateways(cluster.nodes().stream().map(cluster::url).toList(), recorder);

@@ -15,6 +15,7 @@ import dev.tideline.drill.history.ClientHistory;
 import dev.tideline.drill.soak.Soak;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -39,6 +40,12 @@ class DrillTest {
 
     @Test
     @Tag("long")
+    void promisesHoldThroughTornWritesForeignDisksAndAPausedCommitter() throws Exception {
+        drill(List.of(FaultKind.TORN_WRITES, FaultKind.FOREIGN_DISKS, FaultKind.PAUSED_COMMITTER), Duration.ZERO, false);
+    }
+
+    @Test
+    @Tag("long")
     void promisesHoldWhenTheNodesThatKnowMostStartLast() throws Exception {
         drill(List.of(FaultKind.LATE_HOLDER, FaultKind.FORMER_VOTERS), Duration.ZERO, false);
     }
@@ -46,7 +53,8 @@ class DrillTest {
     @Test
     @Tag("long")
     void promisesHoldThroughEveryFault() throws Exception {
-        drill(List.of(FaultKind.values()), Duration.ofMinutes(15), true);
+        // Later kinds have runs of their own, so that this seed deals what it always has.
+        drill(List.copyOf(EnumSet.range(FaultKind.CRASH, FaultKind.FORMER_VOTERS)), Duration.ofMinutes(15), true);
     }
 
     @Test

@@ -52,7 +52,22 @@ record BlockWriter(Gateways gateways, Recorder recorder, AtomicInteger nextWrite
         }
     }
 
+    /** A small block, all of whose rows are in files by the time that {@code beforeCommit} runs. */
+    void commitAfter(int node, Runnable beforeCommit) {
+        int first = nextWrite.getAndAdd(3);
+        List<Load> kept = List.of(new Load(first, Load.EVENTS, 1), new Load(first + 2, Load.LINKS, 1));
+        var script = new BlockScript(kept, new Load(first + 1, Load.EVENTS, 1), false, false, 0, Ending.COMMIT);
+        attempt(node, script, client -> {
+            client.run("SAVEPOINT shipped");
+            beforeCommit.run();
+        });
+    }
+
     private Event.Block attempt(int node, BlockScript script) {
+        return attempt(node, script, _ -> LockSupport.parkNanos(script.idleMillis() * 1_000_000L));
+    }
+
+    private Event.Block attempt(int node, BlockScript script, Gateways.Dialogue beforeTheEnd) {
         List<List<String>> censuses = new ArrayList<>();
         AtomicReference<Long> commitSentAt = new AtomicReference<>();
         int first = script.kept().getFirst().id();
@@ -70,7 +85,7 @@ record BlockWriter(Gateways gateways, Recorder recorder, AtomicInteger nextWrite
             client.run("SAVEPOINT t; ROLLBACK TO s");
             insert(client, script.kept().getLast());
             censuses.add(census(client, first));
-            LockSupport.parkNanos(script.idleMillis() * 1_000_000L);
+            beforeTheEnd.hold(client);
             switch (script.ending()) {
                 case COMMIT -> {
                     commitSentAt.set(recorder.now());

@@ -27,6 +27,7 @@ public final class DrillWorkload {
     private static final int MOST_ATTEMPTS = 4;
     private static final int SELECT_WRITERS = 2;
     private static final Duration RUSH = Duration.ofMillis(300);
+    private static final Duration LONGEST_PAUSE = Duration.ofMinutes(15);
 
     private final RecordingClient client;
     private final int nodes;
@@ -99,6 +100,20 @@ public final class DrillWorkload {
             repeat(Duration.ofMillis(5), over, random -> read(team, anyQuery(random), random));
         }
         Thread.sleep(RUSH.multipliedBy(3).dividedBy(4));
+    }
+
+    /** Writes a block, and returns as its COMMIT is sent. Its client then waits out any pause of the gateway. */
+    public void commitAfter(int gateway, Runnable beforeCommit) {
+        var patient = new BlockWriter(client.gateways().withPatience(LONGEST_PAUSE), client.recorder(), nextWrite);
+        var committing = new CompletableFuture<Void>();
+        var block = CompletableFuture.runAsync(
+                () -> patient.commitAfter(gateway, () -> {
+                    beforeCommit.run();
+                    committing.complete(null);
+                }),
+                background);
+        running.add(block);
+        CompletableFuture.anyOf(committing, block).join();
     }
 
     /** Waits for what is under way, so that the history holds every write that was sent. */

@@ -61,6 +61,14 @@ public final class Observer {
         return trouble;
     }
 
+    /** Throws if the cluster is not whole in time. */
+    public void requireWhole(List<Integer> serving) {
+        String trouble = awaitWhole(serving);
+        if (!trouble.isEmpty()) {
+            throw new IllegalStateException("The cluster did not heal: " + trouble);
+        }
+    }
+
     private String trouble(List<Integer> serving) {
         for (int node : serving) {
             Set<Integer> up = nodesWhere(node, "state = 'up'");

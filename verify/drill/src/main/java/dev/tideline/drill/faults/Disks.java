@@ -60,7 +60,7 @@ public final class Disks {
         return folder.resolveSibling("backup-of-" + folder.getFileName());
     }
 
-    private static void copy(Path from, Path to) throws IOException {
+    static void copy(Path from, Path to) throws IOException {
         Files.createDirectories(to);
         for (Path file : files(from)) {
             Path target = to.resolve(from.relativize(file));

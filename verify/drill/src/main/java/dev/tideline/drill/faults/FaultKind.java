@@ -34,5 +34,11 @@ public enum FaultKind {
      * Four voters are replaced, with nodes added if there are not nine, and two of those four are wiped. Then all nodes are
      * killed. The first five voters return, the fifth with its disk from their time, and the others are late.
      */
-    FORMER_VOTERS
+    FORMER_VOTERS,
+    /** The power fails on every node at once, and each voter's log ends in a batch of which only some pages were written. */
+    TORN_WRITES,
+    /** All nodes restart, two of the first five with their folders from an earlier cluster at the same addresses. */
+    FOREIGN_DISKS,
+    /** A gateway is paused in the middle of a COMMIT, while each of the other nodes in turn loses its disk and is refilled. */
+    PAUSED_COMMITTER
 }

@@ -56,7 +56,7 @@ record LateStarters(LocalCluster cluster, DrillWorkload workload, Gateways gatew
         Disks.wipe(cluster.dataDirectory(voters.get(2)));
         Disks.wipe(cluster.dataDirectory(voters.get(3)));
         cluster.start(cluster.inService());
-        requireWhole(cluster.inService());
+        observer.requireWhole(cluster.inService());
         writeAndKillAll();
         Disks.restore(cluster.dataDirectory(old));
         startEarly(voters);
@@ -90,19 +90,12 @@ record LateStarters(LocalCluster cluster, DrillWorkload workload, Gateways gatew
             }
             Thread.sleep(500);
         }
-        requireWhole(running());
+        observer.requireWhole(running());
     }
 
     private boolean areReplaced(List<Integer> voters) {
         Set<Integer> now = observer.nodesWhere(running().getFirst(), "voter");
         return now.size() == LocalCluster.VOTERS && Collections.disjoint(now, voters);
-    }
-
-    private void requireWhole(List<Integer> serving) {
-        String trouble = observer.awaitWhole(serving);
-        if (!trouble.isEmpty()) {
-            throw new IllegalStateException("The cluster did not heal: " + trouble);
-        }
     }
 
     private void writeAndKillAll() throws InterruptedException {

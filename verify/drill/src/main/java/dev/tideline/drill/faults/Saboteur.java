@@ -127,7 +127,7 @@ public final class Saboteur {
     private Blow impose(FaultKind kind) throws IOException, InterruptedException {
         List<Integer> nodes = switch (kind) {
             case BLACKOUT, AMBUSH -> holdersOfOnePartition();
-            case FLURRY, RESTART_ALL, LATE_HOLDER -> cluster.inService();
+            case FLURRY, RESTART_ALL, LATE_HOLDER, TORN_WRITES, FOREIGN_DISKS, PAUSED_COMMITTER -> cluster.inService();
             case FORMER_VOTERS -> lateStarters.makeUpNineNodes();
             case LOSE_TWO, RESHAPE -> victims(2);
             default -> victims(random.nextInt(4) == 0 ? 1 : 2);
@@ -152,6 +152,9 @@ public final class Saboteur {
             case RESTART_ALL -> cluster.kill(nodes);
             case LATE_HOLDER -> lateStarters.lateHolder();
             case FORMER_VOTERS -> lateStarters.formerVoters();
+            case TORN_WRITES -> cutPower(nodes);
+            case FOREIGN_DISKS -> bringForeignDisks();
+            case PAUSED_COMMITTER -> new PausedCommitter(cluster, workload, observer, random).impose();
             case LOSE_TWO -> {
                 destroy(nodes);
                 lost = nodes;
@@ -160,6 +163,7 @@ public final class Saboteur {
         Demand demand = switch (kind) {
             case BLACKOUT -> Demand.NAME_THE_PARTITION;
             case AMBUSH, FLURRY, RESTART_ALL, LATE_HOLDER, FORMER_VOTERS -> Demand.STAY_CORRECT;
+            case TORN_WRITES, FOREIGN_DISKS, PAUSED_COMMITTER -> Demand.STAY_CORRECT;
             default -> Demand.SERVE;
         };
         return new Blow(nodes, demand, start, recorder.now());
@@ -219,6 +223,31 @@ public final class Saboteur {
         Thread.sleep(HOLD);
         for (Disks.Flip flip : flips) {
             flip.undo();
+        }
+    }
+
+    private void cutPower(List<Integer> nodes) throws IOException {
+        cluster.kill(nodes);
+        int torn = 0;
+        for (int node : nodes) {
+            torn += TornLog.tear(cluster.dataDirectory(node), random) ? 1 : 0;
+        }
+        if (torn == 0) {
+            throw new IllegalStateException("No node has a log to tear.");
+        }
+    }
+
+    /** Those that vote now come first. Earlier faults may have drained the first five, which leaves only the restart. */
+    private void bringForeignDisks() throws IOException, InterruptedException {
+        Set<Integer> voters = observer.nodesWhere(cluster.inService().getFirst(), "voter");
+        List<Integer> nodes = victims(cluster.inService().size()).stream()
+                .filter(ForeignDisks::hasLog)
+                .sorted(Comparator.comparing(node -> !voters.contains(node)))
+                .toList();
+        if (nodes.size() < 2) {
+            cluster.kill(cluster.inService());
+        } else {
+            new ForeignDisks(cluster).restartWith(nodes.get(0), nodes.get(1));
         }
     }
 
