@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +47,10 @@ final class NodeFolder {
         return claimed;
     }
 
-    /** Once the cluster has accepted this node. Until then the address may be a slip, which the operator is free to mend. */
+    /**
+     * Once the cluster has accepted this node. Until then the address may be a slip, which the operator is free to mend.
+     * Throws if it cannot, since segments in a folder without its mark could be swept by another node.
+     */
     void markAsOwn() {
         try {
             for (String other : otherOwners()) {
@@ -55,9 +59,11 @@ final class NodeFolder {
             marks = Stream.concat(names("format-", "of-catalog-").stream(), Stream.of(FolderVersion.REVISED, ownMark))
                     .distinct()
                     .toList();
-            writeMarks();
+            if (!names("format-", "of-").containsAll(marks)) {
+                writeMarks();
+            }
         } catch (IOException e) {
-            LOG.warn("Could not note which node {} belongs to: {}", folder, e.toString());
+            throw new UncheckedIOException("Could not note which node " + folder + " belongs to", e);
         }
     }
 

@@ -2,19 +2,17 @@ package dev.tideline.server;
 
 import dev.tideline.catalog.state.CatalogState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Ties a node's segments to the catalog that lists them. Any other would not list them, so the node would delete them.
  * The catalog's identity is an empty file's name, so no byte can flip.
  */
 record Provenance(Path folder, boolean holdsSegments) {
-    private static final Logger LOG = LoggerFactory.getLogger(Provenance.class);
     private static final String PREFIX = "of-catalog-";
 
     boolean hasServed() {
@@ -30,7 +28,7 @@ record Provenance(Path folder, boolean holdsSegments) {
                 .orElse(0);
     }
 
-    /** Refuses a catalog that the segments here are known not to belong to, and otherwise marks the folder as its. */
+    /** Refuses a catalog that the segments here are known not to belong to, and otherwise marks the folder as its, or throws. */
     void check(CatalogState catalog) {
         String own = PREFIX + Long.toHexString(catalog.identity());
         List<String> marks = marks();
@@ -49,7 +47,7 @@ record Provenance(Path folder, boolean holdsSegments) {
             Files.createFile(folder.resolve(own));
             names.force(true);
         } catch (IOException e) {
-            LOG.warn("Could not note which catalog {} belongs to: {}", folder, e.toString());
+            throw new UncheckedIOException("Could not note which catalog " + folder + " belongs to", e);
         }
     }
 

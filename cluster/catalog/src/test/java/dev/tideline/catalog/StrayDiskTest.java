@@ -4,7 +4,9 @@ import static dev.tideline.catalog.CatalogCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.catalog.raft.Proposals;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Entry;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,13 +59,7 @@ class StrayDiskTest {
             for (int version = 0; version < earlierVersions; version++) {
                 cluster.node(5).submit(new Command.Nothing()).orThrow();
             }
-            cluster.isolate(5);
-            cluster.stop(VOTERS);
-            for (int voter : VOTERS) {
-                cluster.wipe(voter);
-            }
-            cluster.start(VOTERS);
-            cluster.awaitReady(VOTERS);
+            foundAgainWithout(5, cluster);
             for (int version = 0; version < 50; version++) {
                 cluster.node(0).submit(new Command.Nothing()).orThrow();
             }
@@ -80,6 +76,63 @@ class StrayDiskTest {
                 assertThat(cluster.node(voter).isUp(5)).isFalse();
             }
         }
+    }
+
+    /** The left-over node is all that the starting one can hear at first. Its terms are the later, as after an override. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aVoterThatStartsBesideSuchANodeDoesNotTakeItsCatalog(boolean emptyDisk) throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6)) {
+            IntStream.range(0, 6).forEach(node -> cluster.start(node, true));
+            cluster.awaitReady(0, 1, 2, 3, 4, 5);
+            cluster.create(5, "theirs");
+            foundAgainWithout(5, cluster);
+            cluster.create(0, "ours");
+            cluster.stop(4);
+            if (emptyDisk) {
+                cluster.wipe(4);
+            }
+            cluster.isolate(4);
+            cluster.join(4, 5);
+            cluster.start(4);
+            assertThatThrownBy(() -> cluster.node(4).read(Duration.ofSeconds(4)))
+                    .hasMessageContaining("cannot reach");
+            assertThat(cluster.node(4).local().version()).isZero();
+
+            cluster.heal();
+            cluster.awaitReady(4);
+            cluster.create(4, "and this");
+            for (int voter : VOTERS) {
+                assertThat(tables(cluster, voter)).containsExactlyInAnyOrder("ours", "and this");
+            }
+            assertThatThrownBy(() -> cluster.node(5).read(Duration.ofSeconds(60)))
+                    .hasMessageContaining("another catalog");
+        }
+    }
+
+    /** It had read its own catalog, and was waiting for a leader. */
+    @Test
+    void aWriteThatSuchANodeHadBegunIsNotSavedInTheNewCluster() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
+            Entry drop = Entry.of(new Command.DropTable(List.of("t"), true, false), Entry.REPEATABLE)
+                    .getFirst();
+            foundAgainWithout(5, cluster);
+            cluster.create(0, "t");
+
+            cluster.heal();
+            ((Proposals) Internals.get(cluster.node(5), "proposals")).commit(drop, Duration.ofSeconds(2));
+            assertThat(tables(cluster, 0)).containsExactly("t");
+        }
+    }
+
+    private static void foundAgainWithout(int stray, CatalogCluster cluster) throws Exception {
+        cluster.isolate(stray);
+        cluster.stop(VOTERS);
+        for (int voter : VOTERS) {
+            cluster.wipe(voter);
+        }
+        cluster.start(VOTERS);
+        cluster.awaitReady(VOTERS);
     }
 
     /** With no snapshot to send, the two sides mostly have the same terms, and Raft takes their entries for the same. */

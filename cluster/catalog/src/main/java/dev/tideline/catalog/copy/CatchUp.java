@@ -1,6 +1,5 @@
 package dev.tideline.catalog.copy;
 
-import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Tip;
@@ -25,6 +24,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,7 +50,7 @@ public final class CatchUp implements AutoCloseable {
     private record Page(long version, int totalParts, List<byte[]> parts) {}
 
     /** With no entries and a later version, the source no longer keeps the entries that were asked for. */
-    private record Offer(long catalog, long version, Deltas deltas) {}
+    private record Offer(long version, Deltas deltas) {}
 
     /** The offer is null if the call failed. */
     private record Reply(int node, Offer offer) {}
@@ -83,12 +83,23 @@ public final class CatchUp implements AutoCloseable {
     private final Map<Integer, Long> downloads = new ConcurrentHashMap<>();
 
     private volatile Image image;
+    private volatile Supplier<CompletableFuture<?>> freshRead = () -> CompletableFuture.completedFuture(null);
 
     public CatchUp(Transport transport, LocalCatalog copy) {
         this.transport = transport;
         this.copy = copy;
         this.calls = new Calls(transport, CHANNEL, this::serve);
         puller.start();
+    }
+
+    /**
+     * A node that holds nothing yet takes the first catalog that it is offered. So it is offered none that its voters do not
+     * still answer for, as those of an earlier cluster at the same addresses do not.
+     *
+     * @param read is called on the network thread
+     */
+    public void offerToEmptyCopiesOnlyAfter(Supplier<CompletableFuture<?>> read) {
+        freshRead = read;
     }
 
     /** Notes what a node holds. False if that is another history, which is never pulled. */
@@ -114,7 +125,7 @@ public final class CatchUp implements AutoCloseable {
      */
     public void take(Deltas deltas) {
         if (!deltas.entries().isEmpty()) {
-            applier.execute(() -> copy.apply(deltas));
+            applier.execute(() -> copy.extend(deltas));
         }
     }
 
@@ -179,7 +190,7 @@ public final class CatchUp implements AutoCloseable {
     private void use(Reply reply) throws ExecutionException, InterruptedException {
         Offer offer = reply.offer();
         boolean useful;
-        if (offer == null || offer.version() <= copy.version() || copy.isStray(reply.node(), offer.catalog())) {
+        if (offer == null || offer.version() <= copy.version() || copy.isStray(reply.node(), offer.deltas().catalog())) {
             useful = false;
         } else if (!offer.deltas().entries().isEmpty()) {
             useful = copy.apply(offer.deltas());
@@ -207,15 +218,16 @@ public final class CatchUp implements AutoCloseable {
 
     private CompletableFuture<byte[]> serve(int from, byte[] request) {
         return switch (REQUESTS.decode(request)) {
-            case AskDeltas(long after) -> CompletableFuture.completedFuture(Checksummed.encode(OFFERS, offer(after)));
+            case AskDeltas(long after) ->
+                (after == 0 ? freshRead.get() : CompletableFuture.completedFuture(null))
+                        .thenApply(_ -> Checksummed.encode(OFFERS, offer(after)));
             case AskPage ask ->
                 CompletableFuture.supplyAsync(() -> Checksummed.encode(PAGES, page(from, ask)), encoder);
         };
     }
 
     private Offer offer(long after) {
-        CatalogState state = copy.state();
-        return new Offer(state.identity(), state.version(), copy.after(after, PAGE_BYTES));
+        return new Offer(copy.version(), copy.after(after, PAGE_BYTES));
     }
 
     private Page page(int from, AskPage ask) {

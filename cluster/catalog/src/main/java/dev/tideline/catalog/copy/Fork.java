@@ -7,8 +7,17 @@ import dev.tideline.catalog.fence.Position;
  * later era is then the right one. Within one era nobody can tell, so every node that hears of the fork stops.
  *
  * @param ours how far the history of the node that found the fork had got
+ * @param stray the finder is left over from an earlier cluster, which concerns nobody else
  */
-public record Fork(Position ours, Position theirs) {
+public record Fork(Position ours, Position theirs, boolean stray) {
+    public Fork(Position ours, Position theirs) {
+        this(ours, theirs, false);
+    }
+
+    static Fork ofAStray(Position ours) {
+        return new Fork(ours, ours, true);
+    }
+
     /** The finder holds commits that an override gave up. */
     public boolean oursWasGivenUp() {
         return ours.era() < theirs.era();
@@ -20,10 +29,13 @@ public record Fork(Position ours, Position theirs) {
 
     /** Whether a node that hears of this fork, and has itself got so far, must stop too. */
     public boolean concernsAllAt(Position reached) {
-        return ours.era() == theirs.era() && reached.era() <= ours.era();
+        return !stray && ours.era() == theirs.era() && reached.era() <= ours.era();
     }
 
     public String explanation() {
+        if (stray) {
+            return "its voters now keep another catalog, founded at the same addresses. See docs/restarts.md.";
+        }
         return oursWasGivenUp()
                 ? "it holds commits that the cluster has since given up by an operator's override. Start it again."
                 : ("the catalog has FORKED: one history has reached %s and another %s, and neither contains the other."

@@ -8,8 +8,10 @@ import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Tip;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +35,7 @@ public final class LocalCatalog {
     private final ConcurrentSkipListMap<Long, Link> tail = new ConcurrentSkipListMap<>();
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+    private final Set<Integer> strays = ConcurrentHashMap.newKeySet();
     private final Object moved = new Object();
     private final CompletableFuture<Fork> forked = new CompletableFuture<>();
     private final Bookmark bookmarkAtStart;
@@ -78,11 +81,20 @@ public final class LocalCatalog {
 
     /**
      * Whether a node is left over from another catalog, founded at the same addresses. That is no fork, and it is not heeded.
-     * It is the one to stop, since to it the same news comes from its own voters.
+     * Once most of its own voters turn out to have another catalog, this node is the stray, and stops alone.
      */
     public boolean isStray(int node, long catalog) {
-        CatalogState ours = state();
-        return VoterReport.areOthers(ours.identity(), catalog) && !ours.voters().contains(node);
+        History ours = history;
+        if (!VoterReport.areOthers(ours.state().identity(), catalog)) {
+            strays.remove(node);
+            return false;
+        }
+        strays.add(node);
+        List<Integer> voters = ours.state().voters();
+        if (voters.stream().filter(strays::contains).count() > voters.size() / 2) {
+            forked.complete(Fork.ofAStray(ours.tip().position()));
+        }
+        return true;
     }
 
     /** Whether another node's version may belong to this copy's history. */
@@ -134,6 +146,9 @@ public final class LocalCatalog {
      */
     public boolean apply(Deltas deltas) {
         synchronized (this) {
+            if (VoterReport.areOthers(state().identity(), deltas.catalog())) {
+                return false;
+            }
             if (deltas.after() > version() || deltas.through() <= version()) {
                 return agreesWith(deltas.tip());
             }
@@ -153,6 +168,13 @@ public final class LocalCatalog {
         }
         announce();
         return true;
+    }
+
+    /** For entries that came unasked, or with a reply. Which catalog is this node's is not for them to decide. */
+    public void extend(Deltas deltas) {
+        if (version() > 0) {
+            apply(deltas);
+        }
     }
 
     /** Takes an entry from this node's own Raft log, unless a peer brought it first. False if the peer brought another. */
@@ -214,7 +236,7 @@ public final class LocalCatalog {
             entries.add(link.entry());
             tip = link.tip();
         }
-        return new Deltas(version, entries, tip);
+        return new Deltas(state().identity(), version, entries, tip);
     }
 
     /** Whether the copy reached the version in time. */

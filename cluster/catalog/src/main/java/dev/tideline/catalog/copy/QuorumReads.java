@@ -1,6 +1,7 @@
 package dev.tideline.catalog.copy;
 
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Tip;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.transport.Channel;
@@ -34,7 +35,7 @@ public final class QuorumReads implements AutoCloseable {
 
     private record Ask(long read, long version, Deltas deltas) implements Message {}
 
-    private record Answer(long read, Tip tip, boolean vouches, Deltas deltas) implements Message {}
+    private record Answer(long read, long catalog, Tip tip, boolean vouches, Deltas deltas) implements Message {}
 
     private static final Codec<Message> MESSAGES = Codec.of(Message.class);
 
@@ -85,7 +86,7 @@ public final class QuorumReads implements AutoCloseable {
             then.run();
         } else if (!applier.isShutdown()) {
             applier.execute(() -> {
-                copy.apply(deltas);
+                copy.extend(deltas);
                 transport.execute(then);
             });
         }
@@ -94,13 +95,19 @@ public final class QuorumReads implements AutoCloseable {
     private void answer(int reader, Ask ask) {
         catchUp.heard(reader, ask.version());
         boolean vouched = vouches(); // Before the version, which is thus one that it covers.
-        Tip tip = copy.history().tip();
+        History history = copy.history();
+        Tip tip = history.tip();
         Deltas deltas = tip.version() > ask.version() ? copy.after(ask.version(), Deltas.INLINE_BYTES) : Deltas.NONE;
-        transport.send(reader, CHANNEL, Checksummed.encode(MESSAGES, new Answer(ask.read(), tip, vouched, deltas)));
+        var answer = new Answer(ask.read(), history.state().identity(), tip, vouched, deltas);
+        transport.send(reader, CHANNEL, Checksummed.encode(MESSAGES, answer));
     }
 
     private void heard(int voter, Answer answer) {
-        if (catchUp.heard(voter, answer.tip()) && answer.vouches() && reads.get(answer.read()) instanceof Read read) {
+        if (!copy.isStray(voter, answer.catalog())
+                && catchUp.heard(voter, answer.tip())
+                && answer.vouches()
+                && answer.catalog() == copy.state().identity()
+                && reads.get(answer.read()) instanceof Read read) {
             read.tally.record(voter, answer.tip().version());
             read.advance();
         }

@@ -24,7 +24,11 @@ public final class SharedReads {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final long POLL_MILLIS = 25;
     private static final long RETRY_MILLIS = 250;
+
+    private record Fresh(long catalog, long version) {}
+
     private static final Codec<Long> VERSIONS = Codec.of(Long.class);
+    private static final Codec<Fresh> ANSWERS = Codec.of(Fresh.class);
 
     private final int self;
     private final LocalCatalog copy;
@@ -35,9 +39,9 @@ public final class SharedReads {
     private final Calls calls;
 
     /** The read under way, and the one that waits for it to end. Network thread only. */
-    private CompletableFuture<Long> current = CompletableFuture.completedFuture(0L);
+    private CompletableFuture<Fresh> current = CompletableFuture.completedFuture(null);
 
-    private CompletableFuture<Long> next;
+    private CompletableFuture<Fresh> next;
 
     public SharedReads(
             Transport transport,
@@ -54,8 +58,9 @@ public final class SharedReads {
         this.isUp = isUp;
         this.calls = new Calls(transport, CHANNEL, (from, bytes) -> {
             catchUp.heard(from, VERSIONS.decode(bytes));
-            return nextRead(transport).thenApply(VERSIONS::encode);
+            return nextRead(transport).thenApply(ANSWERS::encode);
         });
+        catchUp.offerToEmptyCopiesOnlyAfter(() -> nextRead(transport));
     }
 
     /** What {@link QuorumReads#read} would give. Blocks. Null on a near node, and if the tree gave no answer in time. */
@@ -65,14 +70,15 @@ public final class SharedReads {
         for (int failures = 0; tree.get().isFar(self) && deadline - System.nanoTime() > 0; ) {
             int uplink = tree.get().uplink(self, failures, isUp);
             try {
-                long held = await(ask(uplink));
+                Fresh answer = await(ask(uplink));
+                long held = answer.version();
                 while (fresh == null && deadline - System.nanoTime() > 0) {
                     Cancellation.checkBeforeWaiting();
                     catchUp.heard(uplink, held);
                     fresh = copy.await(held, POLL_MILLIS) ? copy.state() : null;
                 }
                 // A copy that is ahead may not be shown until the voters are known to hold as much.
-                if (fresh != null && fresh.version() <= held) {
+                if (fresh != null && fresh.version() <= held && fresh.identity() == answer.catalog()) {
                     return fresh;
                 }
                 Thread.sleep(POLL_MILLIS);
@@ -84,7 +90,7 @@ public final class SharedReads {
         return null;
     }
 
-    private static long await(CompletableFuture<Long> answer) throws ExecutionException, InterruptedException {
+    private static Fresh await(CompletableFuture<Fresh> answer) throws ExecutionException, InterruptedException {
         while (true) {
             Cancellation.checkBeforeWaiting();
             try {
@@ -95,33 +101,39 @@ public final class SharedReads {
         }
     }
 
-    private CompletableFuture<Long> ask(int node) {
+    private CompletableFuture<Fresh> ask(int node) {
         // A call that the transport's closing cuts short is never completed by it.
         return calls.call(node, VERSIONS.encode(copy.version()), TIMEOUT)
-                .thenApply(VERSIONS::decode)
+                .thenApply(bytes -> {
+                    Fresh answer = ANSWERS.decode(bytes);
+                    if (copy.isStray(node, answer.catalog())) {
+                        throw new IllegalStateException("node " + node + " has another catalog");
+                    }
+                    return answer;
+                })
                 .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    private CompletableFuture<Long> nextRead(Transport transport) {
+    private CompletableFuture<Fresh> nextRead(Transport transport) {
         if (next == null) {
             next = current.handleAsync((_, _) -> begin(), transport::execute).thenCompose(read -> read);
         }
         return next;
     }
 
-    private CompletableFuture<Long> begin() {
+    private CompletableFuture<Fresh> begin() {
         next = null;
         Tree now = tree.get();
         if (now.isFar(self)) {
             int uplink = now.uplink(self, 0, isUp);
-            current = ask(uplink).thenApply(version -> {
-                catchUp.heard(uplink, version);
-                return version;
+            current = ask(uplink).thenApply(answer -> {
+                catchUp.heard(uplink, answer.version());
+                return answer;
             });
         } else {
             current = reads.read()
                     .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .thenApply(CatalogState::version);
+                    .thenApply(state -> new Fresh(state.identity(), state.version()));
         }
         return current;
     }

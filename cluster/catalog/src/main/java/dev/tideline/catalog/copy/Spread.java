@@ -70,7 +70,7 @@ public final class Spread implements AutoCloseable {
         Push push = Checksummed.decode(PUSHES, bytes);
         if (push.version() > copy.version() && !applier.isShutdown()) {
             applier.execute(() -> {
-                copy.apply(push.deltas());
+                copy.extend(push.deltas());
                 catchUp.heard(from, push.version());
             });
         }

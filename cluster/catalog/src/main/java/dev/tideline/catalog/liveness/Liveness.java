@@ -247,6 +247,10 @@ public final class Liveness {
                 && fork.concernsAllAt(copy.history().tip().position())) {
             copy.met(fork);
         }
+        // Until this node has a catalog, it cannot tell whose view that is.
+        if (gossip.catalog() != 0 && gossip.catalog() != copy.state().identity()) {
+            return gossip;
+        }
         if (gossip.digest() == digest || gossip.answers() == incarnation) {
             news.caughtUpWith(from, gossip.own());
         }

@@ -44,7 +44,12 @@ public final class Proposals {
     /** For a proposal's version: the proposer gets new entries from its parent, so the receipt need bring none. */
     private static final long WANTS_NO_DELTAS = Long.MAX_VALUE - 1;
 
-    private record Proposal(Entry entry, long version, boolean relayed) {}
+    /** The catalog is the identity of the one that the entry is meant for, or 0 from a node that has none yet. */
+    private record Proposal(long catalog, Entry entry, long version, boolean relayed) {
+        Proposal asRelayed() {
+            return new Proposal(catalog, entry, version, true);
+        }
+    }
 
     /** The version is 0 if the entry was turned away before it reached any log. */
     private record Receipt(int leader, long version, Deltas deltas) {
@@ -96,7 +101,7 @@ public final class Proposals {
      */
     public Fate commit(Entry entry, Duration patience, Consumer<Fate> beforeWaiting) throws InterruptedException {
         boolean far = tree.get().isFar(self);
-        byte[] proposal = PROPOSALS.encode(new Proposal(entry, far ? WANTS_NO_DELTAS : copy.version(), false));
+        byte[] proposal = PROPOSALS.encode(new Proposal(copy.state().identity(), entry, far ? WANTS_NO_DELTAS : copy.version(), false));
         long polls = patience.toMillis() / POLL_MILLIS;
         long treeAnsweredAt = 0;
         BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
@@ -168,6 +173,9 @@ public final class Proposals {
 
     private CompletableFuture<byte[]> serve(Proposal proposal) {
         if (voter.run() instanceof RaftRun run && run.leads()) {
+            if (proposal.catalog() != 0 && proposal.catalog() != copy.state().identity()) {
+                return CompletableFuture.completedFuture(Checksummed.encode(RECEIPTS, Receipt.TURNED_AWAY));
+            }
             return leading.append(run, proposal.entry())
                     .thenApply(
                             version -> new Receipt(self, version, copy.after(proposal.version(), Deltas.INLINE_BYTES)))
@@ -182,6 +190,6 @@ public final class Proposals {
             return CompletableFuture.completedFuture(Checksummed.encode(RECEIPTS, Receipt.TURNED_AWAY));
         }
         return calls.call(
-                leader, PROPOSALS.encode(new Proposal(proposal.entry(), proposal.version(), true)), CALL_TIMEOUT);
+                leader, PROPOSALS.encode(proposal.asRelayed()), CALL_TIMEOUT);
     }
 }
