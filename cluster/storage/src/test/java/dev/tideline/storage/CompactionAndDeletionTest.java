@@ -11,11 +11,16 @@ import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,6 +100,35 @@ class CompactionAndDeletionTest {
         cluster.catalog.apply(new Command.DropTable("t"));
 
         await("the files are deleted", () -> cluster.fileCount() == 0);
+    }
+
+    @Test
+    void aGatewayKeepsItsSnapshotHoweverLongItIsPausedUnlessTheDisksNeedTheRoom() throws IOException {
+        cluster = new StorageCluster(directory, 5, new StorageOptions(1 << 20, 1 << 20, Duration.ofMillis(2)));
+        cluster.insert(0, cluster.create("t", 4), 0, 100);
+        cluster.awaitSettled();
+        cluster.awaitSwept();
+        List<Path> files = IntStream.range(0, 4)
+                .boxed()
+                .flatMap(node -> cluster.files(node).stream())
+                .toList();
+        try (PinnedSnapshot _ = cluster.node(4).pinSnapshot()) {
+            cluster.catalog.apply(new Command.DropTable("t"));
+            cluster.setDeaf(4, true);
+            cluster.catalog.up.remove(4);
+
+            // A file that seems to be as large as the disk. When it goes, the gateway has been given up.
+            Path large = files.stream().max(Comparator.comparing(Path::getFileName)).orElseThrow();
+            try (var sparse = new RandomAccessFile(large.toFile(), "rw")) {
+                sparse.setLength(directory.toFile().getTotalSpace() / 2);
+            }
+            await("the large file is deleted", () -> Files.notExists(large));
+            letBeatsPass(25);
+            assertThat(files).filteredOn(Files::notExists).containsExactly(large);
+
+            cluster.stop(4);
+            await("its process is known to be gone", () -> files.stream().allMatch(Files::notExists));
+        }
     }
 
     @Test

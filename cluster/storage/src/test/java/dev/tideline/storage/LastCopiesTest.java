@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -94,6 +96,38 @@ class LastCopiesTest {
         cluster.awaitSettled();
         cluster.awaitSwept();
         assertThat(cluster.read("t")).isEqualTo(ids(0, 300));
+    }
+
+    @Test
+    void filesThatWereSetAsideAreNotSearchedForWhatRepairCanCopy() throws IOException {
+        cluster = new StorageCluster(directory, 4);
+        cluster.insert(0, cluster.create("t", 1), 0, 100);
+        cluster.awaitSettled();
+        cluster.awaitSwept();
+        Segment segment = cluster.content("t").segments().getFirst();
+        List<Integer> holders = segment.replicas();
+        int bystander = NODES.stream().filter(node -> !holders.contains(node)).findFirst().orElseThrow();
+        Path file = cluster.files(holders.getFirst()).getFirst();
+        Path setAside = Files.createDirectories(cluster.folder(bystander).resolve("set-aside"));
+        Files.copy(file, setAside.resolve(file.getFileName()));
+        // To save what it has found, it would begin an upload.
+        var found = new AtomicBoolean();
+        cluster.catalog.interceptor = (node, command) -> {
+            found.compareAndSet(false, node == bystander && command instanceof Command.BeginUpload);
+            return new Outcome.NotSaved("not now");
+        };
+
+        strikeOff(segment, holders.get(0));
+        letBeatsPass(50);
+        assertThat(found).isFalse();
+
+        strikeOff(segment, holders.get(1));
+        await("the last record is doubted", found::get);
+    }
+
+    private void strikeOff(Segment segment, int node) {
+        var change = new Command.ReplicaChange(segment.id(), List.of(), List.of(node));
+        cluster.catalog.apply(new Command.ChangeReplicas(0, List.of(change))).orThrow();
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.tideline.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -30,6 +31,7 @@ final class Link {
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicBoolean pumpScheduled = new AtomicBoolean();
     private volatile Connection connection;
+    private volatile boolean refused;
     private boolean dialling;
     private long nextDialNanos = System.nanoTime();
     private int sentOfFirst;
@@ -45,6 +47,10 @@ final class Link {
 
     boolean isConnected() {
         return connection != null;
+    }
+
+    boolean wasRefused() {
+        return refused;
     }
 
     long queuedBytes() {
@@ -136,12 +142,15 @@ final class Link {
         if (connection != null) {
             dialling = false;
         } else if (address == null || address.isUnresolved()) {
+            refused = false;
             dialFailed();
         } else {
             transport
                     .sockets()
                     .connect(address, new Connection(transport, this))
                     .addListener(attempt -> {
+                        refused = attempt.cause() instanceof ConnectException failure
+                                && String.valueOf(failure.getMessage()).contains("refused");
                         if (!attempt.isSuccess()) {
                             dialFailed();
                         }
@@ -174,6 +183,7 @@ final class Link {
     private void adopt(Connection opened) {
         if (connection == null) {
             connection = opened;
+            refused = false;
             pump();
         }
     }

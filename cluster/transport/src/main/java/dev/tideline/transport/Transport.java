@@ -129,6 +129,11 @@ public final class Transport implements AutoCloseable {
         return link(node, channel.bulk()).queuedBytes();
     }
 
+    /** Whether the node's machine last said that nothing listens there. A paused node, or a dead machine, is only silent. */
+    public boolean wasRefusedBy(int node, Channel channel) {
+        return link(node, channel.bulk()).wasRefused();
+    }
+
     /** Messages on a channel with no listener are dropped. */
     public void listen(Channel channel, Receiver receiver) {
         if (!receivers.compareAndSet(channel.number(), null, receiver)) {

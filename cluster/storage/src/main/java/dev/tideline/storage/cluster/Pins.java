@@ -15,12 +15,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Finds the horizon: a catalog version that no query reads from before, now or ever again. One node
  * reads the current version and then asks every gateway, by way of the {@link Tree}, for its oldest pin. A query pinned before
  * the question is in the answer, and one pinned after it reads at least that version. No clock is
  * involved, and a horizon never stops being true, so any node may work one out and pass it on.
+ *
+ * <p>A gateway that has long been silent may be dead, or only paused. So there are two horizons, with it and without.
  */
 public final class Pins {
     /** Holds back the horizon until it is released. */
@@ -43,6 +46,23 @@ public final class Pins {
         record Relayed(int node, Question question, long timeoutMillis) implements Question {}
     }
 
+    /** {@code ofAll} is never later than {@code ofThoseHeard}. */
+    private record Horizons(long ofAll, long ofThoseHeard) {
+        static final Horizons NONE = at(0);
+
+        static Horizons at(long version) {
+            return new Horizons(version, version);
+        }
+
+        Horizons orEarlier(Horizons other) {
+            return new Horizons(Math.min(ofAll, other.ofAll), Math.min(ofThoseHeard, other.ofThoseHeard));
+        }
+
+        Horizons orLater(Horizons other) {
+            return new Horizons(Math.max(ofAll, other.ofAll), Math.max(ofThoseHeard, other.ofThoseHeard));
+        }
+    }
+
     private static final Channel CHANNEL = Channel.urgent(21);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -50,25 +70,27 @@ public final class Pins {
     private static final int NODES_POLLED_PER_BEAT = 100;
 
     private static final Codec<Question> QUESTIONS = Codec.of(Question.class);
-    private static final Codec<Long> VERSIONS = Codec.of(Long.class);
+    private static final Codec<Horizons> HORIZONS = Codec.of(Horizons.class);
 
+    private final Transport transport;
     private final Catalog catalog;
     private final PeerHealth peers;
     private final Calls calls;
     private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
-    private final AtomicLong horizon = new AtomicLong();
+    private final AtomicReference<Horizons> horizons = new AtomicReference<>(Horizons.NONE);
     private final AtomicBoolean pollWanted = new AtomicBoolean();
 
     private final AtomicLong wantedBelow = new AtomicLong();
     private long nextPollBeat;
 
     public Pins(Transport transport, Catalog catalog, PeerHealth peers) {
+        this.transport = transport;
         this.catalog = catalog;
         this.peers = peers;
         this.calls = new Calls(
                 transport,
                 CHANNEL,
-                (_, question) -> answer(QUESTIONS.decode(question)).thenApply(VERSIONS::encode));
+                (_, question) -> answer(QUESTIONS.decode(question)).thenApply(HORIZONS::encode));
     }
 
     /** To be called before the snapshot is read, which is then no older than the pin. */
@@ -79,7 +101,12 @@ public final class Pins {
     }
 
     public long horizon() {
-        return horizon.get();
+        return horizons.get().ofAll();
+    }
+
+    /** As the horizon would be, were all dead that have been {@linkplain PeerHealth#isAbandoned silent for long}. */
+    public long horizonOfThoseHeard() {
+        return horizons.get().ofThoseHeard();
     }
 
     /** Asks, without waiting, for a newer horizon. The leader polls for all, which spares nodes asking each other. */
@@ -104,26 +131,31 @@ public final class Pins {
         CatalogState state = catalog.read();
         Tree tree = Tree.of(state);
         nextPollBeat = peers.beats() + tree.size() / NODES_POLLED_PER_BEAT;
-        advance(oldestPin(tree, tree.near(), state.version()).join());
+        advance(oldestPin(tree, tree.near(), Horizons.at(state.version())).join());
     }
 
     /** A silent node holds the horizon back until it is given up, and then its children answer for themselves. */
-    private CompletableFuture<Long> oldestPin(Tree tree, List<Integer> nodes, long atMost) {
+    private CompletableFuture<Horizons> oldestPin(Tree tree, List<Integer> nodes, Horizons atMost) {
         return nodes.stream()
                 .map(node -> ask(node, new Question.OldestPin(tree), tree.patience(node, TIMEOUT))
                         .exceptionallyCompose(_ -> peers.isAbandoned(node)
-                                ? oldestPin(tree, tree.farChildren(node), atMost)
-                                : CompletableFuture.completedFuture(0L)))
-                .reduce(CompletableFuture.completedFuture(atMost), (one, other) -> one.thenCombine(other, Math::min));
+                                ? oldestPin(tree, tree.farChildren(node), mayWake(node) ? new Horizons(0, atMost.ofThoseHeard()) : atMost)
+                                : CompletableFuture.completedFuture(Horizons.NONE)))
+                .reduce(CompletableFuture.completedFuture(atMost), (one, other) -> one.thenCombine(other, Horizons::orEarlier));
     }
 
-    private CompletableFuture<Long> answer(Question question) {
+    /** Pins end with their process. And nobody waits for a node that has been sent away. */
+    private boolean mayWake(int node) {
+        return peers.isActive(node) && !transport.wasRefusedBy(node, CHANNEL);
+    }
+
+    private CompletableFuture<Horizons> answer(Question question) {
         return switch (question) {
             case Question.OldestPin(Tree tree) ->
                 oldestPin(
                         tree,
                         tree.farChildren(catalog.self()),
-                        pins.stream().mapToLong(pin -> pin.version).min().orElse(Long.MAX_VALUE));
+                        Horizons.at(pins.stream().mapToLong(pin -> pin.version).min().orElse(Long.MAX_VALUE)));
             case Question.Relayed(int node, Question asked, long timeoutMillis) ->
                 askDirectly(node, asked, Duration.ofMillis(timeoutMillis));
             case Question.Horizon(long wanted, boolean passOn) -> {
@@ -132,13 +164,13 @@ public final class Pins {
                 } else if (horizon() < wanted) {
                     pollWanted.set(true);
                 }
-                yield CompletableFuture.completedFuture(horizon());
+                yield CompletableFuture.completedFuture(horizons.get());
             }
         };
     }
 
     /** A node that is up is never given up, so one broken link would hold the horizon back for good. */
-    private CompletableFuture<Long> ask(int node, Question question, Duration timeout) {
+    private CompletableFuture<Horizons> ask(int node, Question question, Duration timeout) {
         return askDirectly(node, question, timeout).exceptionallyCompose(failure -> {
             List<Integer> relays = catalog.local().voters().stream()
                     .filter(voter -> voter != node && voter != catalog.self() && peers.isUp(voter))
@@ -151,11 +183,11 @@ public final class Pins {
         });
     }
 
-    private CompletableFuture<Long> askDirectly(int node, Question question, Duration timeout) {
-        return calls.call(node, QUESTIONS.encode(question), timeout).thenApply(VERSIONS::decode);
+    private CompletableFuture<Horizons> askDirectly(int node, Question question, Duration timeout) {
+        return calls.call(node, QUESTIONS.encode(question), timeout).thenApply(HORIZONS::decode);
     }
 
-    private void advance(long version) {
-        horizon.accumulateAndGet(version, Math::max);
+    private void advance(Horizons found) {
+        horizons.accumulateAndGet(found, Horizons::orLater);
     }
 }

@@ -176,6 +176,10 @@ public final class SegmentStore implements SegmentSource {
         return copy.path().toFile().length();
     }
 
+    public long freeBytes() {
+        return directory.toFile().getUsableSpace();
+    }
+
     public Collection<ReplicaFile> copies() {
         return Collections.unmodifiableCollection(copies.values());
     }

@@ -48,7 +48,7 @@ public final class Drains {
         empty.forEach((finish, version) -> {
             // A query with an older snapshot may still be reading its files.
             pins.wantHorizon(version);
-            if (pins.horizon() >= version || !catalog.isUp(finish.node())) {
+            if (pins.horizonOfThoseHeard() >= version || !catalog.isUp(finish.node())) {
                 catalog.submit(finish).orThrow();
                 LOG.info(
                         "Node {} is {}",

@@ -169,9 +169,13 @@ public final class Salvage {
         }
     }
 
-    /** The copies that are still listed may be gone too: the last record stays, as does that of a node that is down. */
+    /**
+     * The copies that are still listed may be gone too: the last record stays, as does that of a node that is down. But of two
+     * holders that are up, one would have struck its own off. So a segment that is only short of a copy is left to repair.
+     */
     private boolean isMissing(Segment segment) {
         return segment.replicas().size() < COPIES
+                && segment.replicas().stream().filter(peers::isUp).count() <= 1
                 && store.goodCopy(segment.id(), segment.checksum()).isEmpty();
     }
 }

@@ -16,20 +16,29 @@ import dev.tideline.storage.shipping.Replicas;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The only code that deletes a segment. A file goes when two things are proved: from some catalog
  * version on it is not listed here and no open upload could list it; and no query reads an older version.
  * A copy of a live segment also stays until three other nodes have read theirs.
+ * A gateway that has long been silent is taken to have no queries only when the disk needs the room.
  */
 public final class Sweeper {
     /** Others read this much on its behalf in one beat. */
     private static final long MOST_CONFIRMED_BYTES = 64 << 20;
 
     private static final int BEATS_AFTER_DOUBT = 10;
+
+    /** What is kept only for silent gateways may be as large as this share of the disk's free space. */
+    private static final int SILENT_SHARE = 4;
+
+    private static final int BEATS_BETWEEN_WEIGHINGS = 10;
 
     private final Catalog catalog;
     private final PeerHealth peers;
@@ -46,6 +55,8 @@ public final class Sweeper {
     private long startVersion = -1;
     private long checkedChanges = -1;
     private long confirmAtBeat;
+    private long weighAtBeat;
+    private Set<ReplicaFile> crowdedOut = Set.of();
 
     public Sweeper(
             Catalog catalog,
@@ -78,11 +89,15 @@ public final class Sweeper {
             checkedChanges = changes;
         }
         long horizon = pins.horizon();
+        if (peers.beats() >= weighAtBeat) {
+            weighAtBeat = peers.beats() + BEATS_BETWEEN_WEIGHINGS;
+            crowdedOut = crowdedOut(horizon, pins.horizonOfThoseHeard());
+        }
         long wanted = 0;
         List<ReplicaFile> surplus = new ArrayList<>();
         for (ReplicaFile copy : List.copyOf(retiredAtVersion.keySet())) {
             long retiredAt = retiredAtVersion.get(copy);
-            if (retiredAt > horizon) {
+            if (retiredAt > (crowdedOut.contains(copy) ? pins.horizonOfThoseHeard() : horizon)) {
                 wanted = Math.max(wanted, retiredAt);
             } else if (state.segment(copy.segment()).isPresent()) {
                 surplus.add(copy);
@@ -94,6 +109,24 @@ public final class Sweeper {
         if (peers.beats() >= confirmAtBeat) {
             deleteIfHeldElsewhere(surplus, state);
         }
+    }
+
+    /** The oldest files get the room, since the others may have been made after the gateway fell silent. */
+    private Set<ReplicaFile> crowdedOut(long horizon, long ofThoseHeard) {
+        List<ReplicaFile> kept = retiredAtVersion.entrySet().stream()
+                .filter(retired -> horizon < retired.getValue() && retired.getValue() <= ofThoseHeard)
+                .map(Map.Entry::getKey)
+                .sorted(Comparator.comparingLong(ReplicaFile::segment))
+                .toList();
+        long room = kept.isEmpty() ? 0 : store.freeBytes() / SILENT_SHARE;
+        Set<ReplicaFile> beyond = new HashSet<>();
+        for (ReplicaFile copy : kept) {
+            room -= room < 0 ? 0 : store.bytes(copy);
+            if (room < 0) {
+                beyond.add(copy);
+            }
+        }
+        return beyond;
     }
 
     /** That the catalog lists three copies proves nothing: a node is up before it has struck off what it lacks. */

@@ -24,9 +24,11 @@ import dev.tideline.storage.ingest.LoadMemory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
@@ -150,6 +152,57 @@ class RemakeTest {
             assertThat(guesses).isNotEmpty();
             assertThat(comesBack(part, guesses)).isFalse();
         }
+    }
+
+    /**
+     * Why a file whose order is lost is never listed in its parts' place. Had the table been dropped, and loaded again with one
+     * value corrected, the catalog and the kept file could be just as they are after a merge. Nothing tells the two apart.
+     */
+    @Test
+    void inSomeOrderOtherRowsHaveAllThatTheCatalogKnowsOfAPart() {
+        Segment listed = write(rows(0, 900, row -> row * 31 % 64)).listed();
+        Batch corrected = rows(0, 900, row -> row == 1 ? 47 : row * 31 % 64);
+
+        // A checksum is linear. So what each swap of two rows does to it can be added up to the difference, bit by bit.
+        long before = write(corrected).listed().checksum();
+        long[] effects = new long[Long.SIZE];
+        BitSet[] causes = new BitSet[Long.SIZE];
+        for (int pair = 0; pair < 128; pair++) {
+            BitSet swaps = new BitSet();
+            swaps.set(pair);
+            long effect = reduce(before ^ write(swapped(corrected, swaps)).listed().checksum(), swaps, effects, causes);
+            if (effect != 0) {
+                effects[Long.numberOfTrailingZeros(effect)] = effect;
+                causes[Long.numberOfTrailingZeros(effect)] = swaps;
+            }
+        }
+        BitSet swaps = new BitSet();
+        reduce(before ^ listed.checksum(), swaps, effects, causes);
+
+        assertThat(before).isNotEqualTo(listed.checksum());
+        assertThat(write(swapped(corrected, swaps)).listed()).isEqualTo(listed);
+    }
+
+    /** Takes known effects out of this one, and adds their causes to the swaps. Gives what is left. */
+    private static long reduce(long effect, BitSet swaps, long[] effects, BitSet[] causes) {
+        long left = effect;
+        for (int bit = 0; bit < Long.SIZE; bit++) {
+            if ((left >>> bit & 1) == 1 && causes[bit] != null) {
+                left ^= effects[bit];
+                swaps.xor(causes[bit]);
+            }
+        }
+        return left;
+    }
+
+    /** Each pair lies between two rows with NULLs. */
+    private static Batch swapped(Batch rows, BitSet pairs) {
+        int[] order = IntStream.range(0, rows.size()).toArray();
+        pairs.stream().forEach(pair -> {
+            order[7 * pair + 3]++;
+            order[7 * pair + 4]--;
+        });
+        return rows.gather(order, order.length);
     }
 
     @Test
