@@ -9,7 +9,8 @@
  * A node that is down, cut off or late just takes no steps and is not heard. A restart with a good disk is left out,
  * since it only weakens a node's report. Reports are read at one moment, but with ROUNDS (and no changes) node 0 also
  * gathers all five one by one, while others restart and catch up.
- * A disk of another catalog is counted as an empty one. A log that is cut at a hole is an older log.
+ * With TORN, an entry is written and later synced, and the power may fail on any number of nodes, which tears off what
+ * was not synced. That does not make a disk bad. With FOREIGN, a bad disk may be that of another catalog.
  * Not modelled: a change that is logged and then abandoned, which is why the code asks the old group too.
  */
 #ifndef CHANGES
@@ -35,7 +36,10 @@ byte log[NODES];
 byte bookmark[NODES];
 byte whole = GROUP(0); /* whose disks look whole */
 
+byte foreign;          /* whose disks are another catalog's: they hold nothing of this one, and have later terms */
+
 /* In memory. */
+byte unsynced; /* whose last entry is only in the page cache */
 byte fenced = BIT(NODES) - 1 - GROUP(0); /* who has no floor yet */
 byte current = GROUP(0);
 byte lowest[NODES]; /* the floor */
@@ -56,7 +60,7 @@ byte committed;
 #define WHO(test) (WHO_(test, 0) | WHO_(test, 1) | WHO_(test, 2) | WHO_(test, 3) | WHO_(test, 4) | WHO_(test, 5) | WHO_(test, 6))
 #define IS(set, n) ((set) >> (n) & 1)
 
-hidden byte freshest, heard, old, new, voting, spare;
+hidden byte freshest, heard, old, new, voting, kin, spare;
 
 /* The rule, for one group. */
 #if defined(OLD_RULE)
@@ -66,12 +70,31 @@ hidden byte freshest, heard, old, new, voting, spare;
 #elif defined(TWO_CURRENT)
 #define ENOUGH(n, group) (SIZE(heard & (group) & current) >= 2)
 #else
-#define ENOUGH(n, group) (SIZE(heard & (group) & current) >= 3 || ((heard & (group)) == (group) && SIZE((group) & whole) >= 3))
+#define ENOUGH(n, group) (SIZE(heard & (group) & kin & current) >= 3 || ((heard & (group)) == (group) && SIZE((group) & kin & whole) >= 3))
 #endif
 #if defined(ONLY_OLD_GROUP)
 #define BELIEVES(n) ENOUGH(n, old)
 #else
 #define BELIEVES(n) (ENOUGH(n, old) && ENOUGH(n, new))
+#endif
+
+/* A report from another catalog counts as that of a lost disk. */
+#ifdef NO_IDENTITY
+#define KIN(n) 255
+#else
+#define KIN(n) (IS(foreign, n) -> foreign : 255 - foreign)
+#endif
+
+#define SYNCED(n) (log[n] - IS(unsynced, n))
+#ifdef CAUGHT_UP_BEFORE_SYNC
+#define REACHED(n) log[n]
+#else
+#define REACHED(n) SYNCED(n)
+#endif
+#ifdef ACKNOWLEDGED_BEFORE_SYNC
+#define ACKNOWLEDGED(n) log[n]
+#else
+#define ACKNOWLEDGED(n) SYNCED(n)
 #endif
 
 #define ENDS_THERE(n) (log[n] == freshest)
@@ -83,7 +106,7 @@ hidden byte freshest, heard, old, new, voting, spare;
 
 /* At worst it hears from all who know nothing beyond some entry, and from nobody else. It takes the least floor it can. */
 inline canvass(n) {
-    freshest = log[n];
+    freshest = log[n]; kin = KIN(n);
     do
     :: freshest > LAST -> break
     :: else ->
@@ -99,7 +122,7 @@ inline canvass(n) {
 
 inline noteCaughtUp(n) {
     if
-    :: !IS(fenced, n) && log[n] >= lowest[n] ->
+    :: !IS(fenced, n) && REACHED(n) >= lowest[n] ->
         current = current | BIT(n); whole = whole | BIT(n); bad = bad & ~BIT(n); lowest[n] = 0
     :: else
     fi
@@ -117,15 +140,24 @@ inline restart(n, entries, looksWhole) {
     :: else
     fi;
 #endif
+    unsynced = unsynced & ~BIT(n); foreign = foreign & ~BIT(n);
     log[n] = entries; bookmark[n] = 0; lowest[n] = 0;
     whole = whole & ~BIT(n) | looksWhole << n;
     bad = bad | BIT(n); fenced = fenced | BIT(n); current = current & ~BIT(n)
 }
 
-#define HOLDS_NEXT(n) (log[n] > committed)
+inline cutPower(n) {
+    log[n] = SYNCED(n);
+    unsynced = unsynced & ~BIT(n); lowest[n] = 0; fenced = fenced | BIT(n); current = current & ~BIT(n)
+}
+
+#define HOLDS_NEXT(n) (ACKNOWLEDGED(n) > committed)
+#define HOLDS_ALL(n) (log[n] >= committed)
 #define WOULD_VOTE(n) (log[n] <= freshest && lowest[n] <= freshest)
 
 inline checkNobodyBehindCanLead() {
+    assert(WHO(HOLDS_ALL) != 0);
+    assert((foreign & ~fenced) == 0);
     freshest = 0;
     do
     :: freshest >= committed -> break
@@ -138,7 +170,8 @@ inline checkNobodyBehindCanLead() {
 }
 
 /* Nodes 2, 3 and 4 always vote, and are alike. Keeping them in order saves five states in six. */
-#define RANK(n) (((((log[n] * 8 + lowest[n]) * 2 + IS(whole, n)) * 2 + IS(fenced, n)) * 2 + IS(current, n)) * 2 + IS(bad, n))
+#define RANK(n) ((((((log[n] * 8 + lowest[n]) * 2 + IS(whole, n)) * 2 + IS(fenced, n)) * 2 + IS(current, n)) * 2 + IS(bad, n)) * 4 \
+    + IS(unsynced, n) * 2 + IS(foreign, n))
 #define SWAP(array, a, b) spare = array[a]; array[a] = array[b]; array[b] = spare
 #define SWAP_BITS(s, a, b) s = (IS(s, a) == IS(s, b) -> s : s ^ BIT(a) ^ BIT(b))
 
@@ -146,7 +179,8 @@ inline order(a, b) {
     if
     :: RANK(a) < RANK(b) ->
         SWAP(log, a, b); SWAP(lowest, a, b);
-        SWAP_BITS(whole, a, b); SWAP_BITS(fenced, a, b); SWAP_BITS(current, a, b); SWAP_BITS(bad, a, b)
+        SWAP_BITS(whole, a, b); SWAP_BITS(fenced, a, b); SWAP_BITS(current, a, b); SWAP_BITS(bad, a, b);
+        SWAP_BITS(unsynced, a, b); SWAP_BITS(foreign, a, b)
     :: else
     fi
 }
@@ -157,12 +191,22 @@ inline order(a, b) {
 #define STEP(when, action) :: d_step { when -> action; order(2, 3); order(3, 4); order(2, 3); checkNobodyBehindCanLead() }
 #endif
 #define MAY_VOTE_SOON(n) IS(OLD_GROUP(committed) | NEW_GROUP(committed + 1), n)
+#define MAY_APPEND(n) (!IS(fenced, n) && MAY_VOTE_SOON(n) && log[n] <= committed && log[n] < LAST)
 #define WAS_REPLACED(n) (n < CHANGES && committed >= 2 * n + 2)
 #define MAY_GO_BAD(n) (SIZE(bad | BIT(n)) <= BAD_DISKS && (MAY_VOTE_SOON(n) || WAS_REPLACED(n)))
 
 active [NODES] proctype node() {
 end: do
-    STEP(!IS(fenced, _pid) && MAY_VOTE_SOON(_pid) && log[_pid] <= committed && log[_pid] < LAST, log[_pid]++; noteCaughtUp(_pid))
+#ifdef TORN
+    STEP(MAY_APPEND(_pid) && !IS(unsynced, _pid), log[_pid]++; unsynced = unsynced | BIT(_pid); noteCaughtUp(_pid))
+    STEP(IS(unsynced, _pid), unsynced = unsynced & ~BIT(_pid); noteCaughtUp(_pid))
+    STEP(!IS(fenced, _pid), cutPower(_pid))
+#else
+    STEP(MAY_APPEND(_pid), log[_pid]++; noteCaughtUp(_pid))
+#endif
+#ifdef FOREIGN
+    STEP(MAY_GO_BAD(_pid), restart(_pid, 0, 1); foreign = foreign | BIT(_pid))
+#endif
     STEP(_pid == 0 && IS_QUORUM(WHO(HOLDS_NEXT) & ~fenced, committed + 1), committed++)
     STEP(MAY_GO_BAD(_pid), restart(_pid, 0, 0))
     STEP(MAY_GO_BAD(_pid), restart(_pid, 0, 1))
@@ -179,6 +223,6 @@ end: do
          fenced = fenced & ~BIT(0); lowest[0] = latest; forgetRounds(); noteCaughtUp(0))
 #endif
     /* A former voter has caught up once it has saved a bookmark, which is at least as late as its replacement. It gets no log. */
-    STEP(IS(bad, _pid) && WAS_REPLACED(_pid), bookmark[_pid] = 2 * _pid + 2; bad = bad & ~BIT(_pid))
+    STEP(IS(bad, _pid) && !IS(foreign, _pid) && WAS_REPLACED(_pid), bookmark[_pid] = 2 * _pid + 2; bad = bad & ~BIT(_pid))
     od
 }

@@ -3,14 +3,18 @@ package dev.tideline.catalog;
 import static dev.tideline.catalog.CatalogCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.catalog.raft.Voter;
 import dev.tideline.catalog.state.Command;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -100,6 +104,35 @@ class PowerCutTest {
                     .as("a log file, or the draft of one whose last entry was half written")
                     .anyMatch(path -> log.equals(path.getParent())
                             && path.getFileName().toString().matches("log_.*|draft"));
+        }
+    }
+
+    /** A power cut would take those entries away again, from a disk that no longer counted as bad. */
+    @Test
+    void aVoterHasNotCaughtUpWhileWhatItLackedIsOnlyInThePageCache() throws Exception {
+        var disk = new CompletableFuture<Void>();
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            try {
+                cluster.stop(4);
+                cluster.create(0, "missed");
+                cluster.isolate(4);
+                cluster.start(4);
+                var voter = (Voter) Internals.get(cluster.node(4), "voter");
+                await(() -> voter.waiting().isPresent());
+                StalledLeaderTest.stallSyncs(cluster.node(4), disk);
+                RaftLog log = ((RaftServer.Division) Internals.get(voter, "run", "division")).getRaftLog();
+                long before = log.getNextIndex();
+
+                cluster.heal();
+                await(() -> log.getNextIndex() > before);
+                Thread.sleep(1000);
+                assertThat(voter.hasCaughtUp()).isFalse();
+
+                disk.complete(null);
+                await(voter::hasCaughtUp);
+            } finally {
+                disk.complete(null);
+            }
         }
     }
 

@@ -35,7 +35,7 @@ class StalledLeaderTest {
     }
 
     /** With each sync, the thread that writes the log waits for the state machine's own data. */
-    private static void stallSyncs(ReplicatedCatalog node, CompletableFuture<Void> until) throws Exception {
+    static void stallSyncs(ReplicatedCatalog node, CompletableFuture<Void> until) throws Exception {
         var division = (RaftServer.Division) Internals.get(node, "voter", "run", "division");
         Internals.set(Internals.get(division.getRaftLog(), "fileLogWorker"), "stateMachine", new BaseStateMachine() {
             @Override

@@ -128,8 +128,7 @@ final class Inbox implements AutoCloseable {
 
     /** Ratis answers a heartbeat, or a repeated append, without waiting for the entries that it confirms. */
     private void awaitDisk(long index) throws IOException, InterruptedException {
-        RaftLog log = run.division().getRaftLog();
-        while (Math.max(log.getFlushIndex(), log.getSnapshotIndex()) < Math.min(index, log.getNextIndex() - 1)) {
+        while (!run.isSyncedThrough(index)) {
             Thread.sleep(1);
         }
         run.syncNames(false);

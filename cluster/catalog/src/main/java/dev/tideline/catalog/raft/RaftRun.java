@@ -201,9 +201,17 @@ final class RaftRun implements AutoCloseable {
         return disk.hasMetFork();
     }
 
-    /** Notes that the disk is whole again, if it has reached the floor. */
+    /** Whether the log is on disk as far as an index, or else to its end. */
+    boolean isSyncedThrough(long index) {
+        RaftLog log = division.getRaftLog();
+        return Math.max(log.getFlushIndex(), log.getSnapshotIndex()) >= Math.min(index, log.getNextIndex() - 1);
+    }
+
+    /** Notes that the disk is whole again, if it has reached the floor. What a power cut would take away does not count. */
     void checkCaughtUp() throws IOException {
-        if (fence.isReachedBy(division.getInfo().getCurrentTerm(), last())) {
+        if (fence.isReachedBy(division.getInfo().getCurrentTerm(), last())
+                && isSyncedThrough(fence.floor().last().index())) {
+            disk.syncNames(division.getInfo().getCurrentTerm(), false);
             disk.markWhole();
             fence.markCaughtUp();
             LOG.info("Voter {} has caught up to {}", self, fence.floor());

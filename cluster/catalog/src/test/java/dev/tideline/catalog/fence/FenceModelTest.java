@@ -54,6 +54,29 @@ class FenceModelTest {
     }
 
     @Test
+    void powerCutsOnEveryNodeAddNothingToTwoBadDisksThoughThoseAreOfAnotherCatalog() throws Exception {
+        assertHolds("voters", "TORN FOREIGN CHANGES=0");
+        assertHolds("voters", "FOREIGN CHANGES=1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TORN ACKNOWLEDGED_BEFORE_SYNC", "TORN CAUGHT_UP_BEFORE_SYNC", "FOREIGN NO_IDENTITY"})
+    void believingThePageCacheOrAForeignDiskLosesACommit(String variant) throws Exception {
+        assertFails("voters", variant + " CHANGES=0");
+    }
+
+    @Test
+    void aPausedCommitListsNoFileThatHasNoCopy() throws Exception {
+        assertHolds("vouching", "WHOLE");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"NO_WITHDRAWALS", "SERVE_FIRST", "VERSION_AFTER_ASKING"})
+    void withoutAnyOneOfItsRulesItDoes(String variant) throws Exception {
+        assertFails("vouching", variant);
+    }
+
+    @Test
     void reportsFromAllFiveAreEnoughOnlyWithASecondRound() throws Exception {
         assertFails("voters", "CHANGES=0 ROUNDS=1");
         assertHolds("voters", "CHANGES=0 ROUNDS=2");
