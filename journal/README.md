@@ -148,6 +148,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A power cut made every voter discard its log](power-cut-sets-every-log-aside.md): a hole in an unsynced batch passed for damage.
 - [One voter's folder from an earlier cluster destroyed the catalog](folder-of-earlier-cluster-destroys-catalog.md): nothing in Raft named the catalog.
 - [A node of an earlier cluster that still ran stopped the new one](running-node-of-earlier-cluster-stops-the-new-one.md): nor did gossip.
+- [A voter counted as caught up before it had synced](voter-is-caught-up-before-its-sync.md): found by putting torn writes into the model.
+- [A voter that is restored with its memory passes no fence](voter-restored-with-its-memory.md): still open, since nothing can tell.
 - [The last release opened upgraded folders, and read them otherwise](last-release-opens-upgraded-folders.md)
 - [A snapshot overwrote the other side of a fork](snapshot-overwrites-the-other-side-of-a-fork.md): histories were compared after Ratis had replaced the files.
 - [Two nodes down during a change of voters stopped the cluster](two-nodes-down-after-voter-change-stop-cluster.md): a list of four needs three.
@@ -178,6 +180,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Repeated long texts blocked compaction, and a drain](repeated-long-texts-block-compaction-and-drain.md)
 - [Two drains at once could leave four nodes up](two-drains-leave-four-nodes-up.md)
 - [One cut link stopped all deletion](one-cut-link-stops-deletion.md)
+- [A gateway that was paused for five minutes lost its snapshot](paused-gateway-loses-its-snapshot.md)
 - [A node with a read that hung never started](node-with-a-hung-disk-never-starts.md)
 
 ### Load ids and the commands

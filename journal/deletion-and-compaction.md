@@ -34,7 +34,7 @@ These were reasoned about, not built. A gateway pins in its own memory, before i
 current version and asks each gateway for its oldest pin. The least of these is the *horizon*: no query reads from before it, and none
 ever will. A horizon never stops being true, so a change of leader or a late message does no harm. With no garbage, nothing is sent.
 
-One compromise remains. A gateway that does not answer may hold any pin, and one that is dead for good would block deletion for ever. After it has been down
+One compromise remained, which [now holds only when a disk needs the room](paused-gateway-loses-its-snapshot.md). A gateway that does not answer may hold any pin, and one that is dead for good would block deletion for ever. After it has been down
 for 600 of the leader's own half-second beats, it is passed over. Beats are counted, so a pause or a clock jump adds none. If that gateway wakes after all, its
 query may fail with 58000. It cannot be answered wrongly, since files are named by checksum. One long query also holds back deletion for all tables.
 

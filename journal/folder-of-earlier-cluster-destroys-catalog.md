@@ -11,6 +11,6 @@ replaced the logs of the other four. Every table was lost.
 A report from another catalog counts as that of a lost disk, and any other message from one is refused. An empty voter goes by what most whole disks say.
 So the stray never gets a floor. With segments it does not start. With none, it sets its log aside once the others serve, and catches up.
 
-**Test.** `StrayDiskTest.aDiskFromAnEarlierClusterIsOneBadDisk` and `FloorTest`. Two new seeds of `RandomRestartsTest` use such disks.
+**Test.** `StrayDiskTest.aDiskFromAnEarlierClusterIsOneBadDisk` and `FloorTest`. Two new seeds of `RandomRestartsTest` use such disks. So do the drill's `FOREIGN_DISKS` and the model `voters.pml`.
 
 **Cost.** Messages between voters changed. A voter applies its own log before it reports.

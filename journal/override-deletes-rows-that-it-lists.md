@@ -27,18 +27,23 @@ A third review found that emptying those texts copied all the others, so that a 
 
 **Still open: files that earlier builds wrote.** Their rows stay in the kept files, but their table cannot be read, and there is no command to load such a file.
 - *A file that an earlier build tiled has no numbers.* `Salvage` tries each column of whole numbers, dates or times in their place, which works if one rose with every row.
-  Otherwise the order is in no file, and a checksum of 64 bits cannot give back several bits for each row. Listing the merged file in its parts' place was rejected: the catalog
-  has nothing of a part that ignores order but counts and bounds, and other rows can have the same.
+  Otherwise the order is in no file, and a checksum of 64 bits cannot give back several bits for each row.
 - *A part that an earlier build wrote, with NULL texts.* For each column `Salvage` tries an empty text behind them, and another row's. A text that no other row had is gone
   with the merge. A column that had one thing in some stripes and the other in the rest is not tried.
 
 One rare form is open in this build's files too. A merge of tiled segments is written without tiles if a stripe would not fit in memory. If the catalog lists such a file, and it
 was tiled afterwards, the numbers give its rows' order of arrival, which is not the order in which it held them. That would need the bounds of its own parts, which nothing records.
 
+**A second attempt: list the merged file in its parts' place.** A table has no order, so that would do, given a proof that the file holds just their rows. There can be none. Such a file names
+neither its table nor its parts. Suppose that the lost writes had dropped the table, and loaded it again with one value corrected. The counts and bounds are the same, and in some order
+the new rows have the listed checksum too: `RemakeTest.inSomeOrderOtherRowsHaveAllThatTheCatalogKnowsOfAPart` finds one. So that history and a plain merge can leave the same catalog and the same
+files, and a repair that mended the one would give wrong answers after the other. An explicit error is the lesser harm.
+
 **Tests.** `LastCopiesTest.whenTheCatalogGoesBackMergedFilesAreKeptAndTheirPartsMadeAgain`, `SalvageTest` and `RemakeTest`. In the last, the three that end with
 `knownIssue` show what is open, and are reported as skipped while they fail.
 
-**Cost.** After an override, the files of lost writes take room until the operator deletes that folder. While it is there, they are searched whenever a segment lacks
-a copy, and a tiled one is read at least once for each of its parts. The numbers take two to three bytes for each tiled row, which about doubles a tiled table of three narrow columns, and add a section to such a file's directory.
+**Cost.** After an override, the files of lost writes take room until the operator deletes that folder. While it is there, they are searched whenever a segment may have
+no copy, and a tiled one is read at least once for each of its parts. The numbers take two to three bytes for each tiled row, which about doubles a tiled table of three narrow columns, and add a section to such a file's directory.
 
-**The search can be long** (from an independent review's reading, not measured). It tries each start position, and reads a tiled file again for each. On very large tables that may keep a core busy for hours.
+**The search can be long,** since it tries each start position, and reads a tiled file again for each. The loss of any node used to start it, for every segment that was short of a copy. It now leaves to
+repair whatever two nodes that are up still list (`LastCopiesTest.filesThatWereSetAsideAreNotSearchedForWhatRepairCanCopy`). It has a thread of its own, and holds up no query or repair.

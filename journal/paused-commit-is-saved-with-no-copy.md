@@ -19,6 +19,11 @@ An independent review found that the leader also withdrew the word of nodes that
 after the node's own, which left the upgrade unfinished until the node's next start. Such a node has vouched for nothing, so it is now passed over.
 
 **Test.** `PausedCommitterTest`, for commits, merges and moves; and `PausedCommitTest`, which tells the story above on real processes.
+The drill's `PAUSED_COMMITTER` does so under load, and Spin checks the rule in `vouching.pml`.
 
 **Cost.** Every start logs one command, and a node serves only once that is saved: it now waits while the catalog takes no writes. `Upload` and
 `CommitTransaction` each have a new component. A commit that spans any node's restart reads all its files once more.
+
+**That wait breaks no promise.** The catalog takes writes whenever three voters are up and can write, and no limit on its size refuses this command. So the node waits only for an election, or while three
+voters are down or have full disks. That is more than the two that are promised, and [the contract](../docs/contract.md) lets a starting node wait until enough others are up. Nodes that are running go on reading.
+Serving first would bring the bug back, as the model shows with `SERVE_FIRST`.

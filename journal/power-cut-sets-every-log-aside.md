@@ -14,6 +14,6 @@ believed, but the override can use what is left of them. Rot that passes for a t
 Three twins are mended too. A lost renaming left two open files, which Ratis refuses. A snapshot from the leader replaced the log before it was synced.
 And after `kill -9`, entries that were only in the page cache counted as flushed, so a voter now syncs its log as it starts.
 
-**Test.** `PowerCutTest`. `RandomRestartsTest` now tears every log in every round. No test cuts the power while a snapshot is received.
+**Test.** `PowerCutTest`. `RandomRestartsTest` now tears every log in every round, as does the drill's `TORN_WRITES`. Modelling that found [another bug](voter-is-caught-up-before-its-sync.md). No test cuts the power while a snapshot is received.
 
 **Cost.** One sync for each log file at a start.

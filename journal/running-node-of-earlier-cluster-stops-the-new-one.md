@@ -7,11 +7,20 @@ node came back, every node of the new cluster stopped as forked, and needed the 
 
 **Cause.** Raft's messages name their catalog, but gossip and catching up did not. So a version of another catalog passed for a fork of this one.
 
-**Fix.** Both now name it. A node takes no notice of another catalog, unless it hears of that from one of its own voters. So the left-over node stops, and no other.
+**Fix.** Both now name it, and a node takes no notice of another catalog. The left-over node stops once most of its own voters turn out to have one, and tells nobody.
 
-**What it does not cover.** A node that is just starting holds no catalog, and takes the first that it is offered. If that is the stray's, in the moment before the stray
-stops, the nodes still stop as forked. A stray goes on for longer if its cluster had been through an override, or if no node runs at any of its voters' addresses.
+That left three ways in, which are now closed too:
+- *A starting node holds no catalog, and took the first that it was offered.* If that was the stray's, the cluster stopped as forked. An empty copy is now filled only by Raft, or
+  by a node that has just read its catalog from three voters, which a stray cannot. Till then it does not take others' word on who is up or leads.
+- *Answers to reads, and entries that came with them, named no catalog.* They do now.
+- *Nor did proposals.* A stray that had begun a write, such as a `DROP TABLE`, **had it saved in the new cluster**. The leader now turns it away.
 
-**Test.** `StrayDiskTest.aNodeOfAnEarlierClusterThatStillRunsStopsOnlyItself`.
+A node that could not write the marks that tie its folder to itself and to its catalog only warned, and went on. It now does not start.
 
-**Cost.** Two messages have one more field.
+If three of the earlier cluster's voters still run, at other addresses than the first five, that is no stray but a second cluster. A starting node may join either, and its folder's mark
+then keeps it from sweeping the other's segments.
+
+**Tests.** In `StrayDiskTest`: `aNodeOfAnEarlierClusterThatStillRunsStopsOnlyItself`, `aVoterThatStartsBesideSuchANodeDoesNotTakeItsCatalog` and
+`aWriteThatSuchANodeHadBegunIsNotSavedInTheNewCluster`. And `FolderMarksTest`.
+
+**Cost.** The catalog's messages have one more field, and a node's first copy takes one more read. A stray with fewer than three new nodes at its voters' addresses runs on, and answers only `58000`.

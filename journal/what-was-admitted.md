@@ -14,7 +14,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | Without TLS, messages had only TCP's checksum. | [Fixed](flipped-bit-on-a-link-is-saved.md). |
 | Load ids were shared by all users and tables. | [Fixed](user-without-role-swallows-a-load.md), but for ids from before the upgrade. |
 | A write gets `CommandComplete` before its Sync has saved it. | **[Open](write-is-complete-before-its-sync.md)**: `OpenProtocolIssuesTest`. |
-| A virtual machine that is restored with its memory passes no fence. | **Open**, not tested. It has an old disk, and is promised to catch up before it votes, but nothing tells it that it went back. |
+| A virtual machine that is restored with its memory passes no fence. | **[Open](voter-restored-with-its-memory.md)**, and shown to have no fix: `RestoredMemoryTest`. |
 | Three bad disks, or all five voters wiped, are not covered. A fork that loses only the last two seconds may pass unnoticed. | No broken promise. Two bad disks are promised, and a fork takes more. |
 | If two wiped nodes never came back before a stop, the voters give the other seeds only 30 s. | No broken promise. That is a margin for three bad disks. |
 | The override, and a change of voters that is abandoned, are not modelled. | A gap in the evidence, and still there. Tests found that the override [deleted rows](override-deletes-rows-that-it-lists.md), and that entry says what is left of it. |
@@ -50,7 +50,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | The rows of a burst that ran ahead are not sent before that error. | No broken promise. Rows before an error must be true, and need not be all. |
 | A slow holder of a large result, or a slow gateway, slows the query. One simulated seed is ten times slower than it was. A prompt node may be shunned. | No broken promise. These cost only time. |
 | A node whose disk hangs never came up. | [Fixed](node-with-a-hung-disk-never-starts.md) for reads of files. If even listing a folder hangs, it counts as a node that is down. |
-| A gateway that is paused for over five minutes loses its pins, and its query may get 58000. | **Open**, not tested. A pause should cost only time. It happens only if the files were merged or dropped meanwhile, and is never a wrong answer. [More](deletion-and-compaction.md). |
+| A gateway that is paused for over five minutes loses its pins, and its query may get 58000. | [Fixed](paused-gateway-loses-its-snapshot.md), for as long as the disks have room. |
 | After a full stop, one dead voter keeps the cluster down until the override. So does a third that restarts while two are down. | No broken promise. The contract says that a starting node may have to wait. |
 | The soak fails at 5 and 15 minutes, since resident memory still rises, and it imposes no faults. | **Open** as a check that fails, and not run again for this entry. [An hour passed](../docs/operations.md) on an earlier build, so no leak is known. |
 

@@ -1,0 +1,18 @@
+# A gateway that was paused for five minutes lost its snapshot
+
+2027-01-05
+
+**How it showed.** By reading. Files that had been merged or dropped were deleted once a silent gateway had been down for five minutes. If it was only paused, its
+query then got `58000` though every node was up.
+
+**Cause.** A dead gateway must not [block deletion](deletion-and-compaction.md) for ever, and a paused one was taken for dead whether or not the room was needed.
+
+**Fix.** `Pins` works out two horizons: of all gateways, and of those that have been heard from. The sweeper goes by the first. A gateway is left out of it only if it has been
+drained, or if its machine refuses connections, since pins end with their process. Files that only a silent gateway can need are kept, oldest first, up to a quarter of the disk's free space.
+
+Beyond that they go, and such a query may fail: the disks lack room for it. A write that the gateway had not yet committed is still ended after five minutes, with nothing saved,
+since an open upload also holds up drains.
+
+**Test.** `CompactionAndDeletionTest.aGatewayKeepsItsSnapshotHoweverLongItIsPausedUnlessTheDisksNeedTheRoom`.
+
+**Cost.** While a machine is switched off or cut off, and not drained, old files may take up to a fifth of the space that would be free. The answers about pins changed.
