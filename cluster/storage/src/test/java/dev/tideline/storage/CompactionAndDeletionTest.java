@@ -118,7 +118,8 @@ class CompactionAndDeletionTest {
             cluster.catalog.up.remove(4);
 
             // A file that seems to be as large as the disk. When it goes, the gateway has been given up.
-            Path large = files.stream().max(Comparator.comparing(Path::getFileName)).orElseThrow();
+            Path large =
+                    files.stream().max(Comparator.comparing(Path::getFileName)).orElseThrow();
             try (var sparse = new RandomAccessFile(large.toFile(), "rw")) {
                 sparse.setLength(directory.toFile().getTotalSpace() / 2);
             }

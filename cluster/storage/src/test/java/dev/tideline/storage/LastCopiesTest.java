@@ -106,7 +106,10 @@ class LastCopiesTest {
         cluster.awaitSwept();
         Segment segment = cluster.content("t").segments().getFirst();
         List<Integer> holders = segment.replicas();
-        int bystander = NODES.stream().filter(node -> !holders.contains(node)).findFirst().orElseThrow();
+        int bystander = NODES.stream()
+                .filter(node -> !holders.contains(node))
+                .findFirst()
+                .orElseThrow();
         Path file = cluster.files(holders.getFirst()).getFirst();
         Path setAside = Files.createDirectories(cluster.folder(bystander).resolve("set-aside"));
         Files.copy(file, setAside.resolve(file.getFileName()));

@@ -41,7 +41,10 @@ class DrillTest {
     @Test
     @Tag("long")
     void promisesHoldThroughTornWritesForeignDisksAndAPausedCommitter() throws Exception {
-        drill(List.of(FaultKind.TORN_WRITES, FaultKind.FOREIGN_DISKS, FaultKind.PAUSED_COMMITTER), Duration.ZERO, false);
+        drill(
+                List.of(FaultKind.TORN_WRITES, FaultKind.FOREIGN_DISKS, FaultKind.PAUSED_COMMITTER),
+                Duration.ZERO,
+                false);
     }
 
     @Test

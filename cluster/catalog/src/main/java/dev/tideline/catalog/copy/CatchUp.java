@@ -190,7 +190,9 @@ public final class CatchUp implements AutoCloseable {
     private void use(Reply reply) throws ExecutionException, InterruptedException {
         Offer offer = reply.offer();
         boolean useful;
-        if (offer == null || offer.version() <= copy.version() || copy.isStray(reply.node(), offer.deltas().catalog())) {
+        if (offer == null
+                || offer.version() <= copy.version()
+                || copy.isStray(reply.node(), offer.deltas().catalog())) {
             useful = false;
         } else if (!offer.deltas().entries().isEmpty()) {
             useful = copy.apply(offer.deltas());

@@ -101,7 +101,8 @@ public final class Proposals {
      */
     public Fate commit(Entry entry, Duration patience, Consumer<Fate> beforeWaiting) throws InterruptedException {
         boolean far = tree.get().isFar(self);
-        byte[] proposal = PROPOSALS.encode(new Proposal(copy.state().identity(), entry, far ? WANTS_NO_DELTAS : copy.version(), false));
+        byte[] proposal = PROPOSALS.encode(
+                new Proposal(copy.state().identity(), entry, far ? WANTS_NO_DELTAS : copy.version(), false));
         long polls = patience.toMillis() / POLL_MILLIS;
         long treeAnsweredAt = 0;
         BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
@@ -189,7 +190,6 @@ public final class Proposals {
         if (proposal.relayed() || leader < 0 || leader == self) {
             return CompletableFuture.completedFuture(Checksummed.encode(RECEIPTS, Receipt.TURNED_AWAY));
         }
-        return calls.call(
-                leader, PROPOSALS.encode(proposal.asRelayed()), CALL_TIMEOUT);
+        return calls.call(leader, PROPOSALS.encode(proposal.asRelayed()), CALL_TIMEOUT);
     }
 }

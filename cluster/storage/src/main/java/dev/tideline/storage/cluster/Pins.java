@@ -139,9 +139,14 @@ public final class Pins {
         return nodes.stream()
                 .map(node -> ask(node, new Question.OldestPin(tree), tree.patience(node, TIMEOUT))
                         .exceptionallyCompose(_ -> peers.isAbandoned(node)
-                                ? oldestPin(tree, tree.farChildren(node), mayWake(node) ? new Horizons(0, atMost.ofThoseHeard()) : atMost)
+                                ? oldestPin(
+                                        tree,
+                                        tree.farChildren(node),
+                                        mayWake(node) ? new Horizons(0, atMost.ofThoseHeard()) : atMost)
                                 : CompletableFuture.completedFuture(Horizons.NONE)))
-                .reduce(CompletableFuture.completedFuture(atMost), (one, other) -> one.thenCombine(other, Horizons::orEarlier));
+                .reduce(
+                        CompletableFuture.completedFuture(atMost),
+                        (one, other) -> one.thenCombine(other, Horizons::orEarlier));
     }
 
     /** Pins end with their process. And nobody waits for a node that has been sent away. */
@@ -155,7 +160,10 @@ public final class Pins {
                 oldestPin(
                         tree,
                         tree.farChildren(catalog.self()),
-                        Horizons.at(pins.stream().mapToLong(pin -> pin.version).min().orElse(Long.MAX_VALUE)));
+                        Horizons.at(pins.stream()
+                                .mapToLong(pin -> pin.version)
+                                .min()
+                                .orElse(Long.MAX_VALUE)));
             case Question.Relayed(int node, Question asked, long timeoutMillis) ->
                 askDirectly(node, asked, Duration.ofMillis(timeoutMillis));
             case Question.Horizon(long wanted, boolean passOn) -> {

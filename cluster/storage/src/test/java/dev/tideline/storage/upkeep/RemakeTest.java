@@ -170,7 +170,8 @@ class RemakeTest {
         for (int pair = 0; pair < 128; pair++) {
             BitSet swaps = new BitSet();
             swaps.set(pair);
-            long effect = reduce(before ^ write(swapped(corrected, swaps)).listed().checksum(), swaps, effects, causes);
+            long effect =
+                    reduce(before ^ write(swapped(corrected, swaps)).listed().checksum(), swaps, effects, causes);
             if (effect != 0) {
                 effects[Long.numberOfTrailingZeros(effect)] = effect;
                 causes[Long.numberOfTrailingZeros(effect)] = swaps;

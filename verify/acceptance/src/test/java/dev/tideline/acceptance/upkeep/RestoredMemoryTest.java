@@ -8,7 +8,6 @@ import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.catalog.raft.Voter;
 import dev.tideline.catalog.state.Command;
-
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.transport.Address;
@@ -67,7 +66,10 @@ class RestoredMemoryTest {
                 CUT_OFF.forEach(node -> nodes.get(node).transport().ignore(HOLDERS::contains));
                 restoring.complete(null);
 
-                assertThat(nodes.get(RESTORED).read(Duration.ofSeconds(60)).snapshot().tables())
+                assertThat(nodes.get(RESTORED)
+                                .read(Duration.ofSeconds(60))
+                                .snapshot()
+                                .tables())
                         .as("a read after the restoring")
                         .containsKey("acknowledged");
             } finally {
@@ -97,7 +99,8 @@ class RestoredMemoryTest {
         frozen.join();
     }
 
-    private static CatalogSettings withNumber(int number, CatalogSettings settings) throws ReflectiveOperationException {
+    private static CatalogSettings withNumber(int number, CatalogSettings settings)
+            throws ReflectiveOperationException {
         Method remember = Class.forName("dev.tideline.catalog.Joining")
                 .getDeclaredMethod("remember", CatalogSettings.class, int.class);
         remember.setAccessible(true);
@@ -115,7 +118,11 @@ class RestoredMemoryTest {
 
     private void save(String table) {
         var create = new Command.CreateTable(table, List.of(new Column("id", Type.BIGINT, true)), List.of(), 1);
-        while (!nodes.getFirst().read(Duration.ofSeconds(60)).snapshot().tables().containsKey(table)) {
+        while (!nodes.getFirst()
+                .read(Duration.ofSeconds(60))
+                .snapshot()
+                .tables()
+                .containsKey(table)) {
             nodes.getFirst().submit(create);
         }
     }
@@ -123,7 +130,11 @@ class RestoredMemoryTest {
     /** So that what was on its way to those that are cut off has been dropped. */
     private void awaitIdle() throws Exception {
         for (int node : CUT_OFF) {
-            nodes.get(node).transport().loop().schedule(() -> {}, 1, TimeUnit.SECONDS).get();
+            nodes.get(node)
+                    .transport()
+                    .loop()
+                    .schedule(() -> {}, 1, TimeUnit.SECONDS)
+                    .get();
         }
     }
 }

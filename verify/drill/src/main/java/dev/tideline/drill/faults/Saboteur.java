@@ -64,9 +64,22 @@ public final class Saboteur {
             }
             Thread.sleep(CALM);
             FaultKind kind = deck.get(dealt % deck.size());
-            if (!(kind == FaultKind.RESHAPE ? reshape() : recover(kind.name(), impose(kind)))) {
+            if (!deal(kind)) {
                 return;
             }
+        }
+    }
+
+    /** A fault of several steps may find on its way that the cluster does not heal. */
+    private boolean deal(FaultKind kind) throws IOException, InterruptedException {
+        long start = recorder.now();
+        try {
+            return kind == FaultKind.RESHAPE ? reshape() : recover(kind.name(), impose(kind));
+        } catch (IllegalStateException trouble) {
+            long now = recorder.now();
+            recorder.add(new Event.Fault(
+                    kind.name(), cluster.inService(), Demand.STAY_CORRECT, start, now, now, trouble.toString()));
+            return false;
         }
     }
 
