@@ -204,6 +204,9 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`load` could not read Parquet with long rows](load-fails-on-wide-parquet.md): not even `export`'s own.
 
 ### Connections and the protocol
+- [A write was called complete before it was saved](write-is-complete-before-its-sync.md): its reply now waits for the commit.
+- [A portal saw writes that were made after its Bind](portal-sees-writes-after-its-bind.md)
+- [Invalid messages of the extended protocol were accepted](invalid-messages-were-accepted.md)
 - [COPYs that paused in long rows waited for each other](copies-paused-in-long-rows.md): for ever, if one program fed them.
 - [A client for which there was no thread halted the node](no-thread-for-a-client.md): it is now turned away.
 - [A small message from another node could make a node allocate gigabytes](counts-in-messages.md): its counts were believed.
@@ -291,11 +294,9 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 
 ### Admitted, and still open
 - [What we had admitted, and what became of it](what-was-admitted.md): every caveat in the documents, judged against the contract.
-- [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come.
 - [Tables and views that earlier builds defined keep their faults](what-earlier-builds-defined.md)
 - [A LIMIT over a recursion may take other rows than the first, or not end it](limit-over-a-recursion-takes-any-rows.md)
 - [A sorted subquery loses its order in UNION ALL](order-is-lost-in-union-all.md)
-- [A portal sees writes that were made after its Bind](portal-sees-writes-after-its-bind.md)
 - [Large queries through one gateway can still fail each other](queries-side-by-side-get-53200.md)
 - [A query fails if its gateway's own disk does](gateway-needs-its-own-disk.md)
 - [A step that spills stops streaming](a-step-that-spills-stops-streaming.md): though EXPLAIN says that it streams.

@@ -1,10 +1,13 @@
-# A portal sees writes that were made after its Bind (open)
+# A portal saw writes that were made after its Bind
 
 2027-01-05
 
-**How it shows.** In a block, a client binds `SELECT count(*)`, inserts a row, and only then executes the portal. The count includes the new row, and in PostgreSQL it does not.
-Drivers usually send Bind and Execute together, and then nothing can come between.
+**How it showed.** In a block, a client bound `SELECT count(*)`, inserted a row, and only then executed the portal. The count included the new row, and in PostgreSQL it does not.
 
-**Cause.** A portal takes its snapshot at its first Describe or Execute. It still reads one snapshot, but a later one. No fix was tried.
+**Cause.** A portal took its snapshot at its first Describe or Execute.
 
-**Test.** `OpenProtocolIssuesTest.aPortalReadsTheSnapshotOfItsBind`, which is expected to fail.
+**Fix.** A query starts at its Bind.
+
+**Test.** `BlocksAsInPostgresTest.aPortalReadsTheSnapshotOfItsBind`.
+
+**Cost.** A query that is bound and never executed does some work. An error in planning now answers the Bind, as in PostgreSQL.

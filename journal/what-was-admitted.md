@@ -13,7 +13,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | `load` read a file twice if it was named twice. | [Fixed](load-alters-or-drops-values.md). |
 | Without TLS, messages had only TCP's checksum. | [Fixed](flipped-bit-on-a-link-is-saved.md). |
 | Load ids were shared by all users and tables. | [Fixed](user-without-role-swallows-a-load.md), but for ids from before the upgrade. |
-| A write gets `CommandComplete` before its Sync has saved it. | **[Open](write-is-complete-before-its-sync.md)**: `OpenProtocolIssuesTest`. |
+| A write gets `CommandComplete` before its Sync has saved it. | [Fixed](write-is-complete-before-its-sync.md). |
 | A virtual machine that is restored with its memory passes no fence. | **[Open](voter-restored-with-its-memory.md)**, and shown to have no fix: `RestoredMemoryTest`. |
 | Three bad disks, or all five voters wiped, are not covered. A fork that loses only the last two seconds may pass unnoticed. | No broken promise. Two bad disks are promised, and a fork takes more. |
 | If two wiped nodes never came back before a stop, the voters give the other seeds only 30 s. | No broken promise. That is a margin for three bad disks. |
@@ -79,8 +79,8 @@ none of the opposite. Roles had only been read, and attacking them found [two](d
 | `SELECT TRIM()` was an internal error, and an aggregate of the outer query inside a subquery got 42803. | [Fixed](rare-forms-give-wrong-answers.md). They get 42601 and `0A000`. |
 | `RANGE` with an infinite offset gave infinite keys the wrong frame. | [Fixed](infinite-range-offset.md). |
 | Seven valid forms get other states than `0A000`, and an `INSERT` that races a `DROP` gets 42P01. | **[Open](valid-sql-is-called-wrong.md)**: `OpenDifferencesTest`, but for the race. |
-| A portal sees writes made after its Bind. | **[Open](portal-sees-writes-after-its-bind.md)**: `OpenProtocolIssuesTest`. |
-| A second Parse or Bind of a name, extra parameters and format code 2 are accepted. | **[Open](invalid-requests-are-accepted.md)**, with no test. |
+| A portal sees writes made after its Bind. | [Fixed](portal-sees-writes-after-its-bind.md). |
+| A second Parse or Bind of a name, extra parameters and format code 2 are accepted. | [Fixed](invalid-messages-were-accepted.md). That any database name connects breaks no promise. |
 | `(a, b) NOT IN (SELECT ...)` on nullable columns tries all pairs. Once, a small query beside it had no answer for a minute. | Its own slowness breaks no promise. The other query's wait would, if it was more than a busy machine. Not explained, and not tested. |
 | One generated query with nested correlations passed a timeout of a minute. | Whether it was slow or stuck is not known. Not tested. |
 | `RANGE` with `'1 month'` differs at the ends of months. | No broken promise. The review found that Tideline follows the definition of the frame, and PostgreSQL does not. |

@@ -5,6 +5,7 @@ import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SpillSpace;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
@@ -49,6 +50,7 @@ public final class Gateway implements Database {
     private final MemoryBudget memory;
     private final Queries queries;
     private final Writes writes;
+    private final SpillSpace spillSpace;
 
     public Gateway(
             Catalog catalog,
@@ -63,6 +65,12 @@ public final class Gateway implements Database {
         this.memory = memory;
         this.queries = new Queries(engine, system, log, queue);
         this.writes = new Writes(catalog, planner, queries, log);
+        this.spillSpace = engine.spillSpace();
+    }
+
+    @Override
+    public SpillSpace spillSpace() {
+        return spillSpace;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import dev.tideline.columns.SpillSpace;
 import dev.tideline.server.access.Account;
 import java.time.Instant;
 
@@ -14,4 +15,9 @@ public interface Database {
      * @param now what now() gives in it
      */
     Transaction begin(Instant now);
+
+    /** Where replies that cannot be sent yet may wait. */
+    default SpillSpace spillSpace() {
+        return SpillSpace.NONE;
+    }
 }

@@ -88,6 +88,10 @@ final class LoadIdClaim {
         }
     }
 
+    boolean isClaimed() {
+        return claimed != null;
+    }
+
     Saved save() {
         return new Saved(writes, claimed);
     }

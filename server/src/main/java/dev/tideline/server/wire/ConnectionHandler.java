@@ -5,6 +5,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.session.Database;
+import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
 import dev.tideline.sql.Planner.Parameter;
@@ -48,6 +49,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
 
     private final MessageReader in;
     private final MessageWriter out;
+    private final HeldReplies held;
     private final Replies replies;
     private final Session session;
     private final ConnectionMemory memory;
@@ -62,6 +64,10 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
 
     private boolean idle;
     private boolean skippingToSync;
+    private boolean inSimpleQuery;
+
+    /** Since the last ReadyForQuery, writes were committed before the statements that were sent with them had run. */
+    private boolean savedEarly;
 
     ConnectionHandler(
             MessageReader in,
@@ -73,7 +79,8 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         this.memory = memory;
         this.in = in;
         this.out = out;
-        this.replies = new Replies(in, out);
+        this.held = new HeldReplies(out, memory, database.spillSpace());
+        this.replies = new Replies(in, out, held);
         this.session = new Session(database, account, replies, startup);
     }
 
@@ -121,21 +128,25 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
                 session.interruption().forgetCancel();
                 idle = false;
             }
-            if (message.type() == 'S') {
-                skippingToSync = false;
-                attempt(message);
-                sendReady();
-            } else if (!skippingToSync) {
-                boolean succeeded = attempt(message);
-                if (message.type() == 'Q') {
-                    sendReady();
-                } else {
-                    skippingToSync = !succeeded;
-                }
-            }
+            answer(message);
             if (idle && !session.hasUnsavedChanges()) {
                 turnstile.leave(this);
             }
+        }
+    }
+
+    private void answer(WireMessage message) throws IOException {
+        inSimpleQuery = message.type() == 'Q';
+        if (skippingToSync && message.type() != 'S') {
+            return;
+        }
+        skippingToSync = !attempt(() -> handle(message));
+        if (inSimpleQuery || message.type() == 'S') {
+            skippingToSync = false;
+            sendReady();
+        } else if (held.areAskedFor() && !skippingToSync && !in.hasBytesReady()) {
+            // While more is there to read, the client has not stopped to wait, and its transaction can stay whole.
+            skippingToSync = !attempt(this::saveAndFlush);
         }
     }
 
@@ -167,13 +178,14 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     public void close() {
         closePortals(_ -> true);
         session.close();
+        held.close();
         memory.releaseIf(_ -> true);
     }
 
-    private boolean attempt(WireMessage message) throws IOException {
+    private boolean attempt(Interruption.Work work) throws IOException {
         SqlException error;
         try {
-            session.interruption().run(() -> handle(message));
+            session.interruption().run(work);
             return true;
         } catch (SqlException e) {
             error = e;
@@ -193,6 +205,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         }
         session.statementFailed(error.state());
         closePortals(Portal::hasExpired);
+        withdrawWrites();
         // The rows before the error are still in the buffer, so they reach the client first.
         ErrorResponse.write(out, "ERROR", error, current.positionOf(error)).flush();
         return false;
@@ -207,7 +220,10 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             case 'E' -> execute(opened(message.string()), message.int32(), this::syncIsNext, false);
             case 'C' -> forget(message.character(), message.string());
             case 'S' -> endImplicitBlock();
-            case 'H' -> replies.flush();
+            case 'H' -> {
+                held.askFor();
+                replies.flush();
+            }
             case 'd', 'c', 'f' -> {
                 // The rest of a COPY that has already failed.
             }
@@ -258,6 +274,9 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             types.add(WireType.ofOid(message.int32()));
         }
         checkRoom(statements);
+        if (!name.equals(UNNAMED) && statements.containsKey(name)) {
+            throw new SqlException(SqlState.DUPLICATE_STATEMENT, "prepared statement \"" + name + "\" already exists");
+        }
         current = parts.isEmpty() ? Excerpt.NONE : parts.getFirst();
         Prepared prepared = new Prepared(current, types);
         memory.charge(new Held(Kind.STATEMENT, name), 2L * message.length() + 256);
@@ -268,6 +287,9 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     private void bind(WireMessage message) {
         String name = message.string();
         Prepared prepared = prepared(message.string());
+        if (!name.equals(UNNAMED) && (portals.containsKey(name) || session.hasCursor(name))) {
+            throw new SqlException(SqlState.DUPLICATE_CURSOR, "portal \"" + name + "\" already exists");
+        }
         // Decoded, the shortest value takes far more than its four bytes.
         memory.charge(
                 new Held(Kind.PORTAL, name),
@@ -276,12 +298,18 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
                         + 16L * Math.min(message.length(), 1 << 18));
         FormatCodes formats = FormatCodes.read(message);
         boolean[] binary = formats.forEach(message.int16());
+        prepared.checkParameterCount(binary.length);
         List<Parameter> parameters = new ArrayList<>();
         for (int i = 0; i < binary.length; i++) {
             parameters.add(ParameterDecoder.decode(prepared.typeOf(i, binary[i], session), binary[i], message.value()));
         }
         checkRoom(portals);
-        replace(name, new Portal(prepared, parameters, FormatCodes.read(message), session.scope()));
+        Portal portal = new Portal(prepared, parameters, FormatCodes.read(message), session.scope());
+        replace(name, portal);
+        if (portal.request().statement() instanceof Statement.Query) {
+            // As in PostgreSQL, a query reads the snapshot of its Bind.
+            opened(name);
+        }
         out.begin('2').end();
     }
 
@@ -326,13 +354,23 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             if (statement instanceof Statement.Savepoint(String name)) {
                 memory.charge(new Held(Kind.SESSION, UNNAMED), session.heldBytes() + 2L * name.length());
             }
+            if (portal.request().copiesIn() && needsEarlierCopyComplete()) {
+                saveAndFlush();
+            }
+            long writesBefore = session.writes();
             String tag = session.execute(portal.request(), isLast);
+            followUp(statement);
             if (statement instanceof Statement.Declare || session.hasUnsavedChanges()) {
                 // If it does not fit, the block fails, and it goes with the rollback that must follow.
                 memory.charge(new Held(Kind.SESSION, UNNAMED), session.heldBytes());
             }
-            followUp(statement);
-            complete(tag, endsQuery || session.status() == Session.Status.IDLE && isLast.getAsBoolean());
+            boolean outsideBlock = session.status() == Session.Status.IDLE;
+            boolean ends = endsQuery || outsideBlock && isLast.getAsBoolean();
+            if (outsideBlock && !ends && session.writes() > writesBefore) {
+                held.hold(tag, inSimpleQuery);
+            } else {
+                complete(tag, ends);
+            }
         }
         session.interruption().stopClock();
     }
@@ -348,6 +386,33 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         if (session.status() == Session.Status.IDLE) {
             closePortals(_ -> true);
             session.endImplicitBlock();
+            held.confirm();
+            savedEarly = false;
+        }
+    }
+
+    /** For a client that goes no further until it hears that its writes are complete. They must be saved by then. */
+    private void saveAndFlush() {
+        session.saveSoFar();
+        savedEarly = true;
+        held.confirm();
+    }
+
+    /**
+     * psql fails a COPY that asks for its data before the one before it is complete. Under a load id it is left to do
+     * so, which saves nothing, since the id could cover only the first.
+     */
+    private boolean needsEarlierCopyComplete() {
+        return held.holdsCopy() && session.settings().applicationName().equals("psql") && !session.writesUnderLoadId();
+    }
+
+    private void withdrawWrites() {
+        held.withdraw();
+        if (savedEarly) {
+            savedEarly = false;
+            replies.warn(
+                    SqlState.NO_ACTIVE_TRANSACTION,
+                    "The writes that were reported complete stay saved. To have all or none, begin a block.");
         }
     }
 
@@ -372,10 +437,19 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         };
     }
 
-    /** What a command means for the statements and portals, which only the protocol knows about. */
+    /** What a command means for the statements, portals and held replies, which only the protocol knows about. */
     private void followUp(Statement statement) {
         switch (statement) {
-            case Statement.Commit _, Statement.Rollback _, Statement.RollbackTo _ -> closePortals(Portal::hasExpired);
+            case Statement.Begin _ -> held.confirm();
+            case Statement.Commit _ -> {
+                closePortals(Portal::hasExpired);
+                held.confirm();
+            }
+            case Statement.Rollback _ -> {
+                closePortals(Portal::hasExpired);
+                withdrawWrites();
+            }
+            case Statement.RollbackTo _ -> closePortals(Portal::hasExpired);
             case Statement.Deallocate(Optional<String> name) ->
                 name.ifPresentOrElse(statements::remove, statements::clear);
             case Statement.DiscardAll _ -> statements.clear();
@@ -407,6 +481,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         out.begin('Z').int8(status).end();
         replies.flush();
         memory.releaseIf(holder -> !isKept((Held) holder));
+        savedEarly = false;
         current = Excerpt.NONE;
         idle = true;
     }

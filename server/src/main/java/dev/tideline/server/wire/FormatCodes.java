@@ -11,7 +11,11 @@ record FormatCodes(boolean[] binary) {
     static FormatCodes read(WireMessage message) {
         boolean[] binary = new boolean[message.int16()];
         for (int i = 0; i < binary.length; i++) {
-            binary[i] = message.int16() != 0;
+            int code = message.int16();
+            if (code != 0 && code != 1) {
+                throw new SqlException(SqlState.INVALID_PARAMETER, "unsupported format code: " + code);
+            }
+            binary[i] = code == 1;
         }
         return new FormatCodes(binary);
     }

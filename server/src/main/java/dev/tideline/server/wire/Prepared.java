@@ -10,6 +10,8 @@ import dev.tideline.server.session.Signature;
 import dev.tideline.sql.Planner.Parameter;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
+import dev.tideline.sql.syntax.Lexer;
+import dev.tideline.sql.syntax.Token;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +35,7 @@ final class Prepared {
 
     private List<WireType> inferredTypes;
     private List<Heading> result;
+    private int highestParameter = -1;
 
     Prepared(Excerpt source, List<WireType> declaredTypes) {
         this.source = source;
@@ -67,6 +70,16 @@ final class Prepared {
         return new Description(inferredTypes, shape.columns());
     }
 
+    /** A value that nothing uses is a mistake in the client, which may have meant it for another place. */
+    void checkParameterCount(int given) {
+        if (given > declaredTypes.size() && given > highestParameter()) {
+            throw new SqlException(
+                    SqlState.PROTOCOL_VIOLATION,
+                    "bind message supplies %d parameters, but the prepared statement requires %d"
+                            .formatted(given, Math.max(declaredTypes.size(), highestParameter())));
+        }
+    }
+
     /** Text may leave its type open, but bytes mean nothing without the type that Describe gives. */
     WireType typeOf(int parameter, boolean binary, Session session) {
         if (!binary || declared(parameter) != WireType.UNKNOWN) {
@@ -94,6 +107,17 @@ final class Prepared {
             throw new SqlException(SqlState.NOT_SUPPORTED, RESULT_CHANGED);
         }
         result = now;
+    }
+
+    private int highestParameter() {
+        if (highestParameter < 0) {
+            highestParameter = Lexer.tokens(source.text()).stream()
+                    .filter(token -> token.kind() == Token.Kind.PARAMETER)
+                    .mapToInt(token -> (int) Double.parseDouble(token.text()))
+                    .max()
+                    .orElse(0);
+        }
+        return highestParameter;
     }
 
     private WireType declared(int parameter) {

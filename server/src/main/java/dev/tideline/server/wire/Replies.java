@@ -21,13 +21,15 @@ import java.util.function.Consumer;
 final class Replies implements Client {
     private final MessageReader in;
     private final MessageWriter out;
+    private final HeldReplies held;
     private boolean rowsAreWaiting;
     private volatile Rows sending;
     private final AtomicLong batchesSent = new AtomicLong();
 
-    Replies(MessageReader in, MessageWriter out) {
+    Replies(MessageReader in, MessageWriter out, HeldReplies held) {
         this.in = in;
         this.out = out;
+        this.held = held;
     }
 
     void describe(List<Column> columns, FormatCodes formats) {
@@ -100,13 +102,13 @@ final class Replies implements Client {
 
     @Override
     public void progress(String sentence) {
-        notice("NOTICE", PROGRESS, sentence);
+        held.overtake(() -> notice("NOTICE", PROGRESS, sentence));
         flush();
     }
 
     @Override
     public void bounds(BoundsReport report) {
-        notice("NOTICE", BOUNDS, report.json());
+        held.overtake(() -> notice("NOTICE", BOUNDS, report.json()));
         flush();
     }
 
@@ -122,8 +124,7 @@ final class Replies implements Client {
 
     @Override
     public InputStream copyIn(int columns, boolean binary, Interruption interruption) {
-        announceCopy('G', columns, binary);
-        out.flush();
+        held.sendAheadOfTags(() -> announceCopy('G', columns, binary));
         return new CopyStream(in, interruption);
     }
 

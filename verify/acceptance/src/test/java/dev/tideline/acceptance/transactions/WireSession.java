@@ -71,8 +71,7 @@ public final class WireSession implements AutoCloseable {
 
     /** Opens a named portal, and takes its first row. */
     public String openPortal(String name, String sql) throws IOException {
-        send('P', "\0" + sql + "\0\0\0");
-        send('B', name + "\0\0\0\0\0\0\0\0");
+        bind(name, sql);
         return fetchOne(name);
     }
 
@@ -121,20 +120,26 @@ public final class WireSession implements AutoCloseable {
         hangUp();
     }
 
-    private void execute(String sql) {
+    /** Like {@link #send}, for a Parse and a Bind. */
+    void bind(String portal, String sql) {
         send('P', "\0" + sql + "\0\0\0");
-        send('B', "\0\0\0\0\0\0\0\0");
+        send('B', portal + "\0\0\0\0\0\0\0\0");
+    }
+
+    void execute(String sql) {
+        bind("", sql);
         send('E', "\0\0\0\0\0");
     }
 
-    private void send(char type, String body) {
+    /** The message leaves when something is next read. */
+    void send(char type, String body) {
         byte[] bytes = body.getBytes(UTF_8);
         unsent.writeBytes(
                 ByteBuffer.allocate(5).put((byte) type).putInt(4 + bytes.length).array());
         unsent.writeBytes(bytes);
     }
 
-    private String readUntil(char last) throws IOException {
+    String readUntil(char last) throws IOException {
         unsent.writeTo(socket.getOutputStream());
         unsent.reset();
         List<String> heard = new ArrayList<>();
