@@ -3,6 +3,7 @@ package dev.tideline.server;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
+import dev.tideline.catalog.state.BareIds;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.User.Role;
 import dev.tideline.columns.Heap;
@@ -127,6 +128,7 @@ public final class Node {
             folder.markAsOwn();
             // Writers choose among the nodes that are up, so both are known before this one is.
             catalog.recordStart();
+            BareIds.ending(catalog.local()).ifPresent(catalog::submit);
             catalog.nameRack(options.rack());
             catalog.recordHeap(Runtime.getRuntime().maxMemory());
             folder.watch(storage::findMissingFiles, () -> Runtime.getRuntime().halt(1));

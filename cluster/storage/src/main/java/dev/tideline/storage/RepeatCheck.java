@@ -4,9 +4,11 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.LoadScope;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -19,14 +21,17 @@ final class RepeatCheck {
     private static final int MOST_TARGETS = 20_000;
 
     /** A moment to roll back to. */
-    record Mark(String loadId, long user, int targets, PSet<String> dropped) {
-        static final Mark START = new Mark(null, 0, 0, HashTreePSet.empty());
+    record Mark(String loadId, long user, LoadIdChain chain, int targets, PSet<String> dropped) {
+        static final Mark START = new Mark(null, 0, null, 0, HashTreePSet.empty());
     }
 
     /** Noted from the first statement on, since the id may be set after the last. */
     private final SequencedSet<String> targets = new LinkedHashSet<>();
 
-    private final Set<String> saved = new HashSet<>();
+    private final Map<String, LoadIdChain.Saved> saved = new HashMap<>();
+
+    /** The targets that do not show the transaction to be a repeat, but that a repeat may have. */
+    private final Set<String> perhapsSaved = new HashSet<>();
 
     /** The tables whose last statement so far is a DROP. */
     private PSet<String> dropped = Mark.START.dropped();
@@ -37,6 +42,13 @@ final class RepeatCheck {
     private String loadId;
     private long user;
     private long bytes;
+    private LoadWording wording = LoadWording.UNKNOWN;
+
+    /** Null until the id is first looked up. */
+    private LoadIdChain chain;
+
+    /** The state in which a target was last found to be saved. */
+    private CatalogState savedIn;
 
     /** How many of the first targets have been looked up. */
     private int checked;
@@ -44,7 +56,12 @@ final class RepeatCheck {
     void setLoadId(String loadId, long user) {
         this.loadId = loadId;
         this.user = user;
+        chain = null;
         checked = 0;
+    }
+
+    void setWording(LoadWording wording) {
+        this.wording = wording;
     }
 
     boolean hasLoadId() {
@@ -64,14 +81,23 @@ final class RepeatCheck {
         if (loadId == null || targets.isEmpty()) {
             return false;
         }
+        checkCount();
+        if (chain == null || !isRepeat()) {
+            chain = LoadIdChain.of(loadId, user, wording, committed);
+        }
         // If the same transaction has committed elsewhere since the last look, its first target shows it.
         if (!isRepeat()
-                && !scope(List.of(targets.getFirst())).savedIn(committed).isEmpty()) {
+                && !chain.saved(List.of(targets.getFirst()), wording, committed).isEmpty()) {
             checked = 0;
         }
         List<String> newest =
                 targets.reversed().stream().limit(targets.size() - checked).toList();
-        saved.addAll(scope(newest).savedIn(committed));
+        for (LoadIdChain.Saved found : chain.saved(newest, wording, committed)) {
+            saved.put(found.target(), found);
+            savedIn = committed;
+        }
+        newest.forEach(perhapsSaved::remove);
+        perhapsSaved.addAll(chain.perhapsSaved(newest, committed));
         for (String target : newest) {
             Optional<String> table = LoadScope.written(target).or(() -> LoadScope.dropped(target));
             if (table.isPresent() && committed.table(table.get()).isEmpty()) {
@@ -88,12 +114,34 @@ final class RepeatCheck {
         return !saved.isEmpty();
     }
 
+    /** For a statement that could only fail as a first attempt. Returns whether it may be a repeat, which it then is. */
+    boolean takeForRepeat(String target) {
+        if (perhapsSaved.contains(target)) {
+            saved.putIfAbsent(target, new LoadIdChain.Saved(target, null));
+        }
+        return isRepeat();
+    }
+
+    /** For an id that was set after the last write. */
+    void lookUpIfNew(CatalogState committed) {
+        if (chain == null) {
+            isRepeat(committed);
+        }
+    }
+
     /** Such a transaction can neither be saved nor be acknowledged. */
     boolean isRepeatInPart() {
-        return isRepeat() && !targets.stream().allMatch(this::isDone);
+        return isRepeat() && (isDoubtfulRepeat() || !targets.stream().allMatch(this::isDone));
     }
 
     void refuseRepeatInPart() {
+        if (isRepeat() && isDoubtfulRepeat()) {
+            throw new SqlException(
+                    SqlState.WRONG_STATE,
+                    wording.claim() == LoadWording.Claim.GUESSED
+                            ? "Nothing was saved: tideline.load_id is kept for a block that failed, and these tables were written under it before. SET it again if this is that block, and RESET it if not."
+                            : "Nothing was saved: this load id went to a block that began alike, and had other data. If these are new rows, send them under another id.");
+        }
         if (isRepeatInPart()) {
             String left = targets.stream()
                     .filter(target -> !isDone(target))
@@ -106,9 +154,17 @@ final class RepeatCheck {
         }
     }
 
-    /** For the commit. Null if there is no id. */
-    String encoded() {
-        return loadId == null ? null : scope(List.copyOf(targets)).encode();
+    /** For the commit. Empty if there is no id. */
+    Optional<LoadScope> scope() {
+        checkCount();
+        List<String> kept = targets.stream()
+                .filter(target -> LoadScope.written(target)
+                        .filter(table -> !dropped.contains(table))
+                        .isPresent())
+                .toList();
+        // The repeat of a write to one table alone may as well be told that the table is gone.
+        return Optional.ofNullable(chain)
+                .map(ids -> ids.toCommit(List.copyOf(targets), wording).naming(targets.size() > 1 ? kept : List.of()));
     }
 
     long bytes() {
@@ -116,20 +172,30 @@ final class RepeatCheck {
     }
 
     Mark mark() {
-        return new Mark(loadId, user, targets.size(), dropped);
+        return new Mark(loadId, user, chain, targets.size(), dropped);
     }
 
     void rollBackTo(Mark mark) {
         while (targets.size() > mark.targets()) {
             bytes -= bytesOf(targets.getLast());
             absent.remove(targets.getLast());
+            perhapsSaved.remove(targets.getLast());
             saved.remove(targets.removeLast());
         }
         dropped = mark.dropped();
         if (mark.loadId() == null) {
             saved.clear();
+            perhapsSaved.clear();
+            savedIn = null;
         }
         setLoadId(mark.loadId(), mark.user());
+        chain = mark.chain();
+    }
+
+    /** Whether it may be another transaction than the one that was saved, though its tables are the same. */
+    private boolean isDoubtfulRepeat() {
+        return wording.claim() == LoadWording.Claim.GUESSED
+                || !saved.values().stream().allMatch(found -> found.isBy(wording, savedIn));
     }
 
     /**
@@ -138,17 +204,16 @@ final class RepeatCheck {
      */
     private boolean isDone(String target) {
         return LoadScope.written(target)
-                .map(table -> dropped.contains(table) || saved.contains(target) && !absent.contains(target))
-                .orElseGet(() -> saved.contains(target) || absent.contains(target));
+                .map(table -> dropped.contains(table) || perhapsSaved.contains(target) || saved.containsKey(target) && !absent.contains(target))
+                .orElseGet(() -> saved.containsKey(target) || absent.contains(target));
     }
 
-    private LoadScope scope(List<String> some) {
-        if (targets.size() > MOST_TARGETS) {
+    private void checkCount() {
+        if (loadId != null && targets.size() > MOST_TARGETS) {
             throw new SqlException(
                     SqlState.RESOURCE_LIMIT,
                     "Under a load id, a transaction may change at most %,d things.".formatted(MOST_TARGETS));
         }
-        return new LoadScope(loadId, user, some);
     }
 
     private static long bytesOf(String target) {

@@ -28,7 +28,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
@@ -68,6 +70,7 @@ public final class WriteSet implements AutoCloseable {
     private long definitionBytes;
     private final RepeatCheck load = new RepeatCheck();
     private Preview preview;
+    private BooleanSupplier doubt = () -> true;
 
     WriteSet(Catalog catalog, Staging staging, LoadMemory memory, Path scratch) {
         this.catalog = catalog;
@@ -79,6 +82,10 @@ public final class WriteSet implements AutoCloseable {
     /** At most one of this user's transactions ever writes to a table under a load id. */
     public void setLoadId(String loadId, long user) {
         load.setLoadId(loadId, user);
+    }
+
+    public void setWording(LoadWording wording) {
+        load.setWording(wording);
     }
 
     /** Notes what a statement is about to change, as {@link LoadScope} names it. Call before {@link #isRepeat}. */
@@ -93,6 +100,19 @@ public final class WriteSet implements AutoCloseable {
     /** Whether the load id is known to have committed, so that there is nothing to do. */
     public boolean isRepeat(CatalogState committed) {
         return load.isRepeat(committed);
+    }
+
+    /**
+     * For a statement that could only fail as a first attempt, since its table is missing or is there already: whether it
+     * may be a repeat instead. Call after {@link #isRepeat}.
+     */
+    public boolean takeForRepeat(String table) {
+        return load.takeForRepeat(LoadScope.table(table));
+    }
+
+    /** After 40003: what finds out whether anything is saved under the load id, or may yet be. It asks the catalog. */
+    public BooleanSupplier doubt() {
+        return doubt;
     }
 
     /** Adds to what the catalog will ask of the transaction's user when it commits. */
@@ -209,6 +229,7 @@ public final class WriteSet implements AutoCloseable {
      */
     public Outcome commit() {
         try {
+            load.lookUpIfNew(catalog.local());
             load.refuseRepeatInPart();
             if (load.isRepeat() || steps.isEmpty()) {
                 return new Outcome.Saved(catalog.local().version(), 0, load.isRepeat());
@@ -282,7 +303,18 @@ public final class WriteSet implements AutoCloseable {
             // Until every node is upgraded, a commit cannot say that it has asked again.
             restoreLostCopies(Set.of(), node -> !upload.withdrawals().containsKey(node));
         }
-        return new Command.CommitTransaction(staging.upload(), List.copyOf(steps), load.encoded(), vouchedAt);
+        Optional<LoadScope> scope = load.scope();
+        scope.ifPresent(sent -> doubt = doubt(catalog, staging.upload(), sent));
+        return new Command.CommitTransaction(
+                staging.upload(), List.copyOf(steps), scope.map(LoadScope::encode).orElse(null), vouchedAt);
+    }
+
+    /** Once its upload has ended, a commit that is still on its way will be refused. */
+    private static BooleanSupplier doubt(Catalog catalog, long upload, LoadScope scope) {
+        return () -> upload == 0
+                || !(catalog.local().hasEnded(upload)
+                        || catalog.submit(new Command.AbortUpload(upload)) instanceof Outcome.Saved)
+                || !scope.savedIn(catalog.read()).isEmpty();
     }
 
     /** A transaction can be open for hours, and nothing repairs a segment before it is committed. */

@@ -9,6 +9,7 @@ import dev.tideline.server.session.Signature;
 import dev.tideline.server.session.Transaction;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statement.AboutUsers;
+import dev.tideline.storage.LoadWording;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -64,6 +65,16 @@ final class AccessControl implements Transaction {
     }
 
     @Override
+    public void setWording(LoadWording wording) {
+transaction.setWording(wording);
+}
+
+@Override
+public BooleanSupplier doubt() {
+return transaction.doubt();
+}
+
+@Override
     public boolean hasUnsavedChanges() {
         return transaction.hasUnsavedChanges();
     }

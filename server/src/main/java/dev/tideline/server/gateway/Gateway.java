@@ -29,6 +29,7 @@ import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
+import dev.tideline.storage.LoadWording;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -137,6 +138,16 @@ public final class Gateway implements Database {
         }
 
         @Override
+        public void setWording(LoadWording wording) {
+changes.setWording(wording);
+}
+
+@Override
+public BooleanSupplier doubt() {
+return changes.doubt();
+}
+
+@Override
         public boolean hasUnsavedChanges() {
             return !changes.isEmpty();
         }

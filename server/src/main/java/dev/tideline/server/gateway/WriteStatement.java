@@ -2,8 +2,10 @@ package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.session.Database.Caller;
@@ -31,6 +33,22 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
     /** Whether the transaction's load id has been committed already, so that the statement has nothing to do. */
     boolean isRepeat() {
         return view.changes().hasLoadId() && view.changes().isRepeat(view.committed());
+    }
+
+    /** Likewise, for one that adds rows. The table may have been dropped since the first attempt. */
+    boolean repeatsRowsFor(String table) {
+        return isRepeat()
+                || view.changes().hasLoadId()
+                        && view.table(table).isEmpty()
+                        && view.changes().takeForRepeat(table);
+    }
+
+    /** Likewise, for one that creates a table. The first attempt may have left it empty. */
+    boolean repeatsCreationOf(String table) {
+        return isRepeat()
+                || view.changes().hasLoadId()
+                        && view.table(table).isPresent()
+                        && view.changes().takeForRepeat(table);
     }
 
     void define(Command command) {
@@ -64,6 +82,14 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
         }
         // From here on it stops only while it waits, and only until the commit may be in the log.
         caller.interruption().check();
-        return changes.commit().orThrow().repeat() ? 0 : added;
+        Outcome outcome = changes.commit();
+        String name = table.table().name();
+        if (outcome instanceof Outcome.Refused(SqlState state, String _)
+                && state == SqlState.UNDEFINED_TABLE
+                && catalog.local().table(name).isPresent()) {
+            // Had it run later, it would have found the new table.
+            throw WriteSet.conflict("\"" + name + "\" was dropped and made again");
+        }
+        return outcome.orThrow().repeat() ? 0 : added;
     }
 }

@@ -119,7 +119,7 @@ final class Writes {
                 }
                 yield new NodeChanges(catalog, write::submit).run(alter);
             }
-            case Statement.Insert insert -> "INSERT 0 " + (write.isRepeat() ? 0 : insert(insert, request, write));
+            case Statement.Insert insert -> "INSERT 0 " + (write.repeatsRowsFor(insert.table()) ? 0 : insert(insert, request, write));
             case Statement.CopyFrom copy -> "COPY " + copyText(copy, write);
             case Statement.CopyBatches(String name) -> "COPY " + copyBatches(name, write);
             default -> throw SqlException.notSupported("This statement");
@@ -178,6 +178,9 @@ final class Writes {
     }
 
     private String createTable(Statement.CreateTable create, WriteStatement write) {
+        if (!create.ifNotExists() && write.repeatsCreationOf(create.name())) {
+            return "CREATE TABLE";
+        }
         try {
             write.define(definition(create.name(), create.columns(), create.partitionKey(), create.partitions()));
         } catch (SqlException e) {
@@ -190,7 +193,7 @@ final class Writes {
 
     private String createTableAs(Statement.CreateTableAs create, Request request, WriteStatement write)
             throws IOException {
-        if (write.isRepeat()) {
+        if (create.ifNotExists() ? write.isRepeat() : write.repeatsCreationOf(create.name())) {
             return "SELECT 0";
         }
         StatementSnapshot view = write.view();
@@ -243,7 +246,7 @@ final class Writes {
 
     private long copyText(Statement.CopyFrom copy, WriteStatement write) throws IOException {
         write.view().takeUnhurried();
-        if (write.isRepeat()) {
+        if (write.repeatsRowsFor(copy.table())) {
             return skipData(copy.table(), false, write);
         }
         TableSnapshot target = target(copy.table(), write.view().state());
@@ -260,7 +263,7 @@ final class Writes {
 
     private long copyBatches(String name, WriteStatement write) throws IOException {
         write.view().takeUnhurried();
-        if (write.isRepeat()) {
+        if (write.repeatsRowsFor(name)) {
             return skipData(name, true, write);
         }
         TableSnapshot target = target(name, write.view().state());

@@ -2,10 +2,14 @@ package dev.tideline.server.session;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.storage.LoadWording.Claim;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.pcollections.ConsPStack;
 import org.pcollections.HashTreePSet;
 import org.pcollections.PSet;
+import org.pcollections.PStack;
 
 /**
  * Which transaction a session's load id belongs to. Any other under it would be dropped as a repeat, or make the first
@@ -32,11 +36,17 @@ final class LoadId {
     /** Those to which a write under this id may have been saved. */
     private PSet<String> tablesInDoubt = HashTreePSet.empty();
 
+    /** For each of those writes, what asks the catalog whether it is saved or may yet be. */
+    private PStack<BooleanSupplier> doubts = ConsPStack.empty();
+
     /** Until there is an owner: the wording of a write that failed before it had its values, or else zero. */
     private long awaitedWording;
 
-    /** Until there is an owner: whether a block failed before its first write. */
+    /** Whether a block failed before its first write. */
     private boolean awaitsBlock;
+
+    /** A digest of that block's last query, or else zero. */
+    private long awaitedQuery;
 
     LoadId(String text) {
         this.text = text;
@@ -47,6 +57,7 @@ final class LoadId {
         LoadId next = new LoadId(newText);
         if (newText.equals(text)) {
             next.tablesInDoubt = tablesInDoubt;
+            next.doubts = doubts;
         }
         return next;
     }
@@ -67,6 +78,18 @@ final class LoadId {
             return owner.first() == writes.first();
         }
         return awaitedWording != 0 ? awaitedWording == writes.firstWording() : inBlock || !awaitsBlock;
+    }
+
+    boolean awaitsQuery(long digest) {
+        return awaitsBlock && awaitedQuery == digest;
+    }
+
+    /** A block that does not run the failed query again may be its correction, or may have nothing to do with it. */
+    Claim claim(boolean ranAwaitedQuery) {
+        if (!awaitsBlock || awaitedWording != 0 || ranAwaitedQuery) {
+            return Claim.SURE;
+        }
+        return owner == null ? Claim.GUESSED : Claim.GUESSED_AGAIN;
     }
 
     /**
@@ -90,6 +113,10 @@ final class LoadId {
 
     /** Refuses rows that would go to this table without the id, if they may be the owner's again in other words. */
     void requireUnrelated(String table) {
+        if (tablesInDoubt.contains(table) && doubts.stream().noneMatch(BooleanSupplier::getAsBoolean)) {
+            tablesInDoubt = HashTreePSet.empty();
+            doubts = ConsPStack.empty();
+        }
         if (tablesInDoubt.contains(table)) {
             throw new SqlException(
                     SqlState.WRONG_STATE,
@@ -99,7 +126,7 @@ final class LoadId {
     }
 
     /** Returns whether the id now waits for these writes. */
-    boolean failed(WriteDigest writes, boolean whole, SqlState why) {
+    boolean failed(WriteDigest writes, boolean whole, SqlState why, BooleanSupplier doubt) {
         if (!PASSING.contains(why)) {
             return false;
         }
@@ -109,6 +136,7 @@ final class LoadId {
         ownerIsWhole |= whole;
         if (why == SqlState.OUTCOME_UNKNOWN) {
             tablesInDoubt = tablesInDoubt.plusAll(writes.tables());
+            doubts = doubts.plus(doubt);
         }
         return true;
     }
@@ -117,11 +145,13 @@ final class LoadId {
      * The transaction failed before any write could claim the id, so less is known of what to wait for.
      *
      * @param wording of the write that it was preparing, or zero
+     * @param query a digest of the last that it ran, or zero
      */
-    void failedEarly(long wording, boolean inBlock, SqlState why) {
+    void failedEarly(long wording, long query, boolean inBlock, SqlState why) {
         if (PASSING.contains(why) && !text.isEmpty() && !isWaiting()) {
             awaitedWording = wording;
             awaitsBlock = inBlock;
+            awaitedQuery = query;
         }
     }
 }

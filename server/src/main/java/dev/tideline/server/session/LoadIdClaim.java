@@ -3,6 +3,7 @@ package dev.tideline.server.session;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.session.Database.Caller;
+import dev.tideline.storage.LoadWording;
 import java.util.function.BooleanSupplier;
 
 /** One transaction's use of its session's load id. */
@@ -22,6 +23,12 @@ final class LoadIdClaim {
     /** The wording of a first write that failed while it was being described, or else zero. */
     private long unprepared;
 
+    /** A digest of the last query that the block ran before its first write, or else zero. */
+    private long lastQuery;
+
+    /** Whether it has run the query in which the block that the id waits for failed. */
+    private boolean ranAwaitedQuery;
+
     /** @param inBlock whether a BEGIN is in force */
     LoadIdClaim(Transaction transaction, Caller caller, BooleanSupplier inBlock) {
         this.settings = caller.settings();
@@ -34,6 +41,15 @@ final class LoadIdClaim {
     void describingFailed(Request request) {
         if (request.addsRows() && writes.statements() == 0) {
             unprepared = WriteDigest.wording(request);
+        } else {
+            beforeQuery(request);
+        }
+    }
+
+    void beforeQuery(Request request) {
+        if (writes.statements() == 0 && !settings.loadId().text().isEmpty() && inBlock.getAsBoolean()) {
+            lastQuery = WriteDigest.NONE.plus(request).first();
+            ranAwaitedQuery |= settings.loadId().awaitsQuery(lastQuery);
         }
     }
 
@@ -80,8 +96,8 @@ final class LoadIdClaim {
     /** Call once the settings are rolled back. An id that was set inside the transaction is kept for its repeat too. */
     void failed(SqlState why) {
         if (claimed == null) {
-            settings.loadId().failedEarly(unprepared, inBlock.getAsBoolean(), why);
-        } else if (claimed.failed(writes, whole, why)
+            settings.loadId().failedEarly(unprepared, lastQuery, inBlock.getAsBoolean(), why);
+        } else if (claimed.failed(writes, whole, why, transaction.doubt())
                 // The block's repeat will SET LOCAL again, but nothing else would bring back the session's own id.
                 && !(claimedIsLocal && settings.loadId().isWaiting())) {
             settings.keep(claimed);
@@ -110,6 +126,9 @@ final class LoadIdClaim {
                 claimedIsLocal = settings.loadIdIsLocal();
                 transaction.setLoadId(id.text(), caller.account().id());
             }
+        }
+        if (claimed != null) {
+            transaction.setWording(new LoadWording(writes.first(), writes.all(), claimed.claim(ranAwaitedQuery)));
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.tideline.server.session;
 
 import dev.tideline.server.session.Database.Caller;
+import dev.tideline.storage.LoadWording;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
 
@@ -22,6 +23,14 @@ public interface Transaction extends AutoCloseable {
 
     /** If the user has written the same tables under this id, or does first, this transaction saves nothing. */
     void setLoadId(String loadId, long user);
+
+    /** Of the writes so far, once it has a load id. */
+    default void setWording(LoadWording wording) {}
+
+    /** After 40003: what finds out whether anything is saved under the load id, or may yet be. It outlasts the transaction. */
+    default BooleanSupplier doubt() {
+        return () -> true;
+    }
 
     boolean hasUnsavedChanges();
 

@@ -97,6 +97,7 @@ final class TransactionBlock {
 
     Rows read(Request request) {
         hasQueried = true;
+        claim.beforeQuery(request);
         return transaction.read(request, caller);
     }
 

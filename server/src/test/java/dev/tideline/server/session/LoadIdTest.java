@@ -32,6 +32,7 @@ class LoadIdTest implements Client {
     private String data;
     private SqlState failure;
     private boolean cutShort;
+    private boolean commitIsLost;
 
     @Test
     void aWriteInDoubtKeepsItsIdWhileOthersPass() throws IOException {
@@ -209,6 +210,17 @@ class LoadIdTest implements Client {
     }
 
     @Test
+    void aWriteInDoubtThatProvesUnsavedHoldsUpNoOther() throws IOException {
+        commitIsLost = true;
+        fails(SqlState.OUTCOME_UNKNOWN, "COPY first 'x'", "a");
+        commitIsLost = false;
+        send("COPY first 'X'", "b");
+        send("COPY first 'x'", "a");
+        assertThat(saved).containsExactly("b", "a");
+        assertThat(committedIds).containsExactly("one");
+    }
+
+    @Test
     void aWriteStaysInDoubtWhenItsIdIsSetAgainAndTheRepeatFails() throws IOException {
         fails(SqlState.OUTCOME_UNKNOWN, "COPY first 'x'", "a");
         run("SET tideline.load_id = 'one'");
@@ -307,7 +319,7 @@ class LoadIdTest implements Client {
         @Override
         public void commit(Caller caller) {
             if (hasUnsavedChanges()
-                    && (failure == null || failure == SqlState.OUTCOME_UNKNOWN)
+                    && (failure == null || failure == SqlState.OUTCOME_UNKNOWN && !commitIsLost)
                     && (loadId == null || committedIds.add(loadId))) {
                 saved.addAll(written);
             }
@@ -320,6 +332,11 @@ class LoadIdTest implements Client {
         @Override
         public void setLoadId(String loadId, long user) {
             this.loadId = loadId;
+        }
+
+        @Override
+        public BooleanSupplier doubt() {
+            return () -> committedIds.contains(loadId);
         }
 
         @Override

@@ -6,8 +6,10 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +24,9 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest) {
 
     /** Those of a key's first word that stand for its user. */
     private static final long USER_BITS = -1L << 40;
+
+    /** The first word of the key whose second is the version after which no id was saved bare. */
+    private static final long END_OF_BARE_IDS = 0x6261_7265_2069_6473L;
 
     /** Two words for each id. It is forgotten whole, when its last id is old enough. */
     record Pack(long[] digests, long lastMillis) {
@@ -66,6 +71,26 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest) {
     boolean contains(String id) {
         long[] digest = digest(id);
         return newest.get(id) != null || packs.stream().anyMatch(pack -> pack.contains(digest));
+    }
+
+    boolean isEmpty() {
+        return packs.isEmpty() && newest.values().isEmpty();
+    }
+
+    static String endOfBareIds(long version) {
+        return "\0" + new UUID(END_OF_BARE_IDS, version);
+    }
+
+    /** Nodes that start together may each note one, and each is true. */
+    OptionalLong endOfBareIds() {
+        LongStream packed = packs.stream()
+                .filter(pack -> pack.count(END_OF_BARE_IDS, END_OF_BARE_IDS) > 0)
+                .mapToLong(pack -> pack.digests()[2 * pack.countBelow(END_OF_BARE_IDS, Long.MIN_VALUE) + 1]);
+        LongStream loose = Stream.ofNullable(newest.values().ceilingKey(endOfBareIds(0)))
+                .map(LoadIds::digest)
+                .filter(digest -> digest[0] == END_OF_BARE_IDS)
+                .mapToLong(digest -> digest[1]);
+        return LongStream.concat(packed, loose).min();
     }
 
     /** The id must be new, and the clock must not fall. */

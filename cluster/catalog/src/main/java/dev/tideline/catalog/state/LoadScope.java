@@ -1,9 +1,12 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.table.TableSnapshot;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A load id, with the user who gave it and the things that its transaction writes. The catalog remembers one key for
@@ -13,11 +16,19 @@ import java.util.Optional;
  * mistaken for a bare id in an older log, and it needs no later revision: it works while some nodes are still down.
  *
  * @param targets {@link #table tables}, or any other words that say what a statement changes
+ * @param notes words that are remembered with the id, and that only gateways look at
+ * @param current false in the commits of a build that knew no notes, and for which a bare id covered everything
  */
-public record LoadScope(String id, long user, List<String> targets) {
+public record LoadScope(String id, long user, List<String> targets, List<String> notes, boolean current) {
+    private static final String CURRENT = "+";
+    private static final String NOTE = "\1";
     private static final String SEPARATOR = "\0";
     private static final String TABLE = "table ";
     private static final String DROP = "drop table ";
+
+    public LoadScope(String id, long user, List<String> targets) {
+        this(id, user, targets, List.of(), true);
+    }
 
     /** The target of a statement that creates this table, or adds rows to it. */
     public static String table(String name) {
@@ -41,24 +52,64 @@ public record LoadScope(String id, long user, List<String> targets) {
     /** A bare id has no targets. */
     static LoadScope decode(String loadId) {
         List<String> parts = List.of(loadId.split(SEPARATOR, -1));
-        return parts.size() < 3 || !isNumber(parts.get(1))
-                ? new LoadScope(loadId, 0, List.of())
-                : new LoadScope(parts.get(0), Long.parseLong(parts.get(1)), parts.subList(2, parts.size()));
+        boolean current = parts.size() > 1 && parts.get(1).startsWith(CURRENT);
+        if (parts.size() < 3 || !isNumber(parts.get(1).substring(current ? CURRENT.length() : 0))) {
+            return new LoadScope(loadId, 0, List.of(), List.of(), false);
+        }
+        List<String> targets = new ArrayList<>();
+        List<String> notes = new ArrayList<>();
+        for (String part : parts.subList(2, parts.size())) {
+            if (current && part.startsWith(NOTE)) {
+                notes.add(part.substring(NOTE.length()));
+            } else {
+                targets.add(part);
+            }
+        }
+        return new LoadScope(parts.get(0), Long.parseLong(parts.get(1)), targets, notes, current);
     }
 
     public String encode() {
-        return id + SEPARATOR + user + SEPARATOR + String.join(SEPARATOR, targets);
+        return id + SEPARATOR + (current ? CURRENT : "") + user + SEPARATOR + String.join(SEPARATOR, things());
     }
 
-    /** The targets that have been written under this id. One that was saved bare has no known owner, and covers all. */
+    /** The targets that have been written under this id. One that was saved bare covers all that it may have written. */
     public List<String> savedIn(CatalogState state) {
-        if (state.hasLoad(id)) {
+        if (!current && state.hasLoad(id)) {
             return targets;
         }
+        boolean bare = mayBeBare(state);
         LoadIds own = state.loads.under(user, id);
         return targets.stream()
-                .filter(target -> own.contains(key(target, state.tables)))
+                .filter(target -> own.contains(key(target, state.tables))
+                        || bare
+                                && tableOf(target, state)
+                                        .map(table -> isOld(table, state) && table.segmentCount() > 0)
+                                        .orElse(true))
                 .toList();
+    }
+
+    /**
+     * The tables that may have been written under this id, though they hold no row of it: those that have been dropped
+     * since, and the empty ones under a bare id.
+     */
+    public List<String> perhapsSavedIn(CatalogState state) {
+        boolean bare = mayBeBare(state);
+        return targets.stream()
+                .filter(target -> written(target).isPresent())
+                .filter(target -> tableOf(target, state)
+                        .map(table -> bare && isOld(table, state) && table.segmentCount() == 0)
+                        .orElseGet(() -> hasNote(target, state)))
+                .toList();
+    }
+
+    public boolean hasNote(String note, CatalogState state) {
+        return state.loads.contains(key(NOTE + note, state.tables));
+    }
+
+    /** A table's key cannot be found once the table is dropped. So its target is noted too, for {@link #perhapsSavedIn}. */
+    public LoadScope naming(List<String> tableTargets) {
+        return new LoadScope(
+                id, user, targets, Stream.concat(notes.stream(), tableTargets.stream()).toList(), current);
     }
 
     /** Why a transaction that is a repeat only in part is refused. */
@@ -73,11 +124,27 @@ public record LoadScope(String id, long user, List<String> targets) {
         }
         LoadIds own = loads.under(user, id);
         LoadIds grown = loads;
-        for (String target : new LinkedHashSet<>(targets)) {
+        for (String target : new LinkedHashSet<>(things())) {
             String key = key(target, after);
             grown = own.contains(key) ? grown : grown.plus(key, clockMillis);
         }
         return grown;
+    }
+
+    private List<String> things() {
+        return Stream.concat(targets.stream(), notes.stream().map(NOTE::concat)).toList();
+    }
+
+    private boolean mayBeBare(CatalogState state) {
+        return state.hasLoad(id) && BareIds.mayKnow(user, state);
+    }
+
+    private static Optional<TableSnapshot> tableOf(String target, CatalogState state) {
+        return written(target).flatMap(state::table);
+    }
+
+    private static boolean isOld(TableSnapshot table, CatalogState state) {
+        return BareIds.mayKnow(table.table().id(), state);
     }
 
     private static boolean isNumber(String text) {

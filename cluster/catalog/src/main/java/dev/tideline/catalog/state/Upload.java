@@ -38,6 +38,11 @@ public record Upload(long id, int owner, @Since(2) Map<Integer, Long> withdrawal
         return 1L << 62 | segmentId(upload, sequence);
     }
 
+    /** The version that made the table or user of this id, or that began the upload under which it was made. */
+    static long birthOf(long object) {
+        return object >>> 62 == 0 ? object : of(object & ~(1L << 62));
+    }
+
     /** The upload that made a segment. */
     public static long of(long segmentId) {
         return segmentId >>> SEQUENCE_BITS;

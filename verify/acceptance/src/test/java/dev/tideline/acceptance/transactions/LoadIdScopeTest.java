@@ -2,11 +2,7 @@ package dev.tideline.acceptance.transactions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
-import dev.tideline.catalog.state.CatalogState;
-import dev.tideline.catalog.state.Command;
-import dev.tideline.catalog.state.LoadScope;
 import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -18,6 +14,8 @@ import org.junit.jupiter.api.Test;
 
 /** A load id belongs to its user and to the tables that it wrote. */
 class LoadIdScopeTest extends SharedCluster {
+    private static final String SLOW = "SELECT count(*) FROM generate_series(1, 1000000000000) g (x) WHERE x % 7 = 8";
+
     private final String set = "SET tideline.load_id = '" + UUID.randomUUID() + "'; ";
     private WireSession first;
     private WireSession second;
@@ -128,26 +126,77 @@ class LoadIdScopeTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "load-id-goes-to-unrelated-write", failsWith = "the block's own row")
-    void aBlockThatFailedBeforeItsFirstWriteKeepsItsIdFromOtherBlocks() throws IOException, SQLException {
-        String slow = "SELECT count(*) FROM generate_series(1, 1000000000000) g (x) WHERE x % 7 = 8";
-        first.query(set);
-        assertThat(first.query("BEGIN; SET LOCAL statement_timeout = '100ms'")).doesNotContain("error");
-        assertThat(first.query(slow)).isEqualTo("error 57014, E");
-        first.query("ROLLBACK; BEGIN; INSERT INTO id_a VALUES (1); COMMIT");
-        first.query(set + "BEGIN; INSERT INTO id_a VALUES (2); COMMIT");
-        assertThat(rows()).as("the block's own row").containsExactly("1", "2");
+    void aRepeatSucceedsThoughOneOfItsTablesHasBeenDropped() throws IOException, SQLException {
+        String a = "INSERT INTO id_a VALUES (1); ";
+        String b = "INSERT INTO id_b VALUES (2); ";
+        first.query(set + "BEGIN; " + a + b + "COMMIT; DROP TABLE id_b");
+        for (String writes : List.of(a + b, b + a)) {
+            assertThat(second.query(set + "BEGIN; " + writes + "COMMIT")).endsWith("INSERT 0 0, INSERT 0 0, COMMIT, I");
+        }
+        assertThat(second.query(set + "BEGIN; " + a + "INSERT INTO id_never VALUES (3); COMMIT"))
+                .endsWith("error 55000, I");
+        assertThat(CLUSTER.query(3, "SELECT x FROM id_a")).containsExactly("1");
     }
 
     @Test
-    @KnownIssue(name = "user-without-role-swallows-a-load", failsWith = "another user's write")
-    void anIdFromBeforeTheUpgradeCoversNoOtherUsersWrite() {
-        CatalogState state = CatalogState.EMPTY
-                .apply(new Command.CommitTransaction(0, List.of(), "old"), 0)
-                .state();
-        assertThat(new LoadScope("old", 7, List.of(LoadScope.table("t"))).savedIn(state))
-                .as("another user's write")
-                .isEmpty();
+    void aBlockThatFailedBeforeItsFirstWriteKeepsItsIdFromOtherBlocks() throws IOException, SQLException {
+        for (int other : new int[] {1, 3}) {
+            failBeforeWriting(first);
+            assertThat(first.query(block(other))).endsWith("INSERT 0 1, COMMIT, I");
+        }
+        assertThat(second.query(set + block(2))).endsWith("INSERT 0 1, COMMIT, I");
+        assertThat(first.query(set + block(9))).endsWith("INSERT 0 0, COMMIT, I");
+        assertThat(rows()).containsExactly("1", "2", "3");
+    }
+
+    @Test
+    void aCorrectedBlockThatTookTheIdIsSavedOnce() throws IOException, SQLException {
+        failBeforeWriting(first);
+        first.query("BEGIN; SELECT 1");
+        first.copy("id_a", "1\n");
+        first.query("COMMIT");
+        for (String data : List.of("1\n", "2\n")) {
+            second.query(set + "BEGIN");
+            second.copy("id_a", data);
+            assertThat(second.query("COMMIT")).isEqualTo(data.equals("1\n") ? "COMMIT, I" : "error 55000, I");
+        }
+        assertThat(rows()).containsExactly("1");
+    }
+
+    @Test
+    void anotherBlockIsNotTakenForTheRepeatOfOneThatIsSavedAndFailedEarly() throws IOException, SQLException {
+        second.query(set + block(1));
+        failBeforeWriting(first);
+        assertThat(first.query(block(2))).endsWith("error 55000, I");
+        first.query("BEGIN");
+        first.bind("", SLOW);
+        first.batch();
+        assertThat(first.query("INSERT INTO id_a VALUES (1); COMMIT")).isEqualTo("INSERT 0 0, COMMIT, I");
+        assertThat(rows()).containsExactly("1");
+    }
+
+    @Test
+    void aLoneWriteWhoseTableIsMadeAgainIsToldToRepeat() throws IOException, SQLException {
+        first.post('Q', "COPY id_a FROM STDIN\0");
+        first.readUntil('G');
+        second.query("BEGIN; DROP TABLE id_a; CREATE TABLE id_a (x INTEGER); COMMIT");
+        first.send('d', "1\n");
+        first.send('c', "");
+        assertThat(first.awaitReady()).isEqualTo("error 40001, I");
+        assertThat(rows()).isEmpty();
+    }
+
+    private void failBeforeWriting(WireSession session) throws IOException {
+        session.query(set);
+        session.query("BEGIN");
+        session.bind("slow", SLOW);
+        session.batch("SET LOCAL statement_timeout = '100ms'");
+        assertThat(session.fetchOne("slow")).isEqualTo("error 57014, E");
+        session.query("ROLLBACK");
+    }
+
+    private static String block(int value) {
+        return "BEGIN; INSERT INTO id_a VALUES (" + value + "); COMMIT";
     }
 
     private static String staged(String staging, String table) {

@@ -55,6 +55,7 @@ class OldFolderTest {
                 cluster.execute(2, "SET tideline.load_id = '" + loadId + "'", "INSERT INTO ticks VALUES (-1)");
             }
             assertTicks(cluster, 3);
+            assertOldIdsCoverNothingNew(cluster);
 
             // Each log now has entries of both formats. An empty disk is sent them, and an old one replays them.
             cluster.kill(3, 4);
@@ -147,6 +148,24 @@ class OldFolderTest {
                 .doesNotContain(age + "_left");
         assertThat(cluster.query(2, "SELECT running_queries FROM system.limits WHERE user_name = '" + age + "_user'"))
                 .containsExactly("2");
+    }
+
+    private static void assertOldIdsCoverNothingNew(TestCluster cluster) throws SQLException {
+        cluster.execute(
+                0,
+                "CREATE TABLE fresh (n INTEGER)",
+                "INSERT INTO fresh VALUES (0)",
+                "CREATE USER newcomer PASSWORD 'p' IN ROLE writer");
+        try (Connection newcomer = Connections.open("postgresql://newcomer:p@127.0.0.1:%d/tideline"
+                .formatted(cluster.local().sqlPort(2)))) {
+            for (String loadId : List.of("tick-1", "late", "tick-1", "late")) {
+                String set = "SET tideline.load_id = '" + loadId + "'";
+                cluster.execute(1, set, "INSERT INTO fresh VALUES (1)");
+                newcomer.createStatement().execute(set + "; INSERT INTO late_copy VALUES (-1, 'new')");
+            }
+        }
+        assertThat(cluster.query(3, "SELECT sum(n) FROM fresh UNION ALL SELECT count(*) FROM late_copy WHERE id < 0"))
+                .containsExactly("2", "2");
     }
 
     /** The old rows, and the one whose load id was new. */

@@ -1,0 +1,77 @@
+package dev.tideline.storage;
+
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.LoadScope;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The ids that stand for one that a client gave. A block that took it {@linkplain LoadWording.Claim#GUESSED by a guess}
+ * may not be the one that it was meant for, so it holds it only against its own repeats. Any other transaction moves on to
+ * an id that is derived from it.
+ *
+ * @param ids the client's first. All but the last were guessed by others, and the last is the one to commit under.
+ */
+record LoadIdChain(List<String> ids, long user) {
+    /** The catalog keeps these notes for a week, so their words are fixed. */
+    private static final String GUESSED = "guessed";
+
+    private static final String DERIVED = "derived";
+    private static final String BEGAN = "began ";
+    private static final String WAS = "was ";
+    private static final String GUESSED_TARGET = "guessed ";
+
+    static LoadIdChain of(String id, long user, LoadWording wording, CatalogState state) {
+        List<String> ids = new ArrayList<>(List.of(id));
+        while (true) {
+            LoadScope last = new LoadScope(ids.getLast(), user, List.of());
+            LoadScope next = new LoadScope(id + "\2" + ids.size(), user, List.of());
+            boolean isAnothers = last.hasNote(GUESSED, state) && !last.hasNote(BEGAN + wording.first(), state);
+            // The guess is forgotten before what followed it.
+            if (!isAnothers && !next.hasNote(DERIVED, state)) {
+                return new LoadIdChain(ids, user);
+            }
+            ids.add(next.id());
+        }
+    }
+
+    /** The targets that are saved, other than by a guess that began with another write. */
+    List<Saved> saved(List<String> targets, LoadWording wording, CatalogState state) {
+        List<Saved> saved = new ArrayList<>();
+        for (String id : ids) {
+            LoadScope scope = new LoadScope(id, user, targets);
+            for (String target : scope.savedIn(state)) {
+                if (!scope.hasNote(GUESSED_TARGET + target, state)) {
+                    saved.add(new Saved(target, null));
+                } else if (scope.hasNote(BEGAN + wording.first(), state)) {
+                    saved.add(new Saved(target, scope));
+                }
+            }
+        }
+        return saved;
+    }
+
+    /** @param guess under which it was saved by a guess that began alike, or else null */
+    record Saved(String target, LoadScope guess) {
+        /** Beginning alike is not enough, since a COPY's data or a later write may differ. */
+        boolean isBy(LoadWording wording, CatalogState state) {
+            return guess == null || guess.hasNote(WAS + wording.all(), state);
+        }
+    }
+
+    List<String> perhapsSaved(List<String> targets, CatalogState state) {
+        return new LoadScope(ids.getLast(), user, targets).perhapsSavedIn(state);
+    }
+
+    LoadScope toCommit(List<String> targets, LoadWording wording) {
+        List<String> notes = new ArrayList<>();
+        if (ids.size() > 1) {
+            notes.add(DERIVED);
+        }
+        if (wording.claim() != LoadWording.Claim.SURE) {
+            notes.addAll(List.of(GUESSED, BEGAN + wording.first(), WAS + wording.all()));
+            targets.forEach(target -> notes.add(GUESSED_TARGET + target));
+        }
+        return new LoadScope(ids.getLast(), user, targets, notes, true);
+    }
+}

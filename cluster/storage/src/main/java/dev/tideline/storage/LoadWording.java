@@ -1,0 +1,19 @@
+package dev.tideline.storage;
+
+/**
+ * How a transaction under a load id was written, and how surely the id was meant for it.
+ *
+ * @param first a digest of its first write
+ * @param all a digest of all its writes so far
+ */
+public record LoadWording(long first, long all, Claim claim) {
+    static final LoadWording UNKNOWN = new LoadWording(0, 0, Claim.SURE);
+
+    public enum Claim {
+        SURE,
+        /** The id was waiting for a block that failed before it wrote, and this may be that block or another. */
+        GUESSED,
+        /** It repeats a transaction whose claim was guessed, and which failed. */
+        GUESSED_AGAIN
+    }
+}
