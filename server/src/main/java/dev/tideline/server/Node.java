@@ -19,6 +19,7 @@ import dev.tideline.server.access.Protection;
 import dev.tideline.server.console.ClusterOverview;
 import dev.tideline.server.console.Console;
 import dev.tideline.server.gateway.Gateway;
+import dev.tideline.server.gateway.StaleViews;
 import dev.tideline.server.gateway.WarmUp;
 import dev.tideline.server.http.HttpPort;
 import dev.tideline.server.queue.QueryQueue;
@@ -144,6 +145,7 @@ public final class Node {
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
         readiness.watch(catalog);
         listener.serve(database);
+        Thread.ofPlatform().name("stale-views").daemon().start(() -> StaleViews.renew(database, catalog));
         shutdownHooks.accept(new Thread(() -> stop(listener, catalog), "stop"));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());
         return catalog;

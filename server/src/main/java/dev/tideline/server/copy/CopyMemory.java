@@ -5,6 +5,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.server.access.FairShares;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * The memory in which a node's COPYs turn bytes into batches. A COPY waits for its turn, with its data left on the
@@ -23,6 +24,9 @@ public final class CopyMemory {
     /** For the long rows in which COPYs have paused. It is apart, so that they can never keep one another from a turn. */
     private final FairShares pausedRows;
 
+    /** Rows that are far larger than a turn allows for: one at a time for each user, and two in all. */
+    private final FairShares hugeRows = new FairShares(2, SHARE);
+
     private final List<Grant> waiting = new ArrayList<>();
 
     public CopyMemory(long capacityBytes) {
@@ -36,12 +40,13 @@ public final class CopyMemory {
         return new Grant(user, check);
     }
 
-    /** What one COPY holds. It never waits while it has a turn, so COPYs cannot deadlock. */
+    /** What one COPY holds. With a turn it waits only to read a huge row, and with that for nothing, so COPYs cannot deadlock. */
     public final class Grant implements AutoCloseable {
         private final long user;
         private final Runnable check;
         private long heldBytes;
         private long pausedBytes;
+        private boolean hasHugeRow;
 
         private Grant(long user, Runnable check) {
             this.user = user;
@@ -62,9 +67,17 @@ public final class CopyMemory {
             }
         }
 
+        /** Call during a turn. It lasts as long as that. */
+        void awaitHugeRow() {
+            if (!hasHugeRow) {
+                waitUntil(this, () -> hugeRows.tryTake(user, 1));
+                hasHugeRow = true;
+            }
+        }
+
         /** Gives up its turn, unless there is no room for the bytes that it must keep meanwhile. */
         void pause(long keptBytes) {
-            if (heldBytes > 0 && (keptBytes == 0 || pausedRows.tryTake(user, keptBytes))) {
+            if (heldBytes > 0 && !hasHugeRow && (keptBytes == 0 || pausedRows.tryTake(user, keptBytes))) {
                 close();
                 pausedBytes = keptBytes;
             }
@@ -73,6 +86,8 @@ public final class CopyMemory {
         /** It may wait for more afterwards. */
         @Override
         public void close() {
+            hugeRows.giveBack(user, hasHugeRow ? 1 : 0);
+            hasHugeRow = false;
             giveBack(user, heldBytes);
             heldBytes = 0;
             endPause();
@@ -87,16 +102,22 @@ public final class CopyMemory {
     private synchronized void take(Grant grant, long bytes) {
         waiting.add(grant);
         try {
-            while (!isFirstOfItsUser(grant) || !shares.tryTake(grant.user, bytes)) {
+            waitUntil(grant, () -> isFirstOfItsUser(grant) && shares.tryTake(grant.user, bytes));
+        } finally {
+            waiting.remove(grant);
+            notifyAll();
+        }
+    }
+
+    private synchronized void waitUntil(Grant grant, BooleanSupplier isGranted) {
+        try {
+            while (!isGranted.getAsBoolean()) {
                 grant.check.run();
                 wait(LOOK_MILLIS);
             }
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();
             throw new SqlException(SqlState.CANCELLED, "The COPY was cancelled. Nothing was saved.");
-        } finally {
-            waiting.remove(grant);
-            notifyAll();
         }
     }
 

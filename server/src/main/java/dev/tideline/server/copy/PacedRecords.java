@@ -28,7 +28,7 @@ public final class PacedRecords {
         this.format = format;
         this.grant = grant;
         this.out = out;
-        this.records = new RecordReader(new Paced(data), format);
+        this.records = new RecordReader(new Paced(data), format, grant::awaitHugeRow);
         this.batches = new RecordBatches(records, mapping, source);
     }
 

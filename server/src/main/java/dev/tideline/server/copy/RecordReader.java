@@ -15,13 +15,18 @@ import java.util.Arrays;
  */
 public final class RecordReader {
     private static final int END = -1;
-    private static final int MAX_RECORD_BYTES = 16 << 20;
+
+    /** A little more than the longest line that is ever sent to a client. */
+    private static final int MAX_RECORD_BYTES = 66 << 20;
+
+    private static final int HUGE_RECORD_BYTES = 16 << 20;
     private static final int USUAL_RECORD_BYTES = 128 << 10;
     private static final int MAX_FIELDS = 1 << 14;
     private static final byte[] END_MARKER = {'\\', '.'};
 
     private final InputStream in;
     private final CopyFormat format;
+    private final Runnable beforeHugeRecord;
     private final byte[] nullText;
     private final boolean[] special = new boolean[256];
     private final byte[] input = new byte[1 << 16];
@@ -41,6 +46,12 @@ public final class RecordReader {
     private String lineEnd;
 
     public RecordReader(InputStream in, CopyFormat format) {
+        this(in, format, () -> {});
+    }
+
+    /** @param beforeHugeRecord runs before a record gets more than 16 MB, and may wait until there is room */
+    RecordReader(InputStream in, CopyFormat format, Runnable beforeHugeRecord) {
+        this.beforeHugeRecord = beforeHugeRecord;
         this.in = in;
         this.format = format;
         this.nullText = format.nullText().getBytes(StandardCharsets.UTF_8);
@@ -223,9 +234,14 @@ public final class RecordReader {
     private void makeRoom(int more) {
         if (size + more > bytes.length) {
             if (size + more > MAX_RECORD_BYTES) {
-                throw new SqlException(SqlState.RESOURCE_LIMIT, "a record is longer than 16 MB");
+                throw new SqlException(SqlState.RESOURCE_LIMIT, "a record is longer than 66 MB");
             }
-            bytes = Headroom.copyOf(bytes, Math.clamp(2L * bytes.length, size + more, MAX_RECORD_BYTES));
+            boolean isHuge = size + more > HUGE_RECORD_BYTES;
+            if (isHuge) {
+                beforeHugeRecord.run();
+            }
+            int most = isHuge ? MAX_RECORD_BYTES : HUGE_RECORD_BYTES;
+            bytes = Headroom.copyOf(bytes, Math.clamp(2L * bytes.length, size + more, most));
         }
     }
 

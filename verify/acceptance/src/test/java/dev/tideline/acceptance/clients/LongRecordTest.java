@@ -2,27 +2,30 @@ package dev.tideline.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.acceptance.KnownIssue;
-import dev.tideline.server.copy.RecordReader;
-import dev.tideline.server.copy.RecordWriter;
-import dev.tideline.sql.Statement.CopyFormat;
-import java.io.ByteArrayInputStream;
+import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.SharedCluster;
+import dev.tideline.acceptance.transactions.WireSession;
 import java.io.IOException;
-import java.util.Arrays;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
-class LongRecordTest {
-    private static final CopyFormat CSV = new CopyFormat(true, false, ',', "", '"', '"');
-
+class LongRecordTest extends SharedCluster {
     @Test
-    @KnownIssue(name = "csv-with-a-huge-value-cannot-be-loaded", failsWith = "a record is longer than 16 MB")
-    void whatIsExportedAsCsvCanBeReadBack() throws IOException {
-        byte[] value = new byte[17 << 20];
-        Arrays.fill(value, (byte) 'a');
-        byte[] line = new RecordWriter(CSV).line(new byte[][] {value});
-
-        RecordReader records = new RecordReader(new ByteArrayInputStream(line), CSV);
-        assertThat(records.next()).isTrue();
-        assertThat(records.end(0)).isEqualTo(value.length);
+    void aLineOfMoreThan16MegabytesIsLoaded(@TempDir Path folder) throws IOException, SQLException {
+        String value = "a".repeat(17 << 20);
+        CLUSTER.execute(0, "CREATE TABLE long_lines (n INTEGER, line TEXT)");
+        try (WireSession session = new WireSession(CLUSTER.url(0))) {
+            assertThat(session.copy("long_lines", "1\t" + value + "\n2\tshort\n3\t" + value + "b\n"))
+                    .isEqualTo("COPY 3, I");
+        }
+        Path file = Files.writeString(folder.resolve("long.csv"), "4,\"" + value + ",c\"\n");
+        Finished load = Finished.tideline("load", "--url", CLUSTER.url(1), "long_lines", file.toString());
+        assertThat(load.exitCode()).as(load.errors()).isZero();
+        assertThat(CLUSTER.query(2, "SELECT length(line) - %d, right(line, 2) FROM long_lines WHERE n <> 2 ORDER BY n".formatted(value.length())))
+                .containsExactly("0|aa", "1|ab", "2|,c");
+        CLUSTER.execute(0, "DROP TABLE long_lines");
     }
 }

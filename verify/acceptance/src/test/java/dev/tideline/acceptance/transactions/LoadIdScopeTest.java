@@ -2,7 +2,12 @@ package dev.tideline.acceptance.transactions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
+import dev.tideline.catalog.state.BareIds;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.LoadScope;
 import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -184,6 +189,19 @@ class LoadIdScopeTest extends SharedCluster {
         first.send('c', "");
         assertThat(first.awaitReady()).isEqualTo("error 40001, I");
         assertThat(rows()).isEmpty();
+    }
+
+    @Test
+    @KnownIssue(name = "user-without-role-swallows-a-load", failsWith = "another user's write")
+    void anIdFromBeforeTheUpgradeCoversNoWriteOfAnotherUserOfThatTime() {
+        CatalogState state = CatalogState.EMPTY
+                .apply(new Command.CommitTransaction(0, List.of(), "old"), 0)
+                .state();
+        state = state.apply(BareIds.ending(state).orElseThrow(), 0).state();
+        List<String> view = List.of("view v");
+        assertThat(new LoadScope("old", 0, view).savedIn(state))
+                .as("another user's write")
+                .isNotEqualTo(new LoadScope("old", 1, view).savedIn(state));
     }
 
     private void failBeforeWriting(WireSession session) throws IOException {

@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  * A crashed cluster's folders open in place: those that build 43ed0e0 wrote in disk format 2, and those of 82c65289 in
  * format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
  *
+ * <p>A third, also by 82c65289, holds only {@code CREATE TABLE figures AS SELECT 0.5 AS figure}.
+ *
  * <p>Never write an archive again with a later build. A new format gets an archive of its own.
  */
 class OldFolderTest {
@@ -45,6 +47,7 @@ class OldFolderTest {
             for (String age : AGES) {
                 assertRows(cluster, age);
                 assertDefinitions(cluster, age);
+                assertViewHasTodaysTypes(cluster, age);
                 assertUser(cluster, age);
             }
             assertThat(cluster.query(1, "SELECT table_name FROM system.tables"))
@@ -68,13 +71,17 @@ class OldFolderTest {
     }
 
     @Test
-    @KnownIssue(name = "what-earlier-builds-defined", failsWith = "cannot change")
-    void anOldViewCanBeReplacedByItself() throws Exception {
-        try (TestCluster cluster = TestCluster.createAt(8750, 5, "768m")) {
-            unpack("folder-2.tar.xz", cluster);
+    @KnownIssue(name = "what-earlier-builds-defined", failsWith = "0.3")
+    void aTableThatAnEarlierBuildMadeFromAQueryRoundsNothing() throws Exception {
+        try (TestCluster cluster = TestCluster.createAt(10950, 5, "768m")) {
+            unpack("folder-3-figures.tar.xz", cluster);
             cluster.restart();
-            cluster.execute(
-                    0, "CREATE OR REPLACE VIEW early_totals AS SELECT sum(id) AS total, avg(id) AS average FROM early");
+            try {
+                cluster.execute(0, "INSERT INTO figures VALUES (0.25)");
+            } catch (SQLException refused) {
+                assertThat(refused.getSQLState()).isEqualTo("22003");
+            }
+            assertThat(cluster.query(0, "SELECT figure FROM figures")).isSubsetOf("0.5", "0.50", "0.25");
         }
     }
 
@@ -134,6 +141,20 @@ class OldFolderTest {
         assertFails("23502", () -> cluster.execute(1, "INSERT INTO " + age + " (flag) VALUES (true)"));
         assertFails(
                 "22001", () -> cluster.execute(1, "INSERT INTO " + age + " (id, label) VALUES (1, repeat('x', 13))"));
+    }
+
+    /** The voters renew them as they start. */
+    private static void assertViewHasTodaysTypes(TestCluster cluster, String age)
+            throws SQLException, InterruptedException {
+        String query = " AS SELECT sum(id) AS total, avg(id) AS average FROM " + age;
+        String types = "SELECT kind, digits, decimals FROM system.columns WHERE table_name = '%s' ORDER BY ordinal_position";
+        cluster.execute(0, "CREATE OR REPLACE VIEW today" + query);
+        List<String> today = cluster.query(0, types.formatted("today"));
+        for (int tenths = 0; tenths < 600 && !today.equals(cluster.query(0, types.formatted(age + "_totals"))); tenths++) {
+            Thread.sleep(100);
+        }
+        assertThat(cluster.query(0, types.formatted(age + "_totals"))).hasSize(2).isEqualTo(today);
+        cluster.execute(0, "CREATE OR REPLACE VIEW " + age + "_totals" + query, "DROP VIEW today");
     }
 
     private static void assertUser(TestCluster cluster, String age) throws SQLException {
