@@ -190,7 +190,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A load id went to an unrelated write](load-id-goes-to-unrelated-write.md): after a block failed before its first write, or behind a `SET LOCAL`.
 - [A repeat in another form was saved twice, or refused](repeat-in-another-form.md): reworded after `40003`, or through another staging table.
 - [One writer could use up everybody's load ids](one-user-fills-the-load-ids.md): each user now has a share.
-- [CSV with a value of over 16 MB cannot be loaded](csv-with-a-huge-value-cannot-be-loaded.md): still open.
+- [CSV with a value of over 16 MB could not be loaded](csv-with-a-huge-value-cannot-be-loaded.md)
+- [Some writes were refused needlessly, or with the wrong error](refusals-after-the-load-id-fixes.md): after a `DROP`, or after `40003`.
 - [`load --load-id ""` saved its rows twice](load-with-an-empty-id-saves-twice.md): an empty id is none.
 - [The shell left its load id behind](shell-leaves-its-load-id-behind.md): it moved to another node after a line that got no reply.
 - [A COPY without a last line break could not be repeated](repeated-copy-is-refused.md): its checksum was counted twice.
@@ -207,6 +208,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A write was called complete before it was saved](write-is-complete-before-its-sync.md): its reply now waits for the commit.
 - [A portal saw writes that were made after its Bind](portal-sees-writes-after-its-bind.md)
 - [Invalid messages of the extended protocol were accepted](invalid-messages-were-accepted.md)
+- [Old views listed their old types](old-views-listed-old-types.md)
 - [COPYs that paused in long rows waited for each other](copies-paused-in-long-rows.md): for ever, if one program fed them.
 - [A client for which there was no thread halted the node](no-thread-for-a-client.md): it is now turned away.
 - [A small message from another node could make a node allocate gigabytes](counts-in-messages.md): its counts were believed.
@@ -294,7 +296,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 
 ### Admitted, and still open
 - [What we had admitted, and what became of it](what-was-admitted.md): every caveat in the documents, judged against the contract.
-- [Tables and views that earlier builds defined keep their faults](what-earlier-builds-defined.md)
+- [Tables that earlier builds made from a query still round](what-earlier-builds-defined.md)
 - [A LIMIT over a recursion may take other rows than the first, or not end it](limit-over-a-recursion-takes-any-rows.md)
 - [A sorted subquery loses its order in UNION ALL](order-is-lost-in-union-all.md)
 - [Large queries through one gateway can still fail each other](queries-side-by-side-get-53200.md)

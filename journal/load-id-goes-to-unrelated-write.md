@@ -12,9 +12,16 @@ A repeat is now known in spite of new comments and spaces, and a write that runs
 
 **Test.** `LoadIdTest`.
 
-**Cost.** Each write of up to 256 KB is lexed once more. Nothing tells the repeat of a block that wrote nothing from another block, so the next one takes the
-id; that matters only if both write the same table.
+**Cost.** Each write of up to 256 KB is lexed once more.
 
-**Still open.** If that next block is another one, and writes the same table, the real repeat is acknowledged and adds nothing. Comparing the blocks' first queries would not do, since
-a query that timed out is usually changed for the repeat, which would then run without its id. `LoadIdScopeTest.aBlockThatFailedBeforeItsFirstWriteKeepsItsIdFromOtherBlocks` shows it.
-Until then, `RESET tideline.load_id` after a block that is not repeated at once.
+**What was left.** If the next block was another one, and wrote the same table, the real repeat was acknowledged and added nothing. Giving the id only to a block with the same query would not do, since
+a query that timed out is usually changed for the repeat, which would then run without its id.
+
+**The second fix.** A block that runs the failed query again is the repeat. Any other takes the id as a guess, and its commit notes that in the catalog, with digests of its writes. A guess holds the id only against
+its own repeats. A transaction that begins with another write moves on to a derived id (`LoadIdChain`), through whichever connection. Where it cannot be told, the answer is `55000`:
+for a transaction that begins like the guess and then differs, and for a guess whose tables are already saved under the id.
+
+**Tests.** `LoadIdScopeTest.aBlockThatFailedBeforeItsFirstWriteKeepsItsIdFromOtherBlocks`, and the two after it.
+
+**Its cost.** Two more look-ups for each write under an id. If the guess was the corrected block, and its reply is lost, its repeat is known only by the same first write:
+in other words it looks just like the block that the id was waiting for.

@@ -14,8 +14,7 @@
 
 **Tests.** `LoadIdTest.aWriteInDoubtIsNotSavedAgainInOtherWords` and `aBlockInDoubtIsNotSavedAgainInAnotherOrder`; `LoadIdScopeTest.aRepeatMayGoThroughAnotherStagingTableOrNone` and `whatARepeatWouldLeaveBehindIsNeverSkipped`.
 
-**Cost.** After `40003`, a session must repeat the write or set the id before it adds other rows to that table. A repeat of a block, one of whose tables has since been dropped, is still refused with `55000`:
-it cannot be told from a write to another table. The message now names that table.
+**Cost.** After `40003`, a session must repeat the write or set the id before it adds other rows to that table. That was [narrowed later](refusals-after-the-load-id-fixes.md).
 
 **What a second review found.** Setting the same id again made the session forget the doubt. If the repeat then failed too, say with `58000`, the rows in other words ran without the id and were saved twice.
 The tables in doubt now stay with the id (`LoadIdTest.aWriteStaysInDoubtWhenItsIdIsSetAgainAndTheRepeatFails`). Only the session that got `40003` knows of them, so on a new connection set the id before every try.

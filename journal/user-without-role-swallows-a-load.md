@@ -19,8 +19,11 @@ for as long as any node is down after an upgrade.
 
 **Cost.** 16 bytes for each further table of a transaction. Since one statement can name thousands, a transaction under an id may change at most
 20,000 things.
-Nothing records who saved an id before the upgrade, or where, so for its last eight days such an id
-still makes any write a repeat; the alternative was to save true repeats twice.
 
-**Still open.** That last point cannot be mended: the old catalog holds only a digest of the id, so a true repeat and another user's write look the same.
-`LoadIdScopeTest.anIdFromBeforeTheUpgradeCoversNoOtherUsersWrite` shows it.
+**Ids from before the upgrade.** Nothing records who saved one, or where, and a true repeat must add nothing. But what came later had no part in it. The first nodes that start note the catalog's version (`BareIds`),
+and such an id then covers no user and no table that was made after it. Nor does it cover a table without rows, unless the rest of the transaction shows it to be a repeat. Commits that follow this rule mark their scope,
+so older logs replay as they did. `BareIdsTest` and `OldFolderTest` test it.
+
+**Still open.** Among the users and the tables with rows that were there at the upgrade, a true repeat and another's write look the same, for the id's last eight days. The old catalog holds the id or its digest,
+and a time. Users and tables have versions but no times, merges rename segments, and the log that named the table is cut at each snapshot, at another place on each node.
+`LoadIdScopeTest.anIdFromBeforeTheUpgradeCoversNoWriteOfAnotherUserOfThatTime` shows it.

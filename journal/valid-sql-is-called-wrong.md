@@ -12,8 +12,6 @@
 | `(a, b) = (SELECT x, y)`, `PARTITION BY (SELECT ...)`, `2 ^ sum(x) OVER ()` | 42601 |
 | `cot(0)`, which is infinite | 2201F |
 
-An independent review also saw a lone `INSERT` get 42P01, and not 40001, when it raced a block that dropped its table and made it again. It saved nothing. That has no test.
-
 **Cause.** Each is a gap of its own in the parser or the binder. No fix was tried.
 
 **Test.** `OpenDifferencesTest.validSqlIsAnsweredOrRefusedAsUnsupported`, which is expected to fail.

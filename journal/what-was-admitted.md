@@ -12,7 +12,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | `COMMIT` counted damaged copies. | [Fixed](commit-counts-damaged-copies.md). |
 | `load` read a file twice if it was named twice. | [Fixed](load-alters-or-drops-values.md). |
 | Without TLS, messages had only TCP's checksum. | [Fixed](flipped-bit-on-a-link-is-saved.md). |
-| Load ids were shared by all users and tables. | [Fixed](user-without-role-swallows-a-load.md), but for ids from before the upgrade. |
+| Load ids were shared by all users and tables. | [Fixed](user-without-role-swallows-a-load.md), but for ids from before the upgrade, among the users and tables of that time. |
 | A write gets `CommandComplete` before its Sync has saved it. | [Fixed](write-is-complete-before-its-sync.md). |
 | A virtual machine that is restored with its memory passes no fence. | **[Open](voter-restored-with-its-memory.md)**, and shown to have no fix: `RestoredMemoryTest`. |
 | Three bad disks, or all five voters wiped, are not covered. A fork that loses only the last two seconds may pass unnoticed. | No broken promise. Two bad disks are promised, and a fork takes more. |
@@ -31,8 +31,8 @@ An independent review listed every fault, exception and doubt that these pages a
 | A failing row that the answer does not need may or may not be reached. | No broken promise. PostgreSQL leaves that to the plan too, and whatever is called final is right. |
 | A subquery fails on rows that nobody asks for. | **[Open](subquery-fails-on-rows-nobody-asks-for.md)**: `SameAsPostgresTest`. |
 | Large variances and products of averages overflow. | **[Open](tiny-and-huge-decimals.md)**: `ValuesTest`. |
-| Some invalid SQL is accepted, and any database name connects. | **[Open](invalid-requests-are-accepted.md)**: `OpenDifferencesTest`. |
-| An old view lists its old types. | **[Open](what-earlier-builds-defined.md)**: `OldFolderTest`. |
+| Some invalid SQL is accepted. | **[Open](invalid-requests-are-accepted.md)**: `OpenDifferencesTest`. |
+| An old view lists its old types. | [Fixed](old-views-listed-old-types.md). |
 | A query that has sent rows fails if its second plan is not repeatable, and we knew of none that did. | There was one. [Fixed](stored-limit-fails-after-starting-over.md). |
 | An exception on the control thread was only logged. | [Fixed](exceptions-on-the-control-thread.md). |
 | The label may be false on large tables. | **[Open](a-step-that-spills-stops-streaming.md)** for a step that spills: `OpenLimitsTest`. That `streams` becomes `sealed` as partitions grow breaks nothing, since `EXPLAIN` says so. That a seal closes keys is still the planner's word alone; we know of no false `sealed`, and did not hunt for one. |
@@ -78,7 +78,7 @@ none of the opposite. Roles had only been read, and attacking them found [two](d
 |---|---|
 | `SELECT TRIM()` was an internal error, and an aggregate of the outer query inside a subquery got 42803. | [Fixed](rare-forms-give-wrong-answers.md). They get 42601 and `0A000`. |
 | `RANGE` with an infinite offset gave infinite keys the wrong frame. | [Fixed](infinite-range-offset.md). |
-| Seven valid forms get other states than `0A000`, and an `INSERT` that races a `DROP` gets 42P01. | **[Open](valid-sql-is-called-wrong.md)**: `OpenDifferencesTest`, but for the race. |
+| Seven valid forms get other states than `0A000`, and an `INSERT` that races a `DROP` gets 42P01. | **[Open](valid-sql-is-called-wrong.md)**: `OpenDifferencesTest`. The race is [fixed](refusals-after-the-load-id-fixes.md). |
 | A portal sees writes made after its Bind. | [Fixed](portal-sees-writes-after-its-bind.md). |
 | A second Parse or Bind of a name, extra parameters and format code 2 are accepted. | [Fixed](invalid-messages-were-accepted.md). That any database name connects breaks no promise. |
 | `(a, b) NOT IN (SELECT ...)` on nullable columns tries all pairs. Once, a small query beside it had no answer for a minute. | Its own slowness breaks no promise. The other query's wait would, if it was more than a busy machine. Not explained, and not tested. |

@@ -204,7 +204,9 @@ final class RepeatCheck {
      */
     private boolean isDone(String target) {
         return LoadScope.written(target)
-                .map(table -> dropped.contains(table) || perhapsSaved.contains(target) || saved.containsKey(target) && !absent.contains(target))
+                .map(table -> dropped.contains(table)
+                        || perhapsSaved.contains(target)
+                        || saved.containsKey(target) && !absent.contains(target))
                 .orElseGet(() -> saved.containsKey(target) || absent.contains(target));
     }
 

@@ -306,7 +306,10 @@ public final class WriteSet implements AutoCloseable {
         Optional<LoadScope> scope = load.scope();
         scope.ifPresent(sent -> doubt = doubt(catalog, staging.upload(), sent));
         return new Command.CommitTransaction(
-                staging.upload(), List.copyOf(steps), scope.map(LoadScope::encode).orElse(null), vouchedAt);
+                staging.upload(),
+                List.copyOf(steps),
+                scope.map(LoadScope::encode).orElse(null),
+                vouchedAt);
     }
 
     /** Once its upload has ended, a commit that is still on its way will be refused. */

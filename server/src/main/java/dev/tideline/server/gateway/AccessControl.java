@@ -66,15 +66,15 @@ final class AccessControl implements Transaction {
 
     @Override
     public void setWording(LoadWording wording) {
-transaction.setWording(wording);
-}
+        transaction.setWording(wording);
+    }
 
-@Override
-public BooleanSupplier doubt() {
-return transaction.doubt();
-}
+    @Override
+    public BooleanSupplier doubt() {
+        return transaction.doubt();
+    }
 
-@Override
+    @Override
     public boolean hasUnsavedChanges() {
         return transaction.hasUnsavedChanges();
     }

@@ -27,9 +27,9 @@ import dev.tideline.server.system.QuerySummary;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
+import dev.tideline.storage.LoadWording;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
-import dev.tideline.storage.LoadWording;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -139,15 +139,15 @@ public final class Gateway implements Database {
 
         @Override
         public void setWording(LoadWording wording) {
-changes.setWording(wording);
-}
+            changes.setWording(wording);
+        }
 
-@Override
-public BooleanSupplier doubt() {
-return changes.doubt();
-}
+        @Override
+        public BooleanSupplier doubt() {
+            return changes.doubt();
+        }
 
-@Override
+        @Override
         public boolean hasUnsavedChanges() {
             return !changes.isEmpty();
         }

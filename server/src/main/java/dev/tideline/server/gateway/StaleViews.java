@@ -80,9 +80,8 @@ public final class StaleViews {
             run("DROP VIEW " + quoted(view.name()));
         }
         for (StoredView view : views) {
-            String columns = view.columns().stream()
-                    .map(column -> quoted(column.name()))
-                    .collect(joining(", "));
+            String columns =
+                    view.columns().stream().map(column -> quoted(column.name())).collect(joining(", "));
             run("CREATE VIEW " + quoted(view.name()) + " (" + columns + ") AS " + view.query());
         }
         session.endImplicitBlock();

@@ -119,7 +119,8 @@ final class Writes {
                 }
                 yield new NodeChanges(catalog, write::submit).run(alter);
             }
-            case Statement.Insert insert -> "INSERT 0 " + (write.repeatsRowsFor(insert.table()) ? 0 : insert(insert, request, write));
+            case Statement.Insert insert ->
+                "INSERT 0 " + (write.repeatsRowsFor(insert.table()) ? 0 : insert(insert, request, write));
             case Statement.CopyFrom copy -> "COPY " + copyText(copy, write);
             case Statement.CopyBatches(String name) -> "COPY " + copyBatches(name, write);
             default -> throw SqlException.notSupported("This statement");

@@ -109,7 +109,11 @@ public record LoadScope(String id, long user, List<String> targets, List<String>
     /** A table's key cannot be found once the table is dropped. So its target is noted too, for {@link #perhapsSavedIn}. */
     public LoadScope naming(List<String> tableTargets) {
         return new LoadScope(
-                id, user, targets, Stream.concat(notes.stream(), tableTargets.stream()).toList(), current);
+                id,
+                user,
+                targets,
+                Stream.concat(notes.stream(), tableTargets.stream()).toList(),
+                current);
     }
 
     /** Why a transaction that is a repeat only in part is refused. */

@@ -24,7 +24,10 @@ class LongRecordTest extends SharedCluster {
         Path file = Files.writeString(folder.resolve("long.csv"), "4,\"" + value + ",c\"\n");
         Finished load = Finished.tideline("load", "--url", CLUSTER.url(1), "long_lines", file.toString());
         assertThat(load.exitCode()).as(load.errors()).isZero();
-        assertThat(CLUSTER.query(2, "SELECT length(line) - %d, right(line, 2) FROM long_lines WHERE n <> 2 ORDER BY n".formatted(value.length())))
+        assertThat(CLUSTER.query(
+                        2,
+                        "SELECT length(line) - %d, right(line, 2) FROM long_lines WHERE n <> 2 ORDER BY n"
+                                .formatted(value.length())))
                 .containsExactly("0|aa", "1|ab", "2|,c");
         CLUSTER.execute(0, "DROP TABLE long_lines");
     }

@@ -336,8 +336,9 @@ class BlocksAsInPostgresTest extends SharedCluster {
 
     /** @param label the statements, if there are several */
     private static String withoutUndoneWrites(String heard, String label, boolean startsInBlock) {
-        Iterator<String> statements =
-                List.of(label.replaceFirst("^(other|extended): ", "").split("; ")).iterator();
+        Iterator<String> statements = List.of(
+                        label.replaceFirst("^(other|extended): ", "").split("; "))
+                .iterator();
         List<String> replies = new ArrayList<>(List.of(heard.split(", ")));
         List<Integer> unsaved = new ArrayList<>();
         boolean inBlock = startsInBlock;

@@ -147,13 +147,18 @@ class OldFolderTest {
     private static void assertViewHasTodaysTypes(TestCluster cluster, String age)
             throws SQLException, InterruptedException {
         String query = " AS SELECT sum(id) AS total, avg(id) AS average FROM " + age;
-        String types = "SELECT kind, digits, decimals FROM system.columns WHERE table_name = '%s' ORDER BY ordinal_position";
+        String types =
+                "SELECT kind, digits, decimals FROM system.columns WHERE table_name = '%s' ORDER BY ordinal_position";
         cluster.execute(0, "CREATE OR REPLACE VIEW today" + query);
         List<String> today = cluster.query(0, types.formatted("today"));
-        for (int tenths = 0; tenths < 600 && !today.equals(cluster.query(0, types.formatted(age + "_totals"))); tenths++) {
+        for (int tenths = 0;
+                tenths < 600 && !today.equals(cluster.query(0, types.formatted(age + "_totals")));
+                tenths++) {
             Thread.sleep(100);
         }
-        assertThat(cluster.query(0, types.formatted(age + "_totals"))).hasSize(2).isEqualTo(today);
+        assertThat(cluster.query(0, types.formatted(age + "_totals")))
+                .hasSize(2)
+                .isEqualTo(today);
         cluster.execute(0, "CREATE OR REPLACE VIEW " + age + "_totals" + query, "DROP VIEW today");
     }
 
