@@ -46,6 +46,10 @@ public final class LocalCluster {
             }
         }
 
+        public long memoryBytes() {
+            return NodeResources.parseBytes(memory);
+        }
+
         /** An even share of this machine's processors. */
         public static int defaultCores(int nodes) {
             return Math.max(1, Runtime.getRuntime().availableProcessors() / nodes);
@@ -71,7 +75,7 @@ public final class LocalCluster {
         this.roster = new LocalRoster(this.directory);
         this.secrets = new LocalSecrets(this.directory);
         this.seeds = file.seeds();
-        this.resources = new NodeResources(NodeResources.parseBytes(settings.memory()), settings.cores());
+        this.resources = new NodeResources(settings.memoryBytes(), settings.cores());
     }
 
     /** Records the settings in the folder, and starts nothing. A cluster that is there already may grow, but not shrink or move. */

@@ -63,6 +63,8 @@ record LocalNode(Path cluster, int number, int sqlPort) {
             Files.setPosixFilePermissions(log(), PosixFilePermissions.fromString("rw-------"));
             ProcessBuilder builder = new ProcessBuilder(command);
             builder.environment().remove(Protection.SECRET_VARIABLE);
+            // As the script does for a node in the foreground, and for the same reason.
+            builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
             Process process = builder.redirectInput(new File("/dev/null"))
                     .redirectErrorStream(true)
                     .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))

@@ -101,6 +101,8 @@ record NodeResources(long memoryBytes, int cores) {
         if (System.getProperty("os.name").equals("Linux")) {
             // Scans range over a gigabyte of cache, far more than the processor can map in small pages.
             command.add("-XX:+UseTransparentHugePages");
+            // The C library keeps what the compiler and TLS have freed, unless it is asked to give it back.
+            command.add("-XX:TrimNativeHeapInterval=5000");
         }
         String extra = System.getenv("TIDELINE_JAVA_OPTIONS");
         if (extra != null && !extra.isBlank()) {

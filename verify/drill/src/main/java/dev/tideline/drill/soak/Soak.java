@@ -14,10 +14,19 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
-/** Runs {@link SoakTraffic} against a healthy cluster for a long time, and asks that every {@link Gauge} levels off. */
+/**
+ * Runs {@link SoakTraffic} against a healthy cluster for a long time, and asks that every {@link Gauge} levels off, and that no node
+ * outgrows its memory.
+ */
 public record Soak(Path folder, Duration duration, long seed) {
     private static final int ROUNDS = 60;
     private static final Duration REST = Duration.ofSeconds(1);
+
+    /**
+     * A heap has a fixed size, but its pages become resident when they are first used, tens of megabytes at a time. With all
+     * of them resident from the start, whatever rises is outside the heap, and the total is the most that the node can come to.
+     */
+    private static final String WHOLE_HEAP = "-XX:+AlwaysPreTouch";
 
     private record Sample(int node, Map<Gauge, Long> readings) {}
 
@@ -28,7 +37,7 @@ public record Soak(Path folder, Duration duration, long seed) {
         Thread cleanUp = new Thread(() -> cluster.kill(cluster.nodes()));
         Runtime.getRuntime().addShutdownHook(cleanUp);
         try {
-            cluster.start();
+            cluster.withJavaOptions(_ -> List.of(WHOLE_HEAP)).start();
             SoakTraffic traffic =
                     new SoakTraffic(cluster.nodes().stream().map(cluster::url).toList(), seed);
             traffic.start();
@@ -38,7 +47,7 @@ public record Soak(Path folder, Duration duration, long seed) {
             } finally {
                 traffic.stop();
             }
-            return judge(cluster.nodes(), samples, traffic);
+            return judge(cluster, samples, traffic);
         } finally {
             Runtime.getRuntime().removeShutdownHook(cleanUp);
             cluster.kill(cluster.nodes());
@@ -92,10 +101,10 @@ public record Soak(Path folder, Duration duration, long seed) {
         }
     }
 
-    private static Result judge(List<Integer> nodes, List<Sample> samples, SoakTraffic traffic) {
+    private static Result judge(LocalCluster cluster, List<Sample> samples, SoakTraffic traffic) {
         List<Trend> trends = new ArrayList<>();
         for (Gauge gauge : Gauge.values()) {
-            for (int node : nodes) {
+            for (int node : cluster.nodes()) {
                 List<Long> readings = samples.stream()
                         .filter(sample -> sample.node() == node)
                         .map(sample -> sample.readings().get(gauge))
@@ -103,17 +112,26 @@ public record Soak(Path folder, Duration duration, long seed) {
                 trends.add(Trend.of(node, gauge, readings));
             }
         }
+        long mostResident = samples.stream()
+                .mapToLong(sample -> sample.readings().get(Gauge.RESIDENT))
+                .max()
+                .orElseThrow();
+        long allowed = cluster.settings().memoryBytes() >> 10;
         boolean passed = trends.stream().allMatch(Trend::levelsOff)
+                && mostResident <= allowed
                 && traffic.failures().isEmpty()
                 && !traffic.done().containsValue(0L);
         return new Result(passed, """
                 done     %s
                 failed   %s
+                largest  %,d KB resident, of %,d allowed
                 Levels in each third of the run:
                 %s
                 %s""".formatted(
                         traffic.done(),
                         traffic.failures(),
+                        mostResident,
+                        allowed,
                         trends.stream().map(Trend::toString).collect(joining("\n")),
                         passed ? "The soak passed." : "The soak FAILED."));
     }
