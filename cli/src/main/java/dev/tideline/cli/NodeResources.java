@@ -51,7 +51,12 @@ record NodeResources(long memoryBytes, int cores) {
     }
 
     private long heapBytes() {
-        return memoryBytes - JVM_OVERHEAD - memoryBytes / 64;
+        return memoryBytes - JVM_OVERHEAD - memoryBytes / 64 - (cores == 1 ? 0 : overheadOfMoreCores());
+    }
+
+    /** The parallel collector's tables, and more threads and buffers. The smallest nodes have no heap to spare for them. */
+    private long overheadOfMoreCores() {
+        return Math.clamp((memoryBytes - 768 * MEGABYTE) / 4, 0, 48 * MEGABYTE + memoryBytes / 256);
     }
 
     private long youngBytes() {
