@@ -1,23 +1,38 @@
 package dev.tideline.plan;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.text.ValueText;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 
-/** Prints expressions for people. */
+/** Prints expressions for people. All goes into one buffer, since copying the text at each level of a deep one takes seconds. */
 public final class ExpressionText {
-    private ExpressionText() {}
+    private final StringBuilder text = new StringBuilder();
+    private final List<String> names;
+
+    private ExpressionText(List<String> names) {
+        this.names = names;
+    }
 
     public static String of(Expression expression, List<String> names) {
+        return new ExpressionText(names).add(expression).text.toString();
+    }
+
+    private ExpressionText add(Expression expression) {
         return switch (expression) {
-            case Reference reference -> names.get(reference.column());
-            case Literal literal -> literal(literal);
-            case Call call -> call(call, names);
+            case Reference reference -> add(names.get(reference.column()));
+            case Literal literal -> add(literal(literal));
+            case Call call -> addCall(call);
         };
+    }
+
+    private ExpressionText add(String part) {
+        Cancellation.check();
+        text.append(part);
+        return this;
     }
 
     private static String literal(Literal literal) {
@@ -32,25 +47,42 @@ public final class ExpressionText {
         };
     }
 
-    private static String call(Call call, List<String> names) {
-        List<String> arguments = new ArrayList<>();
-        for (Expression argument : call.arguments()) {
-            String text = of(argument, names);
-            arguments.add(argument instanceof Call inner && needsBrackets(inner, call) ? "(" + text + ")" : text);
-        }
+    private ExpressionText addCall(Call call) {
+        List<Expression> arguments = call.arguments();
         String symbol = symbol(call.function());
         if (symbol != null) {
-            return String.join(" " + symbol + " ", arguments);
+            return addArguments(call, arguments, " " + symbol + " ");
         }
         return switch (call.function()) {
-            case NOT -> "NOT " + arguments.getFirst();
-            case NEGATE -> "-" + arguments.getFirst();
+            case NOT -> add("NOT ").addArgument(call, arguments.getFirst());
+            case NEGATE -> add("-").addArgument(call, arguments.getFirst());
             case IS_NULL, IS_NOT_NULL, IS_TRUE ->
-                arguments.getFirst() + " " + call.function().name().replace('_', ' ');
-            case IN -> arguments.getFirst() + " IN (" + String.join(", ", arguments.subList(1, arguments.size())) + ")";
-            case CAST, SATURATING_CAST, EXACT_CAST -> "CAST(" + arguments.getFirst() + " AS " + call.type() + ")";
-            default -> call.function().name().toLowerCase(Locale.ROOT) + "(" + String.join(", ", arguments) + ")";
+                addArgument(call, arguments.getFirst()).add(" " + call.function().name().replace('_', ' '));
+            case IN ->
+                addArgument(call, arguments.getFirst())
+                        .add(" IN (")
+                        .addArguments(call, arguments.subList(1, arguments.size()), ", ")
+                        .add(")");
+            case CAST, SATURATING_CAST, EXACT_CAST ->
+                add("CAST(").addArgument(call, arguments.getFirst()).add(" AS " + call.type() + ")");
+            default ->
+                add(call.function().name().toLowerCase(Locale.ROOT) + "(")
+                        .addArguments(call, arguments, ", ")
+                        .add(")");
         };
+    }
+
+    private ExpressionText addArguments(Call call, List<Expression> arguments, String separator) {
+        for (int index = 0; index < arguments.size(); index++) {
+            add(index == 0 ? "" : separator).addArgument(call, arguments.get(index));
+        }
+        return this;
+    }
+
+    private ExpressionText addArgument(Call call, Expression argument) {
+        return argument instanceof Call inner && needsBrackets(inner, call)
+                ? add("(").add(argument).add(")")
+                : add(argument);
     }
 
     private static boolean needsBrackets(Call inner, Call outer) {

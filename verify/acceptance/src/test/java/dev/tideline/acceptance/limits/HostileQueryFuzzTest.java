@@ -108,7 +108,7 @@ class HostileQueryFuzzTest {
                     "\n", Finished.run("", jstack, "" + process.get().pid()).lines());
             Stream.of(threads.split("\n(?=\")"))
                     .filter(thread ->
-                            thread.matches("(?s)\"(compute|client).*RUNNABLE.*") && !thread.contains("Net.poll"))
+                            thread.matches("(?s)\"(compute|client|deep-statement).*RUNNABLE.*") && !thread.contains("Net.poll"))
                     .forEach(thread -> thread.lines().limit(16).forEach(System.out::println));
         }
     }
