@@ -57,7 +57,8 @@ public final class ExpressionText {
             case NOT -> add("NOT ").addArgument(call, arguments.getFirst());
             case NEGATE -> add("-").addArgument(call, arguments.getFirst());
             case IS_NULL, IS_NOT_NULL, IS_TRUE ->
-                addArgument(call, arguments.getFirst()).add(" " + call.function().name().replace('_', ' '));
+                addArgument(call, arguments.getFirst())
+                        .add(" " + call.function().name().replace('_', ' '));
             case IN ->
                 addArgument(call, arguments.getFirst())
                         .add(" IN (")

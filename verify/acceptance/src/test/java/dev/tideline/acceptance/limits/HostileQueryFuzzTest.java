@@ -107,8 +107,8 @@ class HostileQueryFuzzTest {
             String threads = String.join(
                     "\n", Finished.run("", jstack, "" + process.get().pid()).lines());
             Stream.of(threads.split("\n(?=\")"))
-                    .filter(thread ->
-                            thread.matches("(?s)\"(compute|client|deep-statement).*RUNNABLE.*") && !thread.contains("Net.poll"))
+                    .filter(thread -> thread.matches("(?s)\"(compute|client|deep-statement).*RUNNABLE.*")
+                            && !thread.contains("Net.poll"))
                     .forEach(thread -> thread.lines().limit(16).forEach(System.out::println));
         }
     }
