@@ -253,8 +253,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Powers of decimals lost a cent](powers-of-decimals-lose-a-cent.md): they were worked out in doubles.
 - [An offset beside now() was ignored](offset-in-a-time-literal-is-ignored.md): it is now refused wherever PostgreSQL might obey it.
 - [Regular expressions extracted other text](regexp-extracts-other-text.md): RE2 takes the first alternative, and PostgreSQL the longest.
-- [Doubles stand in for two kinds of decimal](doubles-stand-in-for-decimals.md): still open, for `exp` and for literals of more than 38 digits.
-- [Tiny decimals lose digits, and huge ones overflow](tiny-and-huge-decimals.md): still open, since an expression has one scale for all its rows.
+- [Doubles stood in for two kinds of decimal](doubles-stand-in-for-decimals.md): `exp`, and literals of more than 38 digits.
+- [Tiny decimals lost digits, and huge ones overflowed](tiny-and-huge-decimals.md): an expression had one scale for all its rows.
 - [An infinite RANGE offset gave infinite keys an empty frame](infinite-range-offset.md): infinity less infinity is NaN.
 - [Rare forms of SQL gave wrong answers](rare-forms-give-wrong-answers.md): nine small causes, in functions and in the binder.
 

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Small ratios have since gained digits, and large ones no longer overflow: see [tiny and huge decimals](tiny-and-huge-decimals.md).
+
 **How it showed.** `HAVING avg(late) >= 1 / 3.0` dropped a group at exactly a third, and `avg(x) = sum(x) / count(x)` was mostly false.
 
 **Cause.** An average had 18 digits after the point, a quotient of sums 16, and other quotients 20.

@@ -14,3 +14,5 @@
 
 **What an independent review found.** An offset that was NULL or NaN gave counts that meant nothing, where PostgreSQL refuses it. Both now get `22013`, though PostgreSQL's code for NULL is `22004`
 (`PlannerTest.aRangeOffsetThatIsNoDistanceIsRefused`).
+
+**Later.** An offset in quotes was read as an integer, so `RANGE 'Infinity' PRECEDING` and `'0.5' PRECEDING` failed with 22P02. It now takes its key's type (`sql/tiny-and-huge-decimals.sql`).

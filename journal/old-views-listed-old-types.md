@@ -6,7 +6,7 @@
 
 **Cause.** The catalog keeps a view's text with the types that it had when it was made.
 
-**Fix.** When a voter starts, `StaleViews` works out each view's types again. Those that differ are dropped and made again, with the views that are built on them, in one ordinary transaction.
+**Fix.** When a voter starts, and every node has been upgraded, `StaleViews` works out each view's types again. Those that differ are dropped and made again, with the views that are built on them, in one ordinary transaction.
 
 **Test.** `OldFolderTest`, in `assertViewHasTodaysTypes`.
 

@@ -1,17 +1,26 @@
-# Tiny decimals lose digits, and huge ones overflow
+# Tiny decimals lost digits, and huge ones overflowed
 
 2027-01-05
 
-**This is still open.**
+**How it showed.** A quotient had 18 digits after the point, so `sum(1::bigint) / sum(3e15::bigint)` kept three significant digits. `x::numeric` of a double or a text kept 16, so 1e-20 became 0.
+At the other end, quotients, powers and variances from 10^20, and `avg(x) * avg(x)` near 10^11, failed with 22003. PostgreSQL answers all of these.
 
-**How it shows.** A quotient has 18 digits after the point, so `sum(1::bigint) / sum(3e15::bigint)` keeps three significant digits. `x::numeric` of a double or a text keeps 16, so 1e-20 becomes 0.
-At the other end, a variance of 10^20 or more and `avg(x) * avg(x)` near 10^11 fail with 22003. PostgreSQL answers all of these. A cast to `float8` avoids them.
+**Cause.** A decimal had 38 digits, and its scale belonged to its type, which is chosen before any row is read. No fixed scale serves both ends.
 
-**Cause.** A decimal has 38 digits, and its scale belongs to its type, which is chosen before any row is read.
+**Fix.** A second kind of decimal, `NUMERIC`, whose scale varies by value. Quotients, averages, variances, powers and `::numeric` have it, and so does a sum or product that would be short of room.
+- A value is packed into a text that sorts as the number does (`Numerics`). So sorts, joins, groupings, spills, segments and their statistics needed no change.
+- Sums and products are exact. A quotient has 18 digits after the point, and below one as many as in PostgreSQL. Averages round by the same rule, so one ratio is still one value.
+- `SUM`, `AVG` and the variances of a `NUMERIC` keep a count and maps of the proved `sum(long shifted)`, one slot for each 18 digits (`NumericTotals`). They have the laws of those folds.
+- Where a `NUMERIC` dividend is rounded depends on its own digits, so the planner does not take such a quotient to keep order.
+- `CREATE TABLE AS` stores the type. Rounding to 18 digits there would have made a saved third differ from `1 / 3.0`.
 
-**What was mended.** Where constants show the size, the scale follows them: `1e-20::float8::numeric`, `x / 3e15`, `1e-20 / x` and `power(0.5, 40)` keep their digits.
+**Options that were dropped.** A floating decimal in 128 bits has 35 digits, too few to compare exactly with a `DECIMAL(38,s)`. Working out one expression exactly and fitting only its result loses the
+digits at the next subquery or aggregate. An error for lost digits would fail the common `round(residue::numeric, 2)`.
 
-**What was not, and why.** No fixed scale serves both ends: each digit after the point is taken from before it. An error for a result that rounds to zero would fail the common
-`round(residue::numeric, 2)`. The cure is a decimal whose scale varies by value. That is a new type in storage, on the wire and in every proved aggregate, and was not attempted.
+**Tests.** `sql/tiny-and-huge-decimals.sql` and `decimalsOfAnySizeKeepTheirFirstDigits` in `ValuesTest`, beside PostgreSQL; `NumericsTest`; `BuiltInsTest`.
 
-**Test.** `ValuesTest.tinyValuesKeepTheirDigits` and `hugeVariancesAndProductsOfAveragesHaveAnAnswer`, both expected to fail.
+**Cost.**
+- Speed: arithmetic on a `NUMERIC`, each group's average, and a column that is compared with one go row by row. A comparison with a constant does not.
+- Formats: the type is revision 3, so a table or view with such a column cannot be made until every node has been upgraded. A Parquet export has it as text, since Parquet's decimals have one scale.
+- `round(ratio, 2)` is still a `DECIMAL(38,2)`, and fails with 22003 from 10^36.
+- `USING KEY` refuses a step that divides a best value which is a `NUMERIC`.

@@ -30,7 +30,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | So did a product whose factors cancel. | [Fixed](product-fails-by-timing.md). |
 | A failing row that the answer does not need may or may not be reached. | No broken promise. PostgreSQL leaves that to the plan too, and whatever is called final is right. |
 | A subquery fails on rows that nobody asks for. | **[Open](subquery-fails-on-rows-nobody-asks-for.md)**: `SameAsPostgresTest`. |
-| Large variances and products of averages overflow. | **[Open](tiny-and-huge-decimals.md)**: `ValuesTest`. |
+| Large variances and products of averages overflow. | [Fixed](tiny-and-huge-decimals.md): `ValuesTest`. |
 | Some invalid SQL is accepted. | **[Open](invalid-requests-are-accepted.md)**: `OpenDifferencesTest`. |
 | An old view lists its old types. | [Fixed](old-views-listed-old-types.md). |
 | A query that has sent rows fails if its second plan is not repeatable, and we knew of none that did. | There was one. [Fixed](stored-limit-fails-after-starting-over.md). |

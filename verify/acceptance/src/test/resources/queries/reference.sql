@@ -41,9 +41,13 @@ BEGIN
   RETURN CASE WHEN abs(quotient) <= 2.47032822920623273e-324 THEN 0 ELSE quotient END;
 END $$;
 
--- PostgreSQL's own keeps about 16 significant digits. Ours has 18 after the point.
+-- PostgreSQL's own keeps about 16 significant digits. Ours has 18 after the point, or as many as its own
+-- quotients have if that is more, and is printed without the zeros after the 18th.
+CREATE FUNCTION printed(x numeric) RETURNS numeric IMMUTABLE RETURN round(x, greatest(18, min_scale(x)));
+CREATE FUNCTION rounded(x numeric) RETURNS numeric IMMUTABLE
+  RETURN round(x, CASE WHEN x = 0 OR abs(x) >= 1 THEN 18 ELSE 16 - 4 * floor(log(abs(x)) / 4)::int END);
 CREATE FUNCTION decimal_mean(total numeric[]) RETURNS numeric IMMUTABLE
-  RETURN round(round(total[1], 60) / nullif(total[2], 0), 18);
+  RETURN printed(rounded(round(total[1], 60) / nullif(total[2], 0)));
 
 CREATE AGGREGATE sum(float8) (sfunc = add, stype = numeric[], initcond = '{0,0}', finalfunc = as_double);
 CREATE AGGREGATE sum(real) (sfunc = add, stype = numeric[], initcond = '{0,0}', finalfunc = as_real);

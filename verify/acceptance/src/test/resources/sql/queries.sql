@@ -148,7 +148,7 @@ SELECT i IS NULL = p, i IS NULL IS NULL, p IS TRUE = p FROM c
 SELECT -2147483648::int
 SELECT - 2147483648 - 1, -(2147483648), -(-2147483648)
 SELECT 007, 1e0, 1E+2, 00.10, 1e-40
-SELECT 1 / 3::numeric * 3, round(2 / 3.0, 18) = 0.666666666666666667, round(1 / 7.0, 18), 1e-20 / 3
+SELECT 1 / 3::numeric * 3, 2 / 3.0 = 0.66666666666666666667, round(1 / 7.0, 18), 1e-20 / 3
 SELECT ts + interval '1' day - interval '-2' hour, ts + interval '10 s', ts + interval '1 quarter' FROM c
 SELECT ts + interval '-1 day 2 hours', ts + interval '1 day -02:00' FROM c
 SELECT extract('year' FROM dt), extract(YEAR FROM dt) / 7, extract(epoch FROM dt) FROM c

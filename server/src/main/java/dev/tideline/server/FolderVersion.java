@@ -19,9 +19,11 @@ final class FolderVersion {
 
     /**
      * Builds of revision 1 share this disk format. Until every node is upgraded they could read the catalog's log, but would
-     * judge its commits otherwise. They refuse a folder with a second mark.
+     * judge its commits otherwise. They refuse a folder with a second mark, and those of revision 2 one with any but their own.
      */
-    static final String REVISED = PREFIX + "revision-2";
+    static final String REVISED = PREFIX + "revision-3";
+
+    private static final String REVISED_EARLIER = PREFIX + "revision-2";
 
     private FolderVersion() {}
 
@@ -33,7 +35,7 @@ final class FolderVersion {
         List<String> found;
         try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
             found = files.map(file -> file.getFileName().toString())
-                    .filter(name -> name.startsWith(PREFIX) && !name.equals(REVISED))
+                    .filter(name -> name.startsWith(PREFIX) && !name.equals(REVISED) && !name.equals(REVISED_EARLIER))
                     .map(name -> name.substring(PREFIX.length()))
                     .toList();
         }

@@ -116,7 +116,7 @@ final class ParquetValues {
 
     /** Where digits are kept, they are the float's own: as a double, 0.1 would be 0.10000000149011612. */
     private Copier floats(float[] values) {
-        return target.kind() == Type.Kind.DECIMAL || target.equals(Type.TEXT)
+        return target.isDecimal() || target.equals(Type.TEXT)
                 ? throughText(row -> ValueText.format(Type.REAL, (double) values[row]))
                 : doubles(row -> values[row]);
     }

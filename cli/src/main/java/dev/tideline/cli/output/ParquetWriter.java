@@ -22,7 +22,7 @@ import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 
-/** Every value is kept exactly. Parquet's own intervals have no sign and no microseconds, so ours are text. */
+/** Every value is kept exactly. Parquet's own intervals have no sign and no microseconds, and its decimals one scale, so intervals and NUMERICs are text. */
 final class ParquetWriter implements RowWriter {
     private static final int WIDE_DECIMAL_BYTES = 16;
     private static final LocalDateTime EPOCH = LocalDate.EPOCH.atStartOfDay();
@@ -73,7 +73,8 @@ final class ParquetWriter implements RowWriter {
             case TIMESTAMP ->
                 schema.addColumn(
                         name, PhysicalType.INT64, OPTIONAL, LogicalType.timestamp(false, LogicalType.TimeUnit.MICROS));
-            case TEXT, INTERVAL -> schema.addColumn(name, PhysicalType.BYTE_ARRAY, OPTIONAL, LogicalType.string());
+            case TEXT, INTERVAL, NUMERIC ->
+                schema.addColumn(name, PhysicalType.BYTE_ARRAY, OPTIONAL, LogicalType.string());
         };
     }
 
@@ -91,7 +92,7 @@ final class ParquetWriter implements RowWriter {
             case DATE -> row.setDate(index, LocalDate.ofEpochDay((long) ValueText.parse(type, text)));
             case TIMESTAMP ->
                 row.setLocalTimestamp(index, EPOCH.plus((long) ValueText.parse(type, text), ChronoUnit.MICROS));
-            case TEXT, INTERVAL -> row.setString(index, text);
+            case TEXT, INTERVAL, NUMERIC -> row.setString(index, text);
         };
     }
 

@@ -5,12 +5,14 @@ import dev.tideline.algebra.fold.Bits;
 import dev.tideline.algebra.fold.Extreme;
 import dev.tideline.algebra.fold.Key;
 import dev.tideline.algebra.fold.Sums;
+import dev.tideline.algebra.state.Accumulator;
 import dev.tideline.algebra.state.Bitwise;
 import dev.tideline.algebra.state.Count;
 import dev.tideline.algebra.state.DoubleSum;
 import dev.tideline.algebra.state.IntegerAverage;
 import dev.tideline.algebra.state.IntegerSum;
 import dev.tideline.algebra.state.JoinedTexts;
+import dev.tideline.algebra.state.NumericTotals;
 import dev.tideline.algebra.state.SingleValue;
 import dev.tideline.algebra.state.TextExtreme;
 import dev.tideline.algebra.state.Total;
@@ -23,6 +25,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Assembles each built-in aggregate from folds, and gives it the laws that hold of all of them. */
 final class BuiltIns {
@@ -76,6 +79,9 @@ final class BuiltIns {
     }
 
     private static ProvedAggregate sum(Type type, Type result) {
+        if (type.isNumeric()) {
+            return ofNumerics(result, true, NumericTotals::sum);
+        }
         if (type.layout() == Type.Layout.DOUBLE) {
             return withBands(Sums.DOUBLES, false, type);
         }
@@ -85,12 +91,26 @@ final class BuiltIns {
     }
 
     private static ProvedAggregate average(Type type, Type result) {
+        if (type.isNumeric()) {
+            return ofNumerics(result, false, () -> NumericTotals.average(result));
+        }
         if (type.layout() == Type.Layout.DOUBLE) {
             return withBands(Sums.COUNTED_DOUBLES, true, Type.DOUBLE);
         }
         Fold fold = type.layout() == Type.Layout.WIDE ? Sums.COUNTED_WIDES : Sums.COUNTED_LONGS;
         return new ProvedAggregate(
                 result, words(fold), ProvedLaws.of(fold), () -> new IntegerAverage(fold, type, result));
+    }
+
+    /** The state is a count, and two maps of sums. A sum shows nothing of the count but whether it is zero. */
+    private static ProvedAggregate ofNumerics(Type result, boolean isSum, Supplier<Accumulator> accumulators) {
+        Set<Law> ofSums = ProvedLaws.of(Sums.SHIFTED);
+        Set<Law> laws = both(ProvedLaws.of(Sums.COUNT), ofSums);
+        if (isSum && ofSums.contains(Law.FOLLOWS_SIGN)) {
+            laws.add(Law.FOLLOWS_SIGN);
+        }
+        return new ProvedAggregate(
+                result, concatenate(words(Sums.COUNT), List.of(Type.TEXT, Type.TEXT)), laws, accumulators);
     }
 
     private static ProvedAggregate withBands(Fold window, boolean average, Type result) {
@@ -102,6 +122,9 @@ final class BuiltIns {
     }
 
     private static ProvedAggregate variance(Type type, Type result, boolean sample, boolean root) {
+        if (type.isNumeric()) {
+            return ofNumerics(result, false, () -> NumericTotals.variance(result, sample, root));
+        }
         ProvedAggregate average = average(type, result);
         boolean ofLongs = type.layout() == Type.Layout.LONG;
         return new ProvedAggregate(
@@ -112,7 +135,7 @@ final class BuiltIns {
     }
 
     private static ProvedAggregate extreme(boolean greatest, List<Type> types) {
-        if (types.contains(Type.TEXT)) {
+        if (types.stream().anyMatch(type -> type.layout() == Type.Layout.TEXT)) {
             Set<Law> laws = ProvedLaws.ofModel(TextExtreme.model(greatest, types.size()));
             return new ProvedAggregate(types.getFirst(), types, laws, () -> new TextExtreme(greatest, types));
         }

@@ -7,6 +7,7 @@ import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.algebra.state.Accumulator;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -94,7 +95,7 @@ class BuiltInsTest {
 
     @Example
     void aSumMovesOnlyIfItsSignIsKnown() {
-        for (Type type : List.of(Type.INTEGER, Type.decimal(38, 2), Type.DOUBLE)) {
+        for (Type type : List.of(Type.INTEGER, Type.decimal(38, 2), Type.numeric(0), Type.DOUBLE)) {
             Aggregate sum = new Call(BuiltIn.SUM, List.of(type)).aggregate();
             assertThat(List.of(sum.motion(), sum.motionGivenSign(true), sum.motionGivenSign(false)))
                     .containsExactly(Motion.UNKNOWN, Motion.RISING, Motion.FALLING);
@@ -172,6 +173,9 @@ class BuiltInsTest {
     }
 
     private static boolean hasSign(Object value, int sign) {
+        if (value instanceof String text && Numerics.isPacked(text)) {
+            return Numerics.unpack(text).signum() * sign >= 0;
+        }
         return value instanceof Number number
                 && Double.isFinite(number.doubleValue())
                 && number.doubleValue() * sign >= 0;

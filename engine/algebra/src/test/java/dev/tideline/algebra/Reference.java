@@ -1,6 +1,7 @@
 package dev.tideline.algebra;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
@@ -66,7 +67,15 @@ final class Reference {
         }
         BigDecimal total = values.stream().map(value -> exact(type, value)).reduce(BigDecimal.ZERO, BigDecimal::add);
         if (function == BuiltIn.AVG) {
-            return fraction(function, type, total.divide(BigDecimal.valueOf(values.size()), PLENTY));
+            BigDecimal count = BigDecimal.valueOf(values.size());
+            BigDecimal mean = total.divide(count, PLENTY);
+            int scale =
+                    type.isNumeric() ? Math.max(18, total.stripTrailingZeros().scale()) : 0;
+            boolean isExact = type.isNumeric() && mean.stripTrailingZeros().scale() <= scale + count.precision();
+            return isExact ? Numerics.pack(mean) : fraction(function, type, mean, scale);
+        }
+        if (type.isNumeric()) {
+            return Numerics.pack(total);
         }
         if (type.equals(Type.SMALLINT) || type.equals(Type.INTEGER)) {
             return total.toBigInteger().bitLength() < 64 ? total.longValueExact() : SqlState.OVERFLOW;
@@ -99,7 +108,10 @@ final class Reference {
         }
         BigDecimal variance = squares.divide(BigDecimal.valueOf(values.size() * freedom), PLENTY);
         return fraction(
-                function, type, function.name().startsWith("STDDEV") ? variance.sqrt(new MathContext(800)) : variance);
+                function,
+                type,
+                function.name().startsWith("STDDEV") ? variance.sqrt(new MathContext(800)) : variance,
+                0);
     }
 
     private static double nonFinite(List<Object> values) {
@@ -109,14 +121,18 @@ final class Reference {
                 .reduce(0.0, Double::sum);
     }
 
-    /** Only a result of more than 38 digits may fail, whatever precision its type claims. */
-    private static Object fraction(BuiltIn function, Type argument, BigDecimal value) {
+    /** A result has 18 digits after the point, and a small one as many groups of four as give it 17 significant ones. */
+    private static Object fraction(BuiltIn function, Type argument, BigDecimal value, int leastScale) {
         if (argument.layout() == Type.Layout.DOUBLE) {
             return rounded(value);
         }
         Type type = Aggregates.resultType(function, List.of(argument));
-        BigDecimal rounded = value.setScale(Math.max(18, type.scale()), RoundingMode.HALF_UP);
-        return rounded.precision() <= Type.MAX_PRECISION ? rounded.unscaledValue() : SqlState.OVERFLOW;
+        int scale = 16;
+        while (value.signum() != 0 && value.setScale(scale, RoundingMode.DOWN).precision() < 17) {
+            scale += 4;
+        }
+        return Numerics.pack(value.setScale(
+                Math.max(Math.max(18, scale), Math.max(leastScale, type.scale())), RoundingMode.HALF_UP));
     }
 
     private static Object rounded(BigDecimal value) {
@@ -127,6 +143,7 @@ final class Reference {
         return switch (value) {
             case Double number -> new BigDecimal(number);
             case Long number -> BigDecimal.valueOf(number, type.scale());
+            case String packed -> Numerics.unpack(packed);
             default -> new BigDecimal((BigInteger) value, type.scale());
         };
     }

@@ -1,7 +1,9 @@
 package dev.tideline.algebra;
 
 import dev.tideline.columns.Interval;
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Random;
@@ -14,6 +16,7 @@ final class Samples {
             Type.BIGINT,
             Type.decimal(18, 2),
             Type.decimal(38, 5),
+            Type.numeric(2),
             Type.DOUBLE,
             Type.TEXT,
             Type.TIMESTAMP,
@@ -59,6 +62,9 @@ final class Samples {
                 BigInteger unscaled = integer(BigInteger.TEN.pow(type.precision()), false);
                 yield type.layout() == Type.Layout.LONG ? (Object) unscaled.longValueExact() : unscaled;
             }
+            case NUMERIC ->
+                Numerics.pack(new BigDecimal(
+                        integer(BigInteger.TEN.pow(40), false), random.nextInt(-20 * wildness, 3 + 30 * wildness)));
             case DOUBLE -> random.nextBoolean() ? magnitude() : -magnitude();
             case REAL -> (double) (float) random.nextGaussian();
             case INTERVAL -> new Interval(random.nextInt(-2, 3), random.nextInt(-40, 40), random.nextInt()).pack();

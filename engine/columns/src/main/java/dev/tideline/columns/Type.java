@@ -1,6 +1,6 @@
 package dev.tideline.columns;
 
-/** A SQL type. Precision and scale are zero except for decimals. */
+/** A SQL type. Precision and scale are zero except for decimals. A NUMERIC has only a scale, the least that it is printed with. */
 public record Type(Kind kind, int precision, int scale) {
     public enum Kind {
         BOOLEAN,
@@ -13,7 +13,9 @@ public record Type(Kind kind, int precision, int scale) {
         DATE,
         TIMESTAMP,
         REAL,
-        INTERVAL
+        INTERVAL,
+        /** A decimal whose scale varies by value, as that of a quotient does. See {@link Numerics}. */
+        NUMERIC
     }
 
     /** How values are held in a {@link Vector}, and boxed outside one. Segments store the position: add at the end. */
@@ -24,7 +26,7 @@ public record Type(Kind kind, int precision, int scale) {
         DOUBLE,
         /** {@link java.math.BigInteger}: the unscaled value of a decimal too wide for a long, or a packed {@link Interval}. */
         WIDE,
-        /** {@link String}. */
+        /** {@link String}: a text, or a packed NUMERIC. */
         TEXT
     }
 
@@ -47,13 +49,17 @@ public record Type(Kind kind, int precision, int scale) {
         return new Type(Kind.DECIMAL, precision, scale);
     }
 
+    public static Type numeric(int leastScale) {
+        return new Type(Kind.NUMERIC, 0, Math.min(leastScale, Numerics.MOST_ROUNDED_SCALE));
+    }
+
     public Layout layout() {
         return switch (kind) {
             case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP -> Layout.LONG;
             case DECIMAL -> precision <= MAX_LONG_PRECISION ? Layout.LONG : Layout.WIDE;
             case DOUBLE, REAL -> Layout.DOUBLE;
             case INTERVAL -> Layout.WIDE;
-            case TEXT -> Layout.TEXT;
+            case TEXT, NUMERIC -> Layout.TEXT;
         };
     }
 
@@ -61,8 +67,17 @@ public record Type(Kind kind, int precision, int scale) {
         return kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
     }
 
+    public boolean isNumeric() {
+        return kind == Kind.NUMERIC;
+    }
+
+    /** Whether it is a decimal of either kind. */
+    public boolean isDecimal() {
+        return kind == Kind.DECIMAL || kind == Kind.NUMERIC;
+    }
+
     public boolean isNumber() {
-        return isInteger() || kind == Kind.DECIMAL || kind == Kind.DOUBLE;
+        return isInteger() || isDecimal() || kind == Kind.DOUBLE;
     }
 
     /** The most digits that an integer or a decimal can have before its point. */
@@ -71,6 +86,7 @@ public record Type(Kind kind, int precision, int scale) {
             case SMALLINT -> 5;
             case INTEGER -> 10;
             case BIGINT -> 19;
+            case NUMERIC -> Numerics.MOST_WHOLE_DIGITS;
             default -> precision - scale;
         };
     }

@@ -8,7 +8,7 @@ public final class Casts {
     private Casts() {}
 
     public static boolean isExact(Type type) {
-        return type.isInteger() || type.kind() == Type.Kind.DECIMAL;
+        return type.isInteger() || type.isDecimal();
     }
 
     /** Whether this is a cast that never turns a greater value into a lesser one. It may round, or fail. */

@@ -1,6 +1,7 @@
 package dev.tideline.plan;
 
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
 import java.util.List;
 
@@ -14,7 +15,17 @@ public sealed interface Expression {
     record Reference(int column, Type type) implements Expression {}
 
     /** A constant, boxed as {@link Type.Layout} describes, or null. */
-    record Literal(Object value, Type type) implements Expression {}
+    record Literal(Object value, Type type) implements Expression {
+        /** The sign of a finite number, or NaN for anything else. */
+        public double sign() {
+            if (value instanceof String packed && type.isNumeric()) {
+                return Numerics.unpack(packed).signum();
+            }
+            return value instanceof Number number && Double.isFinite(number.doubleValue())
+                    ? Math.signum(number.doubleValue())
+                    : Double.NaN;
+        }
+    }
 
     record Call(Function function, List<Expression> arguments, Type type) implements Expression {
         /** Arguments may be shared, so a walk can take exponential time. Every walk comes through here. */

@@ -23,7 +23,7 @@ public enum Function {
 
     /**
      * Integer and double operands have the result's type. A decimal result takes integers and decimals
-     * of any scale, and rounds. Dates count in days and timestamps in microseconds.
+     * of any scale. A quotient of those is a NUMERIC, and is rounded. Dates count in days and timestamps in microseconds.
      */
     ADD,
     SUBTRACT,
@@ -100,6 +100,7 @@ public enum Function {
     /** These take and give doubles, or else take exact numbers and give a decimal. */
     SQRT,
     POWER,
+    EXP,
     LN,
     LOG10,
     /** An exact base, then an exact number. Gives a decimal. */
@@ -107,7 +108,6 @@ public enum Function {
 
     /** These take and give doubles. */
     CBRT,
-    EXP,
     SIN,
     COS,
     TAN,

@@ -53,7 +53,8 @@ public final class Monotonic {
                         ? Optional.of(new Slope(last, true))
                         : keepsIf(isFinite(last), first);
             case MULTIPLY -> first instanceof Literal ? scaled(call, last, first) : scaled(call, first, last);
-            case DIVIDE -> scaled(call, first, last);
+            // A NUMERIC's own digits decide where its quotient is rounded.
+            case DIVIDE -> first.type().isNumeric() ? Optional.empty() : scaled(call, first, last);
             case FLOOR, CEIL, ROUND, TRUNC ->
                 // Rounding to the left of the point could make a finite double infinite.
                 keepsIf(
@@ -91,14 +92,14 @@ public final class Monotonic {
         if (!isFinite(factor)) {
             return Optional.empty();
         }
-        double value = ((Number) ((Literal) factor).value()).doubleValue();
+        double value = ((Literal) factor).sign();
         return value != 0 || call.function() == Function.MULTIPLY && Casts.isExact(call.type())
                 ? Optional.of(new Slope(argument, value < 0))
                 : Optional.empty();
     }
 
     private static boolean isFinite(Expression constant) {
-        return constant instanceof Literal(Number number, Type _) && Double.isFinite(number.doubleValue());
+        return constant instanceof Literal literal && !Double.isNaN(literal.sign());
     }
 
     private static Optional<Slope> keepsIf(boolean condition, Expression argument) {

@@ -98,7 +98,7 @@ final class StatementSnapshot implements AutoCloseable {
         return state().table(name).map(TableSnapshot::table);
     }
 
-    private Optional<StoredView> storedView(String name) {
+    Optional<StoredView> storedView(String name) {
         return Optional.ofNullable(state().views().get(name));
     }
 

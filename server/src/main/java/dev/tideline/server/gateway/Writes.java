@@ -12,6 +12,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.Plan;
@@ -37,6 +38,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -172,10 +174,28 @@ final class Writes {
             Planner.ViewDescription checked =
                     planner.describe(create, write.view().context(request));
             StoredView stored = new StoredView(
-                    create.name(), create.queryText(), checked.columns(), checked.relations(), checked.aggregates());
+                    create.name(),
+                    create.queryText(),
+                    asRecorded(checked.columns(), write.view().storedView(create.name())),
+                    checked.relations(),
+                    checked.aggregates());
             write.define(new Command.CreateView(stored, create.replace(), version));
         }
         return "CREATE VIEW";
+    }
+
+    /** A view that is replaced must keep its types, but the zeros that a NUMERIC is printed with do not count. */
+    private static List<Column> asRecorded(List<Column> columns, Optional<StoredView> old) {
+        List<Column> recorded = old.map(StoredView::columns).orElse(List.of());
+        List<Column> kept = new ArrayList<>(columns);
+        for (int index = 0; index < Math.min(kept.size(), recorded.size()); index++) {
+
+            Type before = recorded.get(index).type();
+            if (before.isNumeric() && kept.get(index).type().isNumeric()) {
+                kept.set(index, new Column(kept.get(index).name(), before, true));
+            }
+        }
+        return kept;
     }
 
     private String createTable(Statement.CreateTable create, WriteStatement write) {

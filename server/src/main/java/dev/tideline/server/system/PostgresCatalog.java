@@ -7,6 +7,7 @@ import static dev.tideline.columns.Type.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statements;
 import java.io.IOException;
@@ -86,7 +87,9 @@ public final class PostgresCatalog {
     }
 
     private static String kind(Column column) {
-        return column.longest() > 0 ? "varchar" : column.type().kind().name().toLowerCase(Locale.ROOT);
+        Type.Kind kind =
+                column.type().isNumeric() ? Type.Kind.DECIMAL : column.type().kind();
+        return column.longest() > 0 ? "varchar" : kind.name().toLowerCase(Locale.ROOT);
     }
 
     private static Map<String, String> readViews() {

@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -39,7 +40,8 @@ final class ParameterDecoder {
         } catch (NumberFormatException e) {
             throw new SqlException(SqlState.INVALID_TEXT, "invalid input syntax for type numeric: \"" + text + "\"");
         }
-        throw tooManyDigits();
+        throw new SqlException(
+                SqlState.OVERFLOW, "a numeric parameter has more than %,d characters".formatted(MAX_NUMBER_LENGTH));
     }
 
     /** A decimal parameter is as wide as its value, like a literal. */
@@ -47,13 +49,9 @@ final class ParameterDecoder {
         long scale = Math.max(0, number.scale());
         long precision = Math.max(0L, (long) number.precision() - number.scale()) + scale;
         if (precision > Type.MAX_PRECISION) {
-            throw tooManyDigits();
+            return new Parameter(Type.numeric((int) scale), Numerics.packExactly(number));
         }
         Type type = Type.decimal((int) Math.max(1, precision), (int) scale);
         return new Parameter(type, ValueText.parse(type, number.toPlainString()));
-    }
-
-    private static SqlException tooManyDigits() {
-        return new SqlException(SqlState.OVERFLOW, "a numeric parameter has more than 38 digits");
     }
 }

@@ -7,14 +7,13 @@ import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.text.ValueText;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -68,7 +67,7 @@ final class RowEncoder {
                 out.int32(-1);
                 continue;
             }
-            if (vector instanceof TextVector text) {
+            if (vector instanceof TextVector text && !types[column].isNumeric()) {
                 Dictionary dictionary = text.dictionary();
                 int code = text.codes()[row];
                 out.value(dictionary.bytes(), dictionary.offsets()[code], dictionary.length(code));
@@ -163,12 +162,7 @@ final class RowEncoder {
                 out.int64(interval.micros());
                 out.int32(interval.days()).int32(interval.months());
             }
-            case DECIMAL ->
-                BinaryValues.writeDecimal(
-                        out,
-                        vector.get(row) instanceof BigInteger wide
-                                ? new BigDecimal(wide, type.scale())
-                                : BigDecimal.valueOf(value, type.scale()));
+            case DECIMAL, NUMERIC -> BinaryValues.writeDecimal(out, Numerics.number(vector.get(row), type));
             case TEXT -> throw new SqlException(SqlState.INTERNAL, "a text column holds no text");
         }
     }

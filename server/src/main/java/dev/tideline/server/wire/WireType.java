@@ -36,6 +36,9 @@ public enum WireType {
     }
 
     static WireType of(Type type) {
+        if (type.isNumeric()) {
+            return NUMERIC;
+        }
         int index = 0;
         while (ALL[index].type.kind() != type.kind()) {
             index++;
@@ -58,7 +61,7 @@ public enum WireType {
     /** What a client makes of a result column's description. What it does not know, it takes as text. */
     public static Type described(int oid, int modifier) {
         if (oid == NUMERIC.oid) {
-            return modifier < 0 ? Type.TEXT : Type.decimal(modifier - 4 >> 16, modifier - 4 & 0xFFFF);
+            return modifier < 0 ? Type.numeric(0) : Type.decimal(modifier - 4 >> 16, modifier - 4 & 0xFFFF);
         }
         return Stream.of(ALL)
                 .filter(known -> known.oid == oid && known.type != null)

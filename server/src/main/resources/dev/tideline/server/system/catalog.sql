@@ -35,9 +35,9 @@ CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, relation_name AS table_name, column_name, ordinal_position,
     NULL::text AS column_default, CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable, long_name AS data_type,
     nullif(longest, 0) AS character_maximum_length,
-    CASE WHEN kind = 'decimal' THEN digits ELSE bits END AS numeric_precision,
+    CASE WHEN kind = 'decimal' THEN nullif(digits, 0) ELSE bits END AS numeric_precision,
     CASE WHEN kind = 'decimal' THEN 10 WHEN category = 'N' THEN 2 END AS numeric_precision_radix,
-    CASE WHEN kind IN ('decimal', 'smallint', 'integer', 'bigint') THEN decimals END AS numeric_scale,
+    CASE WHEN digits > 0 OR kind IN ('smallint', 'integer', 'bigint') THEN decimals END AS numeric_scale,
     CASE WHEN kind = 'date' THEN 0 WHEN kind IN ('timestamp', 'interval') THEN 6 END AS datetime_precision,
     NULL::text AS collation_name, NULL::text AS domain_name,
     current_database() AS udt_catalog, 'pg_catalog' AS udt_schema, short_name AS udt_name,
@@ -74,9 +74,9 @@ FROM system.relations JOIN pg_namespace n ON nspname = schema_name;
 -- atttypname is ours. It stands in for format_type(atttypid, atttypmod).
 CREATE VIEW pg_catalog.pg_attribute AS
 SELECT relation_id AS attrelid, column_name AS attname, oid AS atttypid, bytes AS attlen, ordinal_position AS attnum,
-    CASE kind WHEN 'decimal' THEN digits * 65536 + decimals + 4 WHEN 'varchar' THEN longest + 4 ELSE -1 END AS atttypmod,
+    CASE WHEN digits > 0 THEN digits * 65536 + decimals + 4 WHEN kind = 'varchar' THEN longest + 4 ELSE -1 END AS atttypmod,
     NOT nullable AS attnotnull, false AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped,
-    long_name || CASE kind WHEN 'decimal' THEN concat('(', digits, ',', decimals, ')') WHEN 'varchar' THEN concat('(', longest, ')') ELSE '' END AS atttypname
+    long_name || CASE WHEN digits > 0 THEN concat('(', digits, ',', decimals, ')') WHEN kind = 'varchar' THEN concat('(', longest, ')') ELSE '' END AS atttypname
 FROM system.attributes JOIN system.types USING (kind);
 
 CREATE VIEW pg_catalog.pg_type AS

@@ -1,6 +1,7 @@
 package dev.tideline.algebra.defined;
 
 import dev.tideline.algebra.state.Rounding;
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -64,6 +65,7 @@ public final class Ratio implements Comparable<Ratio> {
         return switch (vector.get(row)) {
             case Long unscaled -> of(BigDecimal.valueOf(unscaled, type.scale()));
             case BigInteger unscaled -> of(new BigDecimal(unscaled, type.scale()));
+            case String packed -> of(Numerics.number(packed, type));
             case Double number when Double.isFinite(number) -> of(BigDecimal.valueOf(number));
             case Object other ->
                 throw new SqlException(

@@ -24,7 +24,7 @@ public enum Key {
             case DECIMAL -> type.layout() == Type.Layout.LONG ? NARROW : WIDE;
             case DOUBLE, REAL -> DOUBLE;
             case INTERVAL -> WIDE;
-            case TEXT -> throw new IllegalArgumentException("Text does not fit in words");
+            case TEXT, NUMERIC -> throw new IllegalArgumentException("Text does not fit in words");
         };
     }
 

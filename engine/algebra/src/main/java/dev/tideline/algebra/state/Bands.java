@@ -7,6 +7,8 @@ import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +22,9 @@ final class Bands {
     private static final int NAN = 100;
     private static final int POSITIVE_INFINITY = 101;
     private static final int NEGATIVE_INFINITY = 102;
+
+    private static final int DECIMAL_DIGITS = 18;
+    private static final BigInteger DECIMAL_BAND = BigInteger.TEN.pow(DECIMAL_DIGITS);
 
     private static final int NO_SLOT = 0;
     private static final int DIGITS = 2;
@@ -57,6 +62,27 @@ final class Bands {
         } else {
             add(group, 1, 64 * (Double.isNaN(value) ? NAN : value > 0 ? POSITIVE_INFINITY : NEGATIVE_INFINITY));
         }
+    }
+
+    /** Here a band is 18 decimal digits, so only {@link #decimal} can read the total. Every part has the value's sign. */
+    void add(int group, BigDecimal value) {
+
+        int band = Math.floorDiv(-value.scale(), DECIMAL_DIGITS);
+        BigInteger rest = value.setScale(-band * DECIMAL_DIGITS).unscaledValue();
+        for (; rest.bitLength() >= Long.SIZE; band++) {
+            BigInteger[] division = rest.divideAndRemainder(DECIMAL_BAND);
+            add(group, division[1].longValue(), 64 * band);
+            rest = division[0];
+        }
+        add(group, rest.longValue(), 64 * band);
+    }
+
+    BigDecimal decimal(int group) {
+        BigDecimal total = BigDecimal.ZERO;
+        for (int slot = firstSlot(group); slot != NO_SLOT; slot = nextSlots[slot]) {
+            total = total.add(new BigDecimal(Total.integer(sums, slot, DIGITS), -bands[slot] * DECIMAL_DIGITS));
+        }
+        return total;
     }
 
     void flush() {

@@ -1,48 +1,30 @@
 package dev.tideline.algebra.state;
 
 import dev.tideline.algebra.term.Fold;
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
-import dev.tideline.columns.WideVector;
-import java.math.BigInteger;
+import dev.tideline.columns.VectorBuilder;
+import java.math.BigDecimal;
 
-/** AVG of integers or decimals: the exact total, however large, over the count, rounded once and half away from zero. */
+/** AVG of integers or DECIMALs: the exact total, however large, over the count, rounded once as any quotient is. */
 public final class IntegerAverage extends Total {
-    /** Long division takes nine digits at a step, so a remainder below this cannot overflow. */
-    private static final long MOST_ROWS_IN_LONGS = Long.MAX_VALUE / 1_000_000_000;
-
+    private final Type argument;
     private final Type result;
-    private final int addedDigits;
-    private final long firstStep;
-    private final long secondStep;
 
-    /** @param result a wide decimal, with up to 18 more digits after the point than the argument */
     public IntegerAverage(Fold fold, Type argument, Type result) {
         super(fold, argument.layout() == Type.Layout.WIDE ? 2 : 1);
+        this.argument = argument;
         this.result = result;
-        this.addedDigits = result.scale() - argument.scale();
-        this.firstStep = Math.powExact(10L, addedDigits / 2);
-        this.secondStep = Math.powExact(10L, addedDigits - addedDigits / 2);
     }
 
     @Override
     public Vector finish(int[] groups, int count) {
-        WideVector averages = new WideVector(new long[count], new long[count], emptyGroups(groups, count), count);
+        VectorBuilder averages = new VectorBuilder(result);
         for (int i = 0; i < count; i++) {
-            int group = groups[i];
-            long rows = rows(group);
-            long total = words.get(group, 0);
-            boolean oneWord = tally(group) == PLAIN && (digits == 1 || words.get(group, 1) == total >> 63);
-            if (oneWord && rows < MOST_ROWS_IN_LONGS) {
-                divide(total, rows, averages, i);
-            } else if (rows != 0) {
-                BigInteger scaled = exact(group).integer().multiply(BigInteger.TEN.pow(addedDigits));
-                BigInteger average = Rounding.toDecimal(scaled, BigInteger.valueOf(rows), result);
-                averages.high()[i] = average.shiftRight(Long.SIZE).longValue();
-                averages.low()[i] = average.longValue();
-            }
+            averages.add(rows(groups[i]) == 0 ? null : average(groups[i]));
         }
-        return averages;
+        return averages.build();
     }
 
     @Override
@@ -50,16 +32,8 @@ public final class IntegerAverage extends Total {
         return rows(groups, count);
     }
 
-    /** The same without allocating. A long times 10^18 is below 10^38, so this cannot overflow. */
-    private void divide(long total, long rows, WideVector averages, int position) {
-        long first = total % rows * firstStep;
-        long second = first % rows * secondStep;
-        long fraction = first / rows * secondStep + second / rows + 2 * (second % rows) / rows;
-        long whole = total / rows;
-        long unit = firstStep * secondStep;
-        long low = whole * unit + fraction;
-        long carry = Long.compareUnsigned(low, fraction) < 0 ? 1 : 0;
-        averages.high()[position] = Math.multiplyHigh(whole, unit) + (fraction >> 63) + carry;
-        averages.low()[position] = low;
+    private String average(int group) {
+        BigDecimal total = new BigDecimal(exact(group).integer(), argument.scale());
+        return Numerics.pack(Numerics.quotient(total, BigDecimal.valueOf(rows(group)), result.scale()));
     }
 }

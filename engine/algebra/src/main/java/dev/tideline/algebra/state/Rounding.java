@@ -1,10 +1,12 @@
 package dev.tideline.algebra.state;
 
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.function.Supplier;
 
@@ -81,21 +83,19 @@ public final class Rounding {
         return round(root[0], division[1].signum() == 0 && root[1].signum() == 0, (dividend.exponent() - shift) / 2);
     }
 
-    /** The unscaled value of a decimal, rounded half away from zero. Throws if it is out of the type's range. */
-    static BigInteger toDecimal(BigInteger dividend, BigInteger divisor, Type type) {
-        BigDecimal rounded = new BigDecimal(dividend).divide(new BigDecimal(divisor), 0, RoundingMode.HALF_UP);
-        if (rounded.precision() > type.precision()) {
-            throw new SqlException(
-                    SqlState.OVERFLOW,
-                    "The aggregate is out of range for %s. Cast its argument to DOUBLE PRECISION for a rounded one."
-                            .formatted(type));
+    /** A quotient that is not negative, or its root, with the digits that a quotient of that size has. */
+    static BigDecimal toNumeric(BigDecimal dividend, BigDecimal divisor, boolean root, Type type) {
+        if (!root) {
+            return Numerics.quotient(dividend, divisor, type.scale());
         }
-        return rounded.unscaledValue();
-    }
-
-    /** Rounding the root half up needs only the whole part of twice the root. */
-    static BigInteger rootToDecimal(BigInteger dividend, BigInteger divisor, Type type) {
-        return toDecimal(dividend.shiftLeft(2).divide(divisor).sqrt(), BigInteger.TWO, type);
+        MathContext firstDigits = new MathContext(2, RoundingMode.DOWN);
+        int scale =
+                Numerics.scaleOfQuotient(dividend.divide(divisor, firstDigits).sqrt(firstDigits), type.scale());
+        // Rounding half up needs only one digit more, cut off.
+        BigInteger digits = dividend.divide(divisor, 2 * (scale + 1), RoundingMode.DOWN)
+                .unscaledValue()
+                .sqrt();
+        return new BigDecimal(digits, scale + 1).setScale(scale, RoundingMode.HALF_UP);
     }
 
     /** Takes zero, or a number of more than 54 bits. */

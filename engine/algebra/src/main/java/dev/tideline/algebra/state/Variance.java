@@ -3,10 +3,12 @@ package dev.tideline.algebra.state;
 import dev.tideline.algebra.fold.Sums;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.WideVector;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,11 +132,8 @@ public final class Variance implements Accumulator {
         if (result.equals(Type.DOUBLE)) {
             return root ? Rounding.rootOfQuotient(spread, divisor) : Rounding.quotient(spread, divisor);
         }
-        BigInteger unit = BigInteger.TEN.pow(result.scale());
-        BigInteger scaled = spread.integer().shiftLeft(spread.exponent()).multiply(unit);
-        return root
-                ? Rounding.rootToDecimal(scaled.multiply(unit), divisor, result)
-                : Rounding.toDecimal(scaled, divisor, result);
+        BigDecimal dividend = new BigDecimal(spread.integer().shiftLeft(spread.exponent()));
+        return Numerics.pack(Rounding.toNumeric(dividend, new BigDecimal(divisor), root, result));
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
@@ -68,20 +69,21 @@ public final class RowChecks {
                         ? firstBeyond((WideVector) values, largest, limit)
                         : firstOutside((LongVector) values, -largest.longValue(), largest.longValue(), limit);
             }
-            case REAL, INTERVAL -> firstMalformed(type, values, limit);
+            case REAL, INTERVAL, NUMERIC -> firstMalformed(values, limit);
             case BIGINT, DOUBLE, TEXT, TIMESTAMP -> limit;
         };
     }
 
     /** A loader sends these as bits, so nothing has parsed them. */
-    private static int firstMalformed(Type type, Vector values, int limit) {
+    private static int firstMalformed(Vector values, int limit) {
         for (int row = 0; row < limit; row++) {
-            Object value = values.get(row);
-            if (value != null
-                    && !value.equals(
-                            value instanceof Double number
-                                    ? (Object) (double) number.floatValue()
-                                    : Interval.unpack(value).pack())) {
+            boolean sound = switch (values.get(row)) {
+                case null -> true;
+                case Double number -> number.equals((double) number.floatValue());
+                case String packed -> Numerics.isPacked(packed);
+                case Object packed -> packed.equals(Interval.unpack(packed).pack());
+            };
+            if (!sound) {
                 return row;
             }
         }

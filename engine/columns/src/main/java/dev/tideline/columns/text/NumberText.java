@@ -94,7 +94,8 @@ public final class NumberText {
         return text.insert(text.length() - scale, '.').toString();
     }
 
-    private static BigInteger parseAnyDecimal(Type type, String text) {
+    /** With all its digits. The type is only for the errors. */
+    public static BigDecimal parseNumber(Type type, String text) {
         if (!PlainNumber.ANY_FORM.matcher(text).matches()) {
             throw text.matches("(?i)nan|[+-]?inf(inity)?")
                     ? SqlException.notSupported("The decimal " + text)
@@ -103,12 +104,15 @@ public final class NumberText {
         if (text.length() > MAX_LENGTH) {
             throw outOfRange(type, text);
         }
-        BigDecimal value;
         try {
-            value = new BigDecimal(text);
+            return new BigDecimal(text);
         } catch (NumberFormatException hugeExponent) {
             throw outOfRange(type, text);
         }
+    }
+
+    private static BigInteger parseAnyDecimal(Type type, String text) {
+        BigDecimal value = parseNumber(type, text);
         // Settled before rounding, which would write out every digit that an exponent stands for.
         long digits = (long) value.precision() - value.scale() + type.scale();
         if (value.signum() == 0 || digits < 0) {

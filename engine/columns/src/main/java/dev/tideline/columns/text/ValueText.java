@@ -3,6 +3,7 @@ package dev.tideline.columns.text;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
@@ -57,6 +58,7 @@ public final class ValueText {
             case BOOLEAN -> out.addLong(parseBoolean(bytes, from, to));
             case SMALLINT, INTEGER, BIGINT -> out.addLong(NumberText.parseInteger(type, bytes, from, to));
             case DECIMAL -> NumberText.parseDecimal(type, bytes, from, to, out);
+            case NUMERIC -> out.add(Numerics.packExactly(NumberText.parseNumber(type, Utf8.string(bytes, from, to))));
             case DOUBLE -> out.addDouble(DoubleText.parse(bytes, from, to));
             case REAL -> out.addDouble(DoubleText.parseReal(bytes, from, to));
             case INTERVAL ->
@@ -76,7 +78,7 @@ public final class ValueText {
             case null -> null;
             case Long number -> formatLong(type, number);
             case Double number -> DoubleText.format(number, type.kind() == Type.Kind.REAL);
-            case String text -> text;
+            case String text -> type.isNumeric() ? Numerics.number(text, type).toPlainString() : text;
             default ->
                 type.kind() == Type.Kind.INTERVAL
                         ? IntervalText.format(Interval.unpack(value))
@@ -89,7 +91,7 @@ public final class ValueText {
         if (vector.isNull(row)) {
             return null;
         }
-        if (vector instanceof TextVector text) {
+        if (vector instanceof TextVector text && !type.isNumeric()) {
             int code = text.codes()[row];
             int[] offsets = text.dictionary().offsets();
             return Arrays.copyOfRange(text.dictionary().bytes(), offsets[code], offsets[code + 1]);

@@ -15,7 +15,7 @@ public final class Versions {
     public static final int OLDEST_DISK = 2;
 
     /** Rises when something is added to what is stored. See {@link Since}. */
-    public static final int REVISION = 2;
+    public static final int REVISION = 3;
 
     private Versions() {}
 }

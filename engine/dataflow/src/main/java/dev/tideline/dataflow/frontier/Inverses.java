@@ -112,7 +112,7 @@ final class Inverses {
     private static Optional<Expression> undoCast(
             Expression argument, Expression output, long least, long greatest, Box box) {
         Expression back = new Call(Function.CAST, List.of(output), argument.type());
-        if (Casts.isExact(output.type())) {
+        if (Casts.isExact(output.type()) && !output.type().isNumeric()) {
             return Optional.of(onlyIf(between(output, least, greatest), back));
         }
         Range readable = new Range(-LONGEST_NUMBER_READ, LONGEST_NUMBER_READ, true, true, false);

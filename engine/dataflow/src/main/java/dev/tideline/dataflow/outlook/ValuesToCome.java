@@ -1,6 +1,8 @@
 package dev.tideline.dataflow.outlook;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Numerics;
+import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
 import dev.tideline.plan.AggregateCall;
@@ -75,8 +77,9 @@ record ValuesToCome(
         if (most == 0) {
             return Range.exactly(soFar);
         }
-        if (call.result().type().equals(Type.INTERVAL)) {
-            // Intervals are not packed in their order.
+        if (call.result().type().equals(Type.INTERVAL) || call.function() == BuiltIn.AVG && argument.isNumeric()) {
+            // Intervals are not packed in their order. Where an average of NUMERICs is rounded depends on their digits.
+
             return Range.ANY;
         }
         boolean nullable = soFar == null && least == 0 && (!getsRow || hull.nullable());
@@ -141,7 +144,7 @@ record ValuesToCome(
         if (end == null) {
             return null;
         }
-        Object furthest = rounded(end, type);
+        Object furthest = roundedAverage(end, type);
         if (soFar == null || furthest == null) {
             return furthest;
         }
@@ -154,8 +157,12 @@ record ValuesToCome(
         BigDecimal moved = times(beyond(soFar, side, type), weight)
                 .add(times(end, most))
                 .divide(BigDecimal.valueOf(weight).add(BigDecimal.valueOf(most)), side < 0 ? DOWN : UP);
-        Object bound = rounded(moved, type);
+        Object bound = roundedAverage(moved, type);
         return side < 0 ? RangeEvaluator.greater(furthest, bound) : RangeEvaluator.lesser(furthest, bound);
+    }
+
+    private static Object roundedAverage(BigDecimal number, Type type) {
+        return rounded(type.isNumeric() ? Numerics.quotient(number, BigDecimal.ONE, type.scale()) : number, type);
     }
 
     /** Past every number that is rounded to this value. */
@@ -172,6 +179,7 @@ record ValuesToCome(
             case Double number when Double.isFinite(number) -> new BigDecimal(number);
             case Long unscaled -> BigDecimal.valueOf(unscaled, type.scale());
             case BigInteger unscaled -> new BigDecimal(unscaled, type.scale());
+            case String packed when type.isNumeric() -> Numerics.unpack(packed);
             case null, default -> null;
         };
     }
@@ -181,6 +189,9 @@ record ValuesToCome(
         if (type.layout() == Type.Layout.DOUBLE) {
             double value = type.equals(Type.REAL) ? number.floatValue() : number.doubleValue();
             return Double.isFinite(value) ? value : null;
+        }
+        if (type.isNumeric()) {
+            return Tentative.value(() -> Numerics.pack(number)).orElse(null);
         }
         BigDecimal scaled = number.setScale(type.scale(), RoundingMode.HALF_UP);
         BigInteger unscaled = scaled.unscaledValue();

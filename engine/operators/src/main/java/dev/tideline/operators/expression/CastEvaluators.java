@@ -35,7 +35,10 @@ final class CastEvaluators extends Evaluator {
 
     static Evaluator of(Type from, Type to, Evaluator operand) {
         boolean widens = from.isInteger() && to.isInteger() && Exact.greatest(from) <= Exact.greatest(to);
-        return from.equals(to) || widens || from.equals(Type.REAL) && to.equals(Type.DOUBLE)
+        return from.equals(to)
+                        || from.isNumeric() && to.isNumeric()
+                        || widens
+                        || from.equals(Type.REAL) && to.equals(Type.DOUBLE)
                 ? operand
                 : new CastEvaluators(from, to, operand, false);
     }
@@ -60,10 +63,10 @@ final class CastEvaluators extends Evaluator {
     /** The common conversions, without boxing. Null if this is not one, or a value is too large. */
     private Vector inLongs(Vector source, ActiveRows input) {
         int size = input.size();
-        if (from.equals(Type.TEXT)
+        if (from.layout() == Type.Layout.TEXT
                 || from.layout() == Type.Layout.DOUBLE
                 || to.equals(Type.REAL)
-                || to.equals(Type.TEXT)
+                || to.layout() == Type.Layout.TEXT
                 || to.equals(Type.BOOLEAN)) {
             return null;
         }
@@ -117,8 +120,8 @@ final class CastEvaluators extends Evaluator {
     }
 
     private Object convert(Object value) {
-        if (value instanceof String text) {
-            return ValueText.parse(to, text);
+        if (from.equals(Type.TEXT)) {
+            return ValueText.parse(to, (String) value);
         }
         if (saturates) {
             BigInteger unscaled = Exact.number(value, from).setScale(to.scale()).unscaledValue();
@@ -127,13 +130,18 @@ final class CastEvaluators extends Evaluator {
         return switch (to.kind()) {
             case TEXT -> from.equals(Type.BOOLEAN) ? String.valueOf((long) value != 0) : ValueText.format(from, value);
             case BOOLEAN -> (long) value != 0 ? 1L : 0L;
-            case DOUBLE -> Exact.number(value, from).doubleValue();
-            case REAL ->
-                value instanceof Double number
-                        ? narrowed(number)
-                        : (double) Exact.number(value, from).floatValue();
+            case DOUBLE -> floating(Exact.number(value, from));
+            case REAL -> value instanceof Double number ? narrowed(number) : floating(Exact.number(value, from));
             default -> Exact.box(number(value), to);
         };
+    }
+
+    private double floating(BigDecimal number) {
+        double nearest = to.equals(Type.REAL) ? number.floatValue() : number.doubleValue();
+        if (Double.isInfinite(nearest) || nearest == 0 && number.signum() != 0) {
+            throw Exact.outOfRange(to);
+        }
+        return nearest;
     }
 
     private BigDecimal number(Object value) {

@@ -54,11 +54,11 @@ final class Compiler {
                         call.type(),
                         arguments,
                         values -> NumberFunctions.gcd((long) values[0], (long) values[1], call.type()));
-            case SQRT, POWER, LN, LOG10, LOG ->
+            case SQRT, POWER, EXP, LN, LOG10, LOG ->
                 call.type().equals(Type.DOUBLE)
                         ? NumberFunctions.powers(call, arguments)
                         : DecimalPowers.of(call, arguments);
-            case CBRT, EXP, SIN, COS, TAN, ASIN, ACOS, ATAN, SINH, COSH, TANH ->
+            case CBRT, SIN, COS, TAN, ASIN, ACOS, ATAN, SINH, COSH, TANH ->
                 NumberFunctions.onDoubles(call.function(), arguments.getFirst());
             case ATAN2 ->
                 new RowByRow(

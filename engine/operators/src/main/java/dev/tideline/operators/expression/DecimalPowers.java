@@ -5,59 +5,78 @@ import static java.math.BigDecimal.TEN;
 import static java.math.BigDecimal.TWO;
 import static java.math.BigDecimal.ZERO;
 
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression.Call;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.function.Function;
 
 /**
- * Powers, roots and logarithms of decimals. Each is worked out to far more digits than a decimal has, and rounded once,
+ * Powers, roots and logarithms of decimals. Each is worked out to far more digits than it keeps, and rounded once,
  * where PostgreSQL rounds it: after about 16 significant digits, or at the operands' scale if that is more.
  */
 final class DecimalPowers {
-    private static final MathContext WORKING = new MathContext(54);
-
-    /** Less than the working digits, so that the error in the last of those cannot decide an exact tie. */
-    private static final MathContext TRUSTED = new MathContext(46);
-
     private static final int SIGNIFICANT_DIGITS = 16;
-    private static final BigDecimal LN_10 = ln(TEN);
 
-    private DecimalPowers() {}
+    /** Digits beyond the result's that are right, so that an error after them cannot decide an exact tie. */
+    private static final int TRUSTED_DIGITS = 12;
+
+    /** Further digits, for what the series and their squarings lose. */
+    private static final int SPARE_DIGITS = 18;
+
+    /** The digits after the point that the result must have, whatever its size. */
+    private final int leastScale;
+
+    private DecimalPowers(int leastScale) {
+        this.leastScale = leastScale;
+    }
 
     static Evaluator of(Call call, List<Evaluator> arguments) {
-        Type type = call.type();
-        return new RowByRow(type, arguments, values -> {
+        return new RowByRow(call.type(), arguments, values -> {
             BigDecimal first =
                     Exact.number(values[0], call.arguments().getFirst().type());
             BigDecimal last = Exact.number(
                     values[values.length - 1], call.arguments().getLast().type());
-            Result result = switch (call.function()) {
-                case SQRT -> root(first);
-                case POWER -> power(first, last, type);
-                case LN -> logarithm(first);
-                case LOG10 -> logarithm(TEN, first);
-                default -> logarithm(first, last);
+            DecimalPowers powers = new DecimalPowers(Math.max(first.scale(), last.scale()));
+            BigDecimal result = switch (call.function()) {
+                case SQRT -> powers.root(first);
+                case POWER -> powers.power(first, last);
+                case EXP -> powers.exponential(first);
+                case LN -> powers.logarithm(first);
+                case LOG10 -> powers.logarithm(TEN, first);
+                default -> powers.logarithm(first, last);
             };
-            int scale = Math.min(type.scale(), Math.max(result.scale(), Math.max(first.scale(), last.scale())));
-            return Exact.box(result.value().round(TRUSTED).setScale(scale, RoundingMode.HALF_UP), type);
+            return Exact.box(result, call.type());
         });
     }
 
-    private record Result(BigDecimal value, int scale) {}
+    /** @param magnitude the power of ten of the result's first digit, give or take two */
+    private BigDecimal rounded(double magnitude, int wantedScale, Function<MathContext, BigDecimal> formula) {
+        if (magnitude > Numerics.MOST_WHOLE_DIGITS + 2) {
+            throw Numerics.outOfRange();
+        }
+        if (magnitude < -Numerics.MOST_ROUNDED_SCALE - 3) {
+            return ZERO;
+        }
+        int scale = Math.min(Math.max(wantedScale, leastScale), Numerics.MOST_ROUNDED_SCALE);
+        int trusted = Math.max(0, (int) magnitude + scale) + TRUSTED_DIGITS;
+        return formula.apply(new MathContext(trusted + SPARE_DIGITS))
+                .round(new MathContext(trusted))
+                .setScale(scale, RoundingMode.HALF_UP);
+    }
 
-    private static Result root(BigDecimal number) {
+    private BigDecimal root(BigDecimal number) {
         require(number.signum() >= 0, SqlState.INVALID_POWER, "cannot take square root of a negative number");
         // PostgreSQL judges the size in groups of four digits.
         int groups = Math.floorDiv(magnitude(number), 4) + 1;
-        return new Result(number.sqrt(WORKING), SIGNIFICANT_DIGITS + 1 - 2 * groups);
+        return rounded(magnitude(number) / 2.0, SIGNIFICANT_DIGITS + 1 - 2 * groups, number::sqrt);
     }
 
-    private static Result power(BigDecimal base, BigDecimal exponent, Type type) {
+    private BigDecimal power(BigDecimal base, BigDecimal exponent) {
         boolean whole = exponent.stripTrailingZeros().scale() <= 0;
         require(
                 base.signum() != 0 || exponent.signum() >= 0,
@@ -68,45 +87,50 @@ final class DecimalPowers {
                 SqlState.INVALID_POWER,
                 "a negative number raised to a non-integer power yields a complex result");
         if (base.signum() == 0) {
-            return new Result(exponent.signum() == 0 ? ONE : ZERO, 0);
+            return exponent.signum() == 0 ? ONE : ZERO;
         }
-        double digits = exponent.doubleValue() * roughLn(base.abs()) / Math.log(10);
-        if (digits > type.wholeDigits() + 1) {
-            throw new SqlException(
-                    SqlState.OVERFLOW, "A power is out of range for " + type + ". Cast its base to DOUBLE PRECISION.");
-        }
-        if (digits < -type.scale() - 2) {
-            return new Result(ZERO, 0);
-        }
+        double digits = exponent.multiply(roughLn(base.abs())).doubleValue() / Math.log(10);
         if (whole && Math.abs(exponent.doubleValue()) < 1e9) {
             // PostgreSQL 15 stops at 16 after the point, however small the power is. Later versions do not.
-            return new Result(
-                    base.pow(exponent.intValue(), WORKING), SIGNIFICANT_DIGITS - (digits < -4 ? (int) digits : 0));
+            return rounded(
+                    digits,
+                    SIGNIFICANT_DIGITS - (digits < -4 ? (int) digits : 0),
+                    working -> base.pow(exponent.intValue(), working));
         }
-        BigDecimal size = exp(ln(base.abs()).multiply(exponent, WORKING));
-        boolean negative = base.signum() < 0 && exponent.toBigInteger().testBit(0);
-        return new Result(negative ? size.negate() : size, SIGNIFICANT_DIGITS - (int) digits);
+        BigDecimal size = rounded(
+                digits,
+                SIGNIFICANT_DIGITS - (int) digits,
+                working -> exp(ln(base.abs(), working).multiply(exponent, working), working));
+        return base.signum() < 0 && exponent.toBigInteger().testBit(0) ? size.negate() : size;
     }
 
-    private static Result logarithm(BigDecimal number) {
-        return new Result(ln(number), SIGNIFICANT_DIGITS - magnitudeOfLn(number));
+    private BigDecimal exponential(BigDecimal exponent) {
+        double digits = exponent.doubleValue() / Math.log(10);
+        return rounded(digits, SIGNIFICANT_DIGITS - (int) digits, working -> exp(exponent, working));
     }
 
-    private static Result logarithm(BigDecimal base, BigDecimal number) {
-        BigDecimal divisor = base.equals(TEN) ? LN_10 : ln(base);
-        BigDecimal dividend = ln(number);
-        if (divisor.signum() == 0) {
+    private BigDecimal logarithm(BigDecimal number) {
+        int magnitude = magnitudeOfLn(number);
+        return rounded(magnitude, SIGNIFICANT_DIGITS - magnitude, working -> ln(number, working));
+    }
+
+    private BigDecimal logarithm(BigDecimal base, BigDecimal number) {
+        int magnitude = magnitudeOfLn(number) - magnitudeOfLn(base);
+        if (base.compareTo(ONE) == 0) {
             throw Exact.divisionByZero();
         }
-        return new Result(
-                dividend.divide(divisor, WORKING), SIGNIFICANT_DIGITS - magnitudeOfLn(number) + magnitudeOfLn(base));
+        return rounded(
+                magnitude,
+                SIGNIFICANT_DIGITS - magnitude,
+                working -> ln(number, working).divide(ln(base, working), working));
     }
 
     private static int magnitudeOfLn(BigDecimal number) {
+        require(number.signum() > 0, SqlState.INVALID_LOGARITHM, "cannot take logarithm of zero or a negative number");
         BigDecimal excess = number.subtract(ONE);
         return excess.abs().compareTo(ONE.movePointLeft(1)) <= 0
                 ? magnitude(excess)
-                : (int) StrictMath.log10(Math.abs(roughLn(number)));
+                : (int) StrictMath.log10(Math.abs(roughLn(number).doubleValue()));
     }
 
     /** The power of ten of the first digit. */
@@ -114,35 +138,48 @@ final class DecimalPowers {
         return number.signum() == 0 ? 0 : number.precision() - number.scale() - 1;
     }
 
-    /** Keeps its digits also for a number that a double could not tell from one. */
-    private static double roughLn(BigDecimal number) {
-        double excess = number.subtract(ONE).doubleValue();
-        return Math.abs(excess) < 0.5 ? StrictMath.log1p(excess) : StrictMath.log(number.doubleValue());
+    /** Keeps its digits also for a number that a double could not hold, or tell from one. */
+    private static BigDecimal roughLn(BigDecimal number) {
+        BigDecimal excess = number.subtract(ONE);
+        if (magnitude(excess) < -15) {
+            return excess;
+        }
+        int shift = Math.abs(magnitude(number)) < 300 ? 0 : magnitude(number);
+        return BigDecimal.valueOf(
+                Math.abs(excess.doubleValue()) < 0.5
+                        ? StrictMath.log1p(excess.doubleValue())
+                        : StrictMath.log(number.scaleByPowerOfTen(-shift).doubleValue()) + shift * Math.log(10));
     }
 
     /** What the estimate misses is the logarithm of a ratio r near one: 2 (z + z^3 / 3 + ...), for z = (r - 1) / (r + 1). */
-    private static BigDecimal ln(BigDecimal number) {
-        require(number.signum() > 0, SqlState.INVALID_LOGARITHM, "cannot take logarithm of zero or a negative number");
-        double rough = roughLn(number);
-        BigDecimal estimate = Math.abs(rough) < 1e-9 ? ZERO : BigDecimal.valueOf(rough);
-        BigDecimal reached = exp(estimate);
-        BigDecimal z = number.subtract(reached).divide(number.add(reached), WORKING);
-        BigDecimal series = z.add(z.pow(3, WORKING).divide(BigDecimal.valueOf(3), WORKING))
-                .add(z.pow(5, WORKING).divide(BigDecimal.valueOf(5), WORKING));
-        return estimate.add(series.multiply(TWO), WORKING);
+    private static BigDecimal ln(BigDecimal number, MathContext working) {
+        BigDecimal rough = roughLn(number);
+        BigDecimal estimate = magnitude(rough) < -9 ? ZERO : rough;
+        BigDecimal reached = exp(estimate, working);
+        BigDecimal z = number.subtract(reached).divide(number.add(reached), working);
+        BigDecimal square = z.multiply(z, working);
+        BigDecimal series = ZERO;
+        BigDecimal power = z;
+        for (int index = 1;
+                power.signum() != 0 && magnitude(power) > magnitude(z) - working.getPrecision();
+                index += 2) {
+            series = series.add(power.divide(BigDecimal.valueOf(index), working), working);
+            power = power.multiply(square, working);
+        }
+        return estimate.add(series.multiply(TWO), working);
     }
 
     /** Halves the argument until Taylor's series is short, and squares the sum as often. */
-    private static BigDecimal exp(BigDecimal argument) {
+    private static BigDecimal exp(BigDecimal argument, MathContext working) {
         int halvings = Math.max(0, Math.getExponent(argument.doubleValue()) + 6);
-        BigDecimal small = argument.divide(TWO.pow(halvings), WORKING);
+        BigDecimal small = argument.divide(TWO.pow(halvings), working);
         BigDecimal sum = ONE;
         BigDecimal term = small;
-        for (int index = 2; term.signum() != 0 && magnitude(term) > -WORKING.getPrecision(); index++) {
-            sum = sum.add(term, WORKING);
-            term = term.multiply(small).divide(BigDecimal.valueOf(index), WORKING);
+        for (int index = 2; term.signum() != 0 && magnitude(term) > -working.getPrecision(); index++) {
+            sum = sum.add(term, working);
+            term = term.multiply(small).divide(BigDecimal.valueOf(index), working);
         }
-        return sum.pow(1 << halvings, WORKING);
+        return sum.pow(1 << halvings, working);
     }
 
     private static void require(boolean allowed, SqlState state, String message) {

@@ -1,6 +1,7 @@
 package dev.tideline.operators.expression;
 
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -57,13 +58,14 @@ final class Exact {
     }
 
     static BigDecimal number(Object value, Type type) {
-        return value instanceof Long unscaled
-                ? BigDecimal.valueOf(unscaled, type.scale())
-                : new BigDecimal((BigInteger) value, type.scale());
+        return Numerics.number(value, type);
     }
 
-    /** Rounds half away from zero, and fails if the result does not fit. */
+    /** Rounds half away from zero, unless the type is NUMERIC, and fails if the result does not fit. */
     static Object box(BigDecimal number, Type type) {
+        if (type.isNumeric()) {
+            return Numerics.pack(number);
+        }
         BigDecimal rounded = number.setScale(type.scale(), RoundingMode.HALF_UP);
         BigInteger unscaled = rounded.unscaledValue();
         if (type.layout() == Type.Layout.WIDE) {
@@ -79,7 +81,7 @@ final class Exact {
     /** The vector's values as longs, or null if one does not fit. */
     static long[] longs(Vector vector) {
         if (!(vector instanceof WideVector wide)) {
-            return ((LongVector) vector).values();
+            return vector instanceof LongVector longs ? longs.values() : null;
         }
         long excess = 0;
         for (int i = 0; i < wide.size(); i++) {

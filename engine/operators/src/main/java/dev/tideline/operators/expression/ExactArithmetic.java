@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.plan.Expression;
@@ -57,6 +58,9 @@ final class ExactArithmetic extends Evaluator {
         int size = input.size();
         Vector first = left.evaluate(input);
         Vector second = right.evaluate(input);
+        if (type.isNumeric() || leftType.isNumeric() || rightType.isNumeric()) {
+            return RowByRow.apply(type, this::exactly, first, second);
+        }
         boolean[] nulls = Masks.either(first.nulls(), second.nulls(), size);
         long[] result = input.newLongs();
         if (inLongs(Exact.longs(first), Exact.longs(second), nulls, result, size)) {
@@ -88,11 +92,20 @@ final class ExactArithmetic extends Evaluator {
             case ADD -> first.add(second);
             case SUBTRACT -> first.subtract(second);
             case MULTIPLY -> first.multiply(second);
-            case DIVIDE ->
-                first.divide(second, type.scale(), type.isInteger() ? RoundingMode.DOWN : RoundingMode.HALF_UP);
+            case DIVIDE -> quotient(first, second);
             default -> first.remainder(second);
         };
         return Exact.box(result, type);
+    }
+
+    private BigDecimal quotient(BigDecimal dividend, BigDecimal divisor) {
+        if (!type.isNumeric()) {
+            return dividend.divide(divisor, type.scale(), type.isInteger() ? RoundingMode.DOWN : RoundingMode.HALF_UP);
+        }
+        int leastScale = Math.max(type.scale(), divisor.scale());
+        return leftType.isNumeric()
+                ? Numerics.quotientOfNumeric(dividend, divisor, leastScale)
+                : Numerics.quotient(dividend, divisor, leastScale);
     }
 
     /** Returns false if the results cannot be had this way. */

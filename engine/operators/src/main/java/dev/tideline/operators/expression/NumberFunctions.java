@@ -15,8 +15,8 @@ import java.util.function.DoubleUnaryOperator;
 
 /** Functions of numbers. */
 final class NumberFunctions {
-    /** Rounding further than this from the point changes nothing more. */
-    private static final int MOST_DIGITS = 400;
+    /** As in PostgreSQL, no number is rounded further from its point than this. */
+    private static final int MOST_DIGITS = 2000;
 
     private NumberFunctions() {}
 

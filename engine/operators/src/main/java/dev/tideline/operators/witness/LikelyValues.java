@@ -28,7 +28,7 @@ final class LikelyValues {
                 Stream.of(1, 2, -1).map(days -> Interval.of(0, days, 0).pack());
             case DATE, TIMESTAMP ->
                 Stream.of(0, 1, 24, -24, 40 * 24).map(hours -> time(type, SOME_TIME + hours * Interval.HOUR));
-            case SMALLINT, INTEGER, BIGINT, DECIMAL, DOUBLE, REAL ->
+            case SMALLINT, INTEGER, BIGINT, DECIMAL, NUMERIC, DOUBLE, REAL ->
                 Stream.of(1, 2, 3, 0, -1, 10, -100).flatMap(n -> number(type, BigDecimal.valueOf(n)));
         };
         return values.map(Object.class::cast).distinct().toList();
@@ -42,11 +42,11 @@ final class LikelyValues {
             case BOOLEAN, INTERVAL -> constant.type().equals(type) ? Stream.of(constant.value()) : Stream.empty();
             // Without its wildcards, a pattern of LIKE is a text that matches it.
             case TEXT ->
-                constant.value() instanceof String text
+                constant.value() instanceof String text && constant.type().equals(type)
                         ? Stream.of(text, text.replace("%", "").replace('_', 'a'))
                         : Stream.empty();
             case DATE, TIMESTAMP -> instants(constant).map(micros -> time(type, micros));
-            case SMALLINT, INTEGER, BIGINT, DECIMAL, DOUBLE, REAL ->
+            case SMALLINT, INTEGER, BIGINT, DECIMAL, NUMERIC, DOUBLE, REAL ->
                 asNumber(constant).stream()
                         .flatMap(n -> Stream.of(n, n.add(BigDecimal.ONE), n.subtract(BigDecimal.ONE), n.negate()))
                         .flatMap(n -> number(type, n));
@@ -100,8 +100,9 @@ final class LikelyValues {
 
     /** Nothing, if the type cannot hold it. */
     private static Stream<Object> number(Type type, BigDecimal value) {
-        BigDecimal rounded =
-                type.layout() == Type.Layout.DOUBLE ? value : value.setScale(type.scale(), RoundingMode.HALF_UP);
+        BigDecimal rounded = type.layout() == Type.Layout.DOUBLE || type.isNumeric()
+                ? value
+                : value.setScale(type.scale(), RoundingMode.HALF_UP);
         return Tentative.value(() -> ValueText.parse(type, rounded.toPlainString())).stream();
     }
 }

@@ -146,7 +146,7 @@ public final class WitnessReport {
         return switch (column.type().kind()) {
             case TEXT, DATE, TIMESTAMP, INTERVAL -> "'" + text.replace("'", "''") + "'";
             case BOOLEAN -> String.valueOf((long) value != 0);
-            case SMALLINT, INTEGER, BIGINT, DECIMAL, DOUBLE, REAL -> text;
+            case SMALLINT, INTEGER, BIGINT, DECIMAL, NUMERIC, DOUBLE, REAL -> text;
         };
     }
 }

@@ -89,7 +89,7 @@ record Distances(Plan.Recursion recursion, int distance, Signs signs) {
     private boolean holdsEveryDistance(Type type) {
         Type own = recursion.types().get(distance);
         return Casts.isExact(own)
-                ? Casts.isExact(type) && type.scale() >= own.scale()
+                ? type.isNumeric() || Casts.isExact(type) && !own.isNumeric() && type.scale() >= own.scale()
                 : type.equals(own) || type.equals(Type.DOUBLE);
     }
 }

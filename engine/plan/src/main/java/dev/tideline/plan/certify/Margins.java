@@ -60,10 +60,11 @@ final class Margins {
                 .max(Comparator.comparing(threshold -> threshold.sums().size()));
     }
 
-    /** A margin allows for the rounding of doubles, but not of REALs. */
+    /** A margin allows for the rounding of doubles, but not of REALs. It counts in units, which a NUMERIC has none of. */
     private static boolean hasWorstCase(AggregateCall call, Plan input, Bounds bounds) {
         return call.function() == BuiltIn.SUM
                 && !call.result().type().equals(Type.REAL)
+                && !call.result().type().isNumeric()
                 && isStored(input, call.arguments().getFirst())
                 && bounds.column(input, call.arguments().getFirst()) instanceof Range range
                 && range.low() != null

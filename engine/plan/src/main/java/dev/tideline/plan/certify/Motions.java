@@ -88,7 +88,7 @@ record Motions(List<Motion> columns, boolean finite, boolean neverNull) {
     }
 
     private static boolean isZero(Expression factor) {
-        return factor instanceof Literal(Number number, Type _) && number.doubleValue() == 0;
+        return factor instanceof Literal constant && constant.sign() == 0;
     }
 
     static boolean moves(Motion motion, Motion direction) {

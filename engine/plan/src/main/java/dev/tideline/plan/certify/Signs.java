@@ -45,7 +45,9 @@ record Signs(Snapshot snapshot) {
         return switch (plan) {
             case Plan.Scan scan ->
                 Bounds.table(snapshot, scan)
-                        .map(table -> of(table.statistics(scan.ordinals().get(column))))
+                        .map(table -> of(
+                                table.statistics(scan.ordinals().get(column)),
+                                scan.types().get(column)))
                         .orElse(Sign.UNKNOWN);
             case Plan.Filter filter -> filtered(filter, column);
             case Plan.Project project ->
@@ -72,7 +74,7 @@ record Signs(Snapshot snapshot) {
                     && comparison.subject() instanceof Reference subject
                     && subject.column() == column
                     && Casts.isExact(subject.type())) {
-                Sign bound = ofValue(comparison.constant());
+                Sign bound = ofValue(comparison.constant(), subject.type());
                 if (comparison.boundsBelow() && bound != Sign.NON_POSITIVE) {
                     sign = Sign.NON_NEGATIVE;
                 } else if (comparison.boundsAbove() && bound != Sign.NON_NEGATIVE) {
@@ -87,7 +89,7 @@ record Signs(Snapshot snapshot) {
     private Sign of(Plan input, Expression expression) {
         return switch (expression) {
             case Reference reference -> of(input, reference.column());
-            case Literal literal -> literal.value() == null ? Sign.ZERO : ofValue(literal.value());
+            case Literal literal -> literal.value() == null ? Sign.ZERO : ofValue(literal.value(), literal.type());
             case Call call when !Casts.isExact(call.type()) && call.type().kind() != Type.Kind.DOUBLE -> Sign.UNKNOWN;
             case Call call -> {
                 List<Sign> signs = call.arguments().stream()
@@ -110,14 +112,14 @@ record Signs(Snapshot snapshot) {
         };
     }
 
-    private static Sign of(ColumnStatistics statistics) {
-        return statistics.hasValues() ? ofValue(statistics.minimum()).or(ofValue(statistics.maximum())) : Sign.ZERO;
+    private static Sign of(ColumnStatistics statistics, Type type) {
+        return statistics.hasValues()
+                ? ofValue(statistics.minimum(), type).or(ofValue(statistics.maximum(), type))
+                : Sign.ZERO;
     }
 
-    private static Sign ofValue(Object value) {
-        if (!(value instanceof Number number) || !Double.isFinite(number.doubleValue())) {
-            return Sign.UNKNOWN;
-        }
-        return number.doubleValue() == 0 ? Sign.ZERO : number.doubleValue() > 0 ? Sign.NON_NEGATIVE : Sign.NON_POSITIVE;
+    private static Sign ofValue(Object value, Type type) {
+        double sign = new Literal(value, type).sign();
+        return sign == 0 ? Sign.ZERO : sign > 0 ? Sign.NON_NEGATIVE : sign < 0 ? Sign.NON_POSITIVE : Sign.UNKNOWN;
     }
 }

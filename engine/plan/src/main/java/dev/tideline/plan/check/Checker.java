@@ -101,7 +101,7 @@ public final class Checker {
     }
 
     static boolean exact(Expression expression) {
-        return expression.type().isInteger() || expression.type().kind() == Type.Kind.DECIMAL;
+        return expression.type().isInteger() || expression.type().isDecimal();
     }
 
     /** Whether a cast between these types never reverses two values. */
@@ -118,8 +118,6 @@ public final class Checker {
 
     /** The sign of a finite numeric constant, or NaN for anything else. */
     static double signOf(Expression expression) {
-        return expression instanceof Literal(Number number, Type _) && Double.isFinite(number.doubleValue())
-                ? Math.signum(number.doubleValue())
-                : Double.NaN;
+        return expression instanceof Literal constant ? constant.sign() : Double.NaN;
     }
 }

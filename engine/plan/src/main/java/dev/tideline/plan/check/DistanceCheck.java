@@ -74,7 +74,10 @@ record DistanceCheck(Plan.Recursion recursion, int distance, SignCheck signs) {
         Expression own =
                 new Reference(distance, recursion.columns().get(distance).type());
         boolean roundsNoDistance = Checker.exact(own)
-                ? Checker.exact(expression) && type.scale() >= own.type().scale()
+                ? type.isNumeric()
+                        || Checker.exact(expression)
+                                && !own.type().isNumeric()
+                                && type.scale() >= own.type().scale()
                 : type.equals(Type.DOUBLE) || type.equals(own.type());
         long carriers = arguments.stream()
                 .filter(argument -> atLeastDistance(argument, input, read))

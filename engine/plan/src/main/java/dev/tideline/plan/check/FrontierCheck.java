@@ -93,7 +93,7 @@ final class FrontierCheck {
     /** A margin allows for the rounding of doubles, but not of REALs. */
     private static boolean hasWorstCase(AggregateCall call) {
         Type type = call.result().type();
-        return call.function() == BuiltIn.SUM && type.isNumber() && !type.equals(Type.REAL);
+        return call.function() == BuiltIn.SUM && type.isNumber() && !type.equals(Type.REAL) && !type.isNumeric();
     }
 
     /** Whether it is the whole condition, less some arguments of ORs that stand under nothing but ANDs and ORs. */

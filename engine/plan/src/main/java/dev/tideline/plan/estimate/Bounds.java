@@ -171,6 +171,11 @@ public record Bounds(Snapshot snapshot) {
                     mostRows(grouped.input()),
                     call.result().type());
         }
+        if (call.function() == BuiltIn.AVG && call.result().type().isNumeric()) {
+            return ExactRanges.ofType(
+                    grouped.input().types().get(call.arguments().getFirst()),
+                    call.result().type());
+        }
         if (call.function() == BuiltIn.MIN
                 || call.function() == BuiltIn.MAX
                 || call.function() == BuiltIn.SINGLE_VALUE) {

@@ -1,13 +1,16 @@
 package dev.tideline.plan.estimate;
 
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Casts;
 import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Function;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
@@ -71,6 +74,12 @@ final class ExactRanges {
         return largest * rows < greatest(totalType).doubleValue() / 2;
     }
 
+    /** Where the values of a type lie, and so their averages, as values of another that holds them all. */
+    static Range ofType(Type type, Type wider) {
+        Call cast = new Call(Function.CAST, List.of(new Reference(0, type)), wider);
+        return of(cast, new Range[] {Range.ANY}, true, false).withMayFail(false);
+    }
+
     /** Where any total of up to this many such values lies. */
     static Range ofTotal(Range range, Type type, double rows, Type totalType) {
         if (!totalFits(range, type, rows, totalType)) {
@@ -101,17 +110,25 @@ final class ExactRanges {
         return result.setScale(scale, rounding).unscaledValue();
     }
 
+    /** They have the type's scale, so those of a NUMERIC are rounded outwards. */
     private static BigDecimal[] ends(Range range, Type type) {
-        BigInteger low = range.low() == null ? least(type) : unscaled(range.low());
-        BigInteger high = range.high() == null ? greatest(type) : unscaled(range.high());
-        return new BigDecimal[] {new BigDecimal(low, type.scale()), new BigDecimal(high, type.scale())};
-    }
-
-    private static BigInteger unscaled(Object value) {
-        return value instanceof Long number ? BigInteger.valueOf(number) : (BigInteger) value;
+        BigDecimal low =
+                range.low() == null ? new BigDecimal(least(type), type.scale()) : Numerics.number(range.low(), type);
+        BigDecimal high = range.high() == null
+                ? new BigDecimal(greatest(type), type.scale())
+                : Numerics.number(range.high(), type);
+        if (type.isNumeric()) {
+            // An open end lies beyond the greatest value of that scale.
+            low = range.low() == null ? low.subtract(low.ulp()) : low.setScale(type.scale(), RoundingMode.FLOOR);
+            high = range.high() == null ? high.add(high.ulp()) : high.setScale(type.scale(), RoundingMode.CEILING);
+        }
+        return new BigDecimal[] {low, high};
     }
 
     private static Object box(BigInteger unscaled, Type type) {
+        if (type.isNumeric()) {
+            return Numerics.pack(new BigDecimal(unscaled, type.scale()));
+        }
         return type.layout() == Type.Layout.WIDE ? unscaled : (Object) unscaled.longValueExact();
     }
 
@@ -130,7 +147,7 @@ final class ExactRanges {
             case BIGINT -> BigInteger.valueOf(Long.MAX_VALUE);
             case DATE -> BigInteger.valueOf(Ranges.SAFE_DAYS);
             case TIMESTAMP -> BigInteger.valueOf(Ranges.SAFE_DAYS * Ranges.MICROSECONDS_PER_DAY);
-            default -> BigInteger.TEN.pow(type.precision()).subtract(BigInteger.ONE);
+            default -> BigInteger.TEN.pow(type.wholeDigits() + type.scale()).subtract(BigInteger.ONE);
         };
     }
 }

@@ -175,7 +175,7 @@ public final class Ranges {
     private static Range cast(Call call, Range value) {
         Type from = call.arguments().getFirst().type();
         Type to = call.type();
-        if (from.equals(to) || !value.hasValues()) {
+        if (from.equals(to) || from.isNumeric() && to.isNumeric() || !value.hasValues()) {
             return value;
         }
         if (from.kind() == Type.Kind.TIMESTAMP && to.kind() == Type.Kind.DATE) {
@@ -194,7 +194,8 @@ public final class Ranges {
             return value;
         }
         if (to.kind() == Type.Kind.TEXT || (Casts.isExact(from) && to.kind() == Type.Kind.DOUBLE)) {
-            return new Range(null, null, true, value.nullable(), value.mayFail());
+            boolean mayNotFit = from.isNumeric() && to.kind() == Type.Kind.DOUBLE;
+            return new Range(null, null, true, value.nullable(), value.mayFail() || mayNotFit);
         }
         return ExactRanges.of(call, new Range[] {value}, value.nullable(), value.mayFail());
     }

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDynamicParam;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -42,7 +41,6 @@ import org.apache.calcite.sql.fun.SqlLikeOperator;
 /** Resolves the names in an expression and gives each part its type. */
 final class ExpressionBinder {
     private static final Set<SqlKind> RESPELLED_OPERATORS = Set.of(SqlKind.BITAND, SqlKind.BITXOR);
-    private static final Set<String> NEED_EVERY_DIGIT = Set.of("mod", "div", "gcd", "lcm");
 
     private final Scope scope;
     private final SubqueryGuard guard;
@@ -181,9 +179,7 @@ final class ExpressionBinder {
                 throw SqlException.notSupported("The aggregate function " + function);
             }
             List<SqlNode> arguments = call.getOperandList();
-            List<TypedExpression> terms = function.equals("coalesce")
-                    ? fallbacks(arguments)
-                    : NEED_EVERY_DIGIT.contains(function) ? operands(arguments) : all(arguments);
+            List<TypedExpression> terms = function.equals("coalesce") ? fallbacks(arguments) : all(arguments);
             return scope.binding().library().call(function, terms);
         }
         return switch (call.getKind()) {
@@ -197,21 +193,8 @@ final class ExpressionBinder {
     }
 
     private TypedExpression arithmetic(Function function, SqlCall call) {
-        List<TypedExpression> terms = operands(call.getOperandList());
+        List<TypedExpression> terms = all(call.getOperandList());
         return Arithmetic.apply(function, terms.getFirst(), terms.getLast());
-    }
-
-    /** A literal too long for a decimal is held as a double, which is only right if it meets a true double. */
-    private List<TypedExpression> operands(List<SqlNode> nodes) {
-        List<TypedExpression> terms = all(nodes);
-        List<SqlNode> doubles = IntStream.range(0, nodes.size())
-                .filter(index -> terms.get(index).is(Type.Kind.DOUBLE))
-                .mapToObj(nodes::get)
-                .toList();
-        if (!doubles.isEmpty() && doubles.stream().allMatch(SqlNumericLiteral.class::isInstance)) {
-            throw SqlException.notSupported("Arithmetic on a decimal of more than 38 digits");
-        }
-        return terms;
     }
 
     /** {@code left & 'operator' & right}, or the same with {@code ^}. */
@@ -221,7 +204,7 @@ final class ExpressionBinder {
         }
         return scope.binding()
                 .library()
-                .call(Syntax.string(start.operand(1)), operands(List.of(start.operand(0), call.operand(1))));
+                .call(Syntax.string(start.operand(1)), all(List.of(start.operand(0), call.operand(1))));
     }
 
     private Expression predicate(SqlCall call) {
@@ -308,9 +291,10 @@ final class ExpressionBinder {
         // Another use of a parameter may have made it a text.
         TypedExpression pattern = SimilarPatterns.asRegularExpression(terms.stream()
                 .skip(1)
-                .map(term -> term instanceof TypedExpression.Typed(Literal(String text, Type _))
-                        ? new TypedExpression.Untyped(text)
-                        : term)
+                .map(term ->
+                        term instanceof TypedExpression.Typed(Literal(String text, Type type)) && type.equals(Type.TEXT)
+                                ? new TypedExpression.Untyped(text)
+                                : term)
                 .toList());
         return scope.binding()
                 .library()

@@ -129,6 +129,10 @@ final class FrameBinder {
                 && (keyType.equals(Type.DATE) || keyType.equals(Type.TIMESTAMP))) {
             offset = Coercions.explicit(offset, new TypeName("interval", List.of()));
         }
+        if (offset instanceof TypedExpression.Untyped untyped
+                && (keyType.isDecimal() || keyType.layout() == Type.Layout.DOUBLE)) {
+            offset = TypedExpression.of(untyped.as(keyType.equals(Type.REAL) ? Type.DOUBLE : keyType));
+        }
         TypedExpression zero =
                 Intervals.is(offset) ? new TypedExpression.Untyped("0 days") : TypedExpression.of(Literals.bigint(0));
         Expression negative = scope.binding().fold(Conditions.compare(Function.LESS, offset, zero));

@@ -53,7 +53,8 @@ public final class Lexer {
             throw new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply");
         }
         if (token.kind() == Kind.NUMBER && token.text().length() > LONGEST_NUMBER) {
-            throw token.place(SqlException.notSupported("A decimal of more than 38 digits"));
+            throw token.place(
+                    SqlException.notSupported("A number of more than %,d characters".formatted(LONGEST_NUMBER)));
         }
         if (token.kind() != Kind.STRING && token.text().length() > LONGEST_NAME) {
             throw token.place(new SqlException(

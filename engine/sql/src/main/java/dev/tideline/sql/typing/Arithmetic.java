@@ -1,5 +1,6 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Type.Kind;
@@ -13,17 +14,6 @@ import java.util.Locale;
 
 /** The types of + - * / and %. */
 public final class Arithmetic {
-    /** Quotients have the digits of averages, so that one ratio is one value however it is written. */
-    static final int QUOTIENT_SCALE = 18;
-
-    /** No count of rows comes near a power of ten beyond this, so no average is compared with such a quotient. */
-    private static final int MOST_USUAL_SHIFT = 12;
-
-    private static final int TINY_DIGITS = 10;
-
-    /** All 36 digits would come from rounding, and would leave two before the point for whatever is added to them. */
-    private static final int PRODUCT_OF_QUOTIENTS_SCALE = 22;
-
     private Arithmetic() {}
 
     public static TypedExpression apply(Function function, TypedExpression left, TypedExpression right) {
@@ -45,7 +35,7 @@ public final class Arithmetic {
         if (type.equals(Type.REAL)) {
             return onReals(function, first, second);
         }
-        if (type.kind() == Kind.DECIMAL) {
+        if (type.isDecimal()) {
             return TypedExpression.of(
                     new Call(function, List.of(first, second), decimalResult(function, first, second)));
         }
@@ -107,87 +97,21 @@ public final class Arithmetic {
         int rightWhole = wholeDigits(right);
         int scale = Math.max(left.type().scale(), right.type().scale());
         return switch (function) {
-            case MULTIPLY -> product(left, right);
-            case DIVIDE -> quotient(left, right);
-            case MODULO -> Types.decimal(Math.min(leftWhole, rightWhole), scale);
-            default -> fit(Math.max(leftWhole, rightWhole) + 1, scale, Math.max(firmScale(left), firmScale(right)));
+            case MULTIPLY -> product(leftWhole + rightWhole, left.type(), right.type());
+            case DIVIDE -> Type.numeric(Math.max(Numerics.QUOTIENT_SCALE, scale));
+            case MODULO ->
+                left.type().isNumeric() || right.type().isNumeric()
+                        ? Type.numeric(scale)
+                        : Types.decimal(Math.min(leftWhole, rightWhole), scale);
+            default -> Types.exact(Math.max(leftWhole, rightWhole) + 1, scale);
         };
     }
 
-    private static Type product(Expression left, Expression right) {
-        int scale = left.type().scale() + right.type().scale();
-        int needed = scale - trailingZeros(left) - trailingZeros(right);
-        if (Math.min(left.type().scale(), right.type().scale()) >= QUOTIENT_SCALE
-                && !(left instanceof Literal || right instanceof Literal)) {
-            int longer = Math.max(left.type().scale(), right.type().scale());
-            scale = Math.max(longer, PRODUCT_OF_QUOTIENTS_SCALE);
-        }
-        int least = needed <= QUOTIENT_SCALE ? Math.max(needed, Types.SAFE_SCALE) : Types.SAFE_SCALE;
-        return fit(wholeDigits(left) + wholeDigits(right), scale, least);
-    }
-
-    private static Type quotient(Expression dividend, Expression divisor) {
-        int whole = wholeDigits(dividend) + divisor.type().scale();
-        int scale = Math.max(
-                QUOTIENT_SCALE, Math.max(dividend.type().scale(), divisor.type().scale()));
-        int shift = magnitude(divisor) - Math.min(0, magnitude(dividend));
-        if (shift > MOST_USUAL_SHIFT) {
-            // Its constants show that it is tiny, so its digits start further from the point.
-            whole = divisor instanceof Literal ? Math.max(0, wholeDigits(dividend) - magnitude(divisor)) : whole;
-            scale = Math.max(scale, shift + TINY_DIGITS);
-        }
-        return fit(whole, scale, QUOTIENT_SCALE);
-    }
-
-    /** The power of ten of a constant's first digit. Zero for anything else. */
-    private static int magnitude(Expression operand) {
-        return operand instanceof Literal(Number unscaled, Type type) && unscaled.doubleValue() != 0
-                ? new BigDecimal(unscaled.toString()).precision() - 1 - type.scale()
-                : 0;
-    }
-
-    /** Makes room for the whole digits by giving up some after the point, but keeps the least scale. */
-    private static Type fit(int wholeDigits, int scale, int leastScale) {
-        return Types.decimal(wholeDigits, Math.min(scale, Math.max(Type.MAX_PRECISION - wholeDigits, leastScale)));
-    }
-
-    /**
-     * The digits after the point that a sum must keep. That is all of them, except in a product of quotients or averages,
-     * whose further digits come from rounding and would leave no room before the point.
-     */
-    static int firmScale(Expression operand) {
-        int scale = operand.type().scale();
-        if (scale <= QUOTIENT_SCALE || !(operand instanceof Call call)) {
-            return scale;
-        }
-        boolean chooses = call.function() == Function.CASE || call.function() == Function.COALESCE;
-        int inherited = call.arguments().stream()
-                .mapToInt(argument -> firmScale(chooses ? beforeWidening(argument) : argument))
-                .max()
-                .orElse(0);
-        return switch (call.function()) {
-            case DIVIDE, POWER, SQRT, LN, LOG10, LOG, CASE, COALESCE -> Math.clamp(inherited, QUOTIENT_SCALE, scale);
-            case ADD, SUBTRACT, MULTIPLY, NEGATE, ABS ->
-                inherited >= QUOTIENT_SCALE ? Math.min(inherited, scale) : scale;
-            default -> scale;
-        };
-    }
-
-    /** A branch gains only zeros when it takes the type of the others. */
-    private static Expression beforeWidening(Expression branch) {
-        return switch (branch) {
-            case Literal(Object value, Type _) when value == null -> Literals.UNKNOWN;
-            case Call(Function function, List<Expression> arguments, Type _)
-            when function == Function.CAST && Types.isExact(arguments.getFirst().type()) -> arguments.getFirst();
-            default -> branch;
-        };
-    }
-
-    /** Multiplying by 100.0 takes three digits fewer after the point than the scales say. */
-    private static int trailingZeros(Expression factor) {
-        return factor instanceof Literal(Long unscaled, Type _)
-                ? -BigDecimal.valueOf(unscaled).stripTrailingZeros().scale()
-                : 0;
+    /** A NUMERIC keeps all its digits anyway, so it is printed with no more zeros than a quotient or its factors. */
+    private static Type product(int wholeDigits, Type left, Type right) {
+        Type type = Types.exact(wholeDigits, left.scale() + right.scale());
+        int mostPadding = Math.max(Numerics.QUOTIENT_SCALE, Math.max(left.scale(), right.scale()));
+        return type.isNumeric() ? Type.numeric(Math.min(type.scale(), mostPadding)) : type;
     }
 
     /** A small literal keeps a result narrow, and so in a long. */

@@ -1,6 +1,7 @@
 package dev.tideline.sql.typing;
 
 import dev.tideline.columns.Interval;
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
@@ -8,7 +9,6 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,12 +109,12 @@ public final class BareColumns {
                 || constant.value() instanceof Double number && !Double.isFinite(number)) {
             return Optional.empty();
         }
-        BigDecimal value = switch (constant.value()) {
-            case Double number -> new BigDecimal(number);
-            case BigInteger unscaled -> new BigDecimal(unscaled, constant.type().scale());
-            default ->
-                BigDecimal.valueOf((long) constant.value(), constant.type().scale());
-        };
+        if (narrow.isNumeric()) {
+            return Optional.of(new Floor(new Literal(constant.value(), narrow), true));
+        }
+        BigDecimal value = constant.value() instanceof Double number
+                ? new BigDecimal(number)
+                : Numerics.number(constant.value(), constant.type());
         BigDecimal unit = narrow.equals(Type.DATE) ? DAY : BigDecimal.ONE;
         BigDecimal floor = value.divide(unit, narrow.scale(), RoundingMode.FLOOR);
         boolean fits = switch (narrow.kind()) {

@@ -1,6 +1,7 @@
 package dev.tideline.sql.typing;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -117,7 +118,11 @@ public final class Coercions {
     /** The term as INSERT stores it. */
     public static Expression store(TypedExpression term, Column column) {
         Expression value = typed(ZonedTimes.plain(term), column.type());
+        // A quotient's last digits come from rounding, so a column with the scale that it is printed with may round
+        // them.
+        boolean isQuotient = value.type().scale() >= Numerics.QUOTIENT_SCALE;
         boolean mayRound = value.type().layout() == Type.Layout.DOUBLE
+                || value.type().isNumeric() && !isQuotient
                 || value.type().scale() > column.type().scale();
         return mayRound && column.refusesRounding()
                 ? new Call(Function.EXACT_CAST, List.of(value), column.type())
@@ -142,7 +147,7 @@ public final class Coercions {
     public static TypedExpression explicit(TypedExpression term, TypeName name) {
         Type type = name.isOpenDecimal() ? openDecimal(term) : name.type();
         Expression value = typed(ZonedTimes.plain(term), type);
-        if (name.isOpenDecimal() && value.type().kind() == Type.Kind.DECIMAL) {
+        if (name.isOpenDecimal() && value.type().isDecimal()) {
             return TypedExpression.of(value);
         }
         Type from = value.type();
@@ -163,7 +168,7 @@ public final class Coercions {
         return term instanceof TypedExpression.Typed(Expression value)
                         && value.type().isInteger()
                 ? Type.decimal(value.type().wholeDigits(), 0)
-                : Type.decimal(Type.MAX_PRECISION, Types.SAFE_SCALE);
+                : Type.numeric(0);
     }
 
     static SqlException undefined(String name, List<TypedExpression> arguments) {

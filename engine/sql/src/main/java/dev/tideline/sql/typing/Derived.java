@@ -58,7 +58,7 @@ record Derived(Library library, UnaryOperator<Expression> folder) {
         int digits =
                 dividend.value().type().wholeDigits() + divisor.value().type().scale();
         return TypedExpression.of(
-                new Call(Function.DIVIDE, List.of(multiple.value(), divisor.value()), Types.decimal(digits, 0)));
+                new Call(Function.DIVIDE, List.of(multiple.value(), divisor.value()), Types.exact(digits, 0)));
     }
 
     private static TypedExpression gcd(List<TypedExpression> arguments) {
@@ -82,7 +82,7 @@ record Derived(Library library, UnaryOperator<Expression> folder) {
         }
         // As in PostgreSQL, integers alone are taken as doubles.
         List<TypedExpression> numbers = List.of(value, low, high);
-        boolean exact = numbers.stream().anyMatch(term -> term.is(Type.Kind.DECIMAL))
+        boolean exact = numbers.stream().anyMatch(term -> term.isDecimal())
                 && numbers.stream().allMatch(term -> Types.isExact(term.value().type()));
         UnaryOperator<TypedExpression> number = term -> exact
                 ? decimal(term)

@@ -1,5 +1,6 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
@@ -166,7 +167,7 @@ public final class Library {
                             || value instanceof TypedExpression.Untyped
                     ? result
                     : Coercions.cast(result, Type.DOUBLE);
-        } else if (other.is(Type.Kind.DECIMAL) && result.type().isInteger()) {
+        } else if (other.isDecimal() && result.type().isInteger()) {
             result = Coercions.unify(List.of(value, other), "NULLIF").getFirst();
         }
         Expression same = Conditions.compare(Function.EQUAL, value, other);
@@ -193,14 +194,39 @@ public final class Library {
                     .orElseThrow(() -> Coercions.undefined(name, arguments))));
             scale = values.getLast() instanceof Literal(Long digits, Type _)
                     ? Math.clamp(
-                            digits, 0, Math.max(Types.SAFE_SCALE, value.type().scale()))
+                            digits,
+                            0,
+                            value.type().isNumeric()
+                                    ? Numerics.MOST_ROUNDED_SCALE
+                                    : Math.max(Types.SAFE_SCALE, value.type().scale()))
                     : value.type().scale();
         } else if (value.type().isInteger()) {
             values.set(0, Coercions.cast(value, Type.DOUBLE));
         }
-        boolean exact = Types.isExact(values.getFirst().type());
-        return TypedExpression.of(
-                new Call(function, values, exact ? Types.decimal(value.type().wholeDigits() + 1, scale) : Type.DOUBLE));
+        if (!Types.isExact(values.getFirst().type())) {
+            return TypedExpression.of(new Call(function, values, Type.DOUBLE));
+        }
+        boolean hasScale = arguments.size() == 1 || values.getLast() instanceof Literal;
+        boolean staysNumeric = value.type().isNumeric() && (!hasScale || scale > Types.SAFE_SCALE || mayBeHuge(value));
+        Type type =
+                staysNumeric ? Type.numeric(scale) : Types.decimal(value.type().wholeDigits() + 1, scale);
+        return TypedExpression.of(new Call(function, values, type));
+    }
+
+    /**
+     * A rounded ratio or average is a DECIMAL, which is faster and which files can hold. Powers soon outgrow one. Of a
+     * column, only its scale tells which it is.
+     */
+    private static boolean mayBeHuge(Expression value) {
+        return switch (value) {
+            case Call call ->
+                call.function() == Function.POWER
+                        || call.function() == Function.EXP
+                        || call.arguments().stream().anyMatch(Library::mayBeHuge);
+            case Literal constant -> constant.type().isNumeric();
+            case Expression.Reference column ->
+                column.type().isNumeric() && column.type().scale() < Numerics.QUOTIENT_SCALE;
+        };
     }
 
     private static TypedExpression bitwise(Function function, TypedExpression left, TypedExpression right) {

@@ -1,8 +1,8 @@
 package dev.tideline.sql.typing;
 
-import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.text.ValueText;
+import dev.tideline.columns.text.NumberText;
 import dev.tideline.plan.Expression.Literal;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -16,7 +16,6 @@ public final class Literals {
     public static final Literal FALSE = new Literal(0L, Type.BOOLEAN);
     public static final Literal UNKNOWN = new Literal(null, Type.BOOLEAN);
 
-    private static final int DOUBLE_DIGITS = 17;
     private static final Pattern PLAIN_NUMBER = Pattern.compile("[+-]?\\d{1,38}(\\.\\d{1,38})?([eE][+-]?\\d{1,2})?");
 
     private Literals() {}
@@ -29,32 +28,20 @@ public final class Literals {
         return new Literal(value, Type.TEXT);
     }
 
-    /** The narrowest of INTEGER, BIGINT and DECIMAL that holds it; failing that a double, if that keeps its digits. */
+    /** The narrowest of INTEGER, BIGINT, DECIMAL and NUMERIC that holds it. */
     public static Literal number(BigDecimal value, boolean writtenAsInteger) {
         int bits = value.unscaledValue().bitLength();
         if (writtenAsInteger && bits < Long.SIZE) {
             return new Literal(value.longValue(), bits < Integer.SIZE ? Type.INTEGER : Type.BIGINT);
         }
-        if (fitsDecimal(value)) {
-            return decimal(value);
-        }
-        if (value.stripTrailingZeros().precision() > DOUBLE_DIGITS) {
-            throw SqlException.notSupported("A decimal of more than 38 digits");
-        }
-        return new Literal(ValueText.parse(Type.DOUBLE, value.toString()), Type.DOUBLE);
-    }
-
-    static Literal decimal(String text) {
-        // This raises PostgreSQL's errors for what is no number, or too large.
-        ValueText.parse(Type.decimal(Type.MAX_PRECISION, 0), text);
-        BigDecimal value = new BigDecimal(text.strip());
-        if (!fitsDecimal(value)) {
-            throw SqlException.notSupported("A decimal of more than 38 digits");
-        }
         return decimal(value);
     }
 
-    /** A double with the digits that PostgreSQL's cast keeps, or a text with all of its own, if a decimal can hold them. */
+    static Literal decimal(String text) {
+        return decimal(NumberText.parseNumber(Type.numeric(0), text.strip()));
+    }
+
+    /** A double with the digits that PostgreSQL's cast keeps, or a text with all of its own. */
     static Optional<Literal> asDecimal(Literal constant) {
         BigDecimal value = switch (constant.value()) {
             case Double number
@@ -66,7 +53,7 @@ public final class Literals {
             case String text when PLAIN_NUMBER.matcher(text).matches() -> new BigDecimal(text);
             case null, default -> null;
         };
-        return Optional.ofNullable(value).filter(Literals::fitsDecimal).map(Literals::decimal);
+        return Optional.ofNullable(value).map(Literals::decimal);
     }
 
     private static boolean fitsDecimal(BigDecimal value) {
@@ -75,6 +62,9 @@ public final class Literals {
     }
 
     private static Literal decimal(BigDecimal value) {
+        if (!fitsDecimal(value)) {
+            return new Literal(Numerics.packExactly(value), Type.numeric(Math.max(0, value.scale())));
+        }
         BigDecimal plain = value.scale() < 0 ? value.setScale(0) : value;
         return exact(plain.unscaledValue(), Type.decimal(Math.max(plain.precision(), plain.scale()), plain.scale()));
     }

@@ -24,7 +24,7 @@ public sealed interface TypedExpression {
         /** A decimal keeps all its digits, whatever the scale asked for. */
         public Literal as(Type type) {
             onTyped.accept(type);
-            if (text != null && type.kind() == Type.Kind.DECIMAL) {
+            if (text != null && type.isDecimal()) {
                 return Literals.decimal(text);
             }
             return new Literal(text == null ? null : ValueText.parse(type, text), type);
@@ -45,6 +45,10 @@ public sealed interface TypedExpression {
 
     default boolean is(Type.Kind kind) {
         return this instanceof Typed typed && typed.expression().type().kind() == kind;
+    }
+
+    default boolean isDecimal() {
+        return is(Type.Kind.DECIMAL) || is(Type.Kind.NUMERIC);
     }
 
     default TypedExpression map(UnaryOperator<Expression> change) {

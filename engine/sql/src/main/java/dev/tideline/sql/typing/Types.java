@@ -1,18 +1,19 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Type.Kind;
 import java.util.Optional;
 
 /** Which types mix, and what they become. */
 public final class Types {
-    /** A decimal that would need more than 38 digits gives up fraction digits, but keeps this many. */
+    /** With no more digits after the point than this, a DECIMAL has room before it for any amount or count. */
     static final int SAFE_SCALE = 16;
 
     private Types() {}
 
     static boolean isExact(Type type) {
-        return type.isInteger() || type.kind() == Kind.DECIMAL;
+        return type.isInteger() || type.isDecimal();
     }
 
     static boolean isNumber(Type type) {
@@ -25,6 +26,12 @@ public final class Types {
 
     static Type decimal(int wholeDigits, int scale) {
         return Type.decimal(Math.clamp(wholeDigits + scale, 1, Type.MAX_PRECISION), scale);
+    }
+
+    /** A type that keeps every digit: a NUMERIC if an operand is one, or if a DECIMAL would be short of room. */
+    static Type exact(int wholeDigits, int scale) {
+        boolean cramped = wholeDigits + scale > Type.MAX_PRECISION && scale > SAFE_SCALE;
+        return cramped || wholeDigits >= Numerics.MOST_WHOLE_DIGITS ? Type.numeric(scale) : decimal(wholeDigits, scale);
     }
 
     /** The type that values of both can be converted to, if there is one. */
@@ -45,6 +52,6 @@ public final class Types {
             return Optional.of(left.wholeDigits() > right.wholeDigits() ? left : right);
         }
         return Optional.of(
-                decimal(Math.max(left.wholeDigits(), right.wholeDigits()), Math.max(left.scale(), right.scale())));
+                exact(Math.max(left.wholeDigits(), right.wholeDigits()), Math.max(left.scale(), right.scale())));
     }
 }

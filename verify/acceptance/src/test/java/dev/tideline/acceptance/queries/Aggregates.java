@@ -98,10 +98,10 @@ record Aggregates(Dice dice, Scalars scalars, List<Term> scope) {
         return "(" + sum + ")::bigint";
     }
 
-    /** Of exact numbers. One of more than 20 whole digits would not fit. */
+    /** Of exact numbers. */
     private String average(String quantifier) {
         Kind kind = dice.pick(List.of(Kind.SMALL, Kind.WHOLE, Kind.DECIMAL, Kind.WIDE));
-        return "(avg(" + quantifier + argument(kind) + (kind == Kind.WIDE ? " %% 1e19" : "") + ")%1$s)";
+        return "(avg(" + quantifier + argument(kind) + ")%1$s)";
     }
 
     private String extreme(Kind kind) {

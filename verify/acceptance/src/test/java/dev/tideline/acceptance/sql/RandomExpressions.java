@@ -42,7 +42,8 @@ final class RandomExpressions {
             strpos({T}, {T});({W}::date - {W}::date);{F}::int;extract(dow FROM {W})::int;({I} & {I});{I}::bigint""",
             Sort.D, """
             ({D} + {I});({D} - {D});({D} % 7 * 1.5);round({D});round({D}, 1);floor({D});ceil({D});trunc({D}, 1);\
-            (- {D});{I}::numeric(25,1);extract(second FROM {W}::timestamp);extract(year FROM {W});coalesce({I}, {D})""",
+            (- {D});{I}::numeric(25,1);extract(second FROM {W}::timestamp);extract(year FROM {W});coalesce({I}, {D});\
+            ({I} % 99 / 4.0);round({I} % 99 / 7.0, 2)""",
             Sort.F, "({F} + {I} % 9);({F} - {F});({F} / 2);floor({F});round({F});abs({F});({I} % 9)::float8",
             Sort.T, """
             ({T} || {T});({T} || {I});lower({T});upper({T});substring({T} FROM 2 FOR 2);left({T}, -1);trim({T});\

@@ -63,6 +63,34 @@ final class RandomSpellings {
         return "SELECT (round(%s, 16)::numeric(38,18))::text".formatted(call);
     }
 
+    /** Nothing is subtracted, so the first digits do not depend on the last. A double shows them, whatever the size. */
+    String magnitude() {
+        String value = positive(3);
+        String query = switch (random.nextInt(5)) {
+            case 0 -> "SELECT %s(%s)::float8".formatted(pick("sum,avg,min,max"), value);
+            case 1 ->
+                "SELECT %s(%s * n)::float8"
+                        .formatted(
+                                pick("variance,var_pop,stddev,stddev_pop"),
+                                positive(2).replace("(n)", "3"));
+            case 2 ->
+                "SELECT n, (%s(%s) OVER (ORDER BY n ROWS 1 PRECEDING))::float8".formatted(pick("sum,avg,max"), value);
+            default -> "SELECT n, (%s)::float8".formatted(value);
+        };
+        return query + " FROM generate_series(1, 3) n ORDER BY 1";
+    }
+
+    private String positive(int depth) {
+        if (depth == 0) {
+            String number = (1 + random.nextInt(999)) + fraction() + pick(",,e-3,e-9,e-17,e-22,e7,e12");
+            return pick("%s::numeric,((n) * %s::numeric),((n) * %s::float8)::numeric,((n) || '' || '%s')::numeric")
+                    .formatted(number);
+        }
+        return pick("(%s / %s),(%s / %s),(%s * %s),(%s + %s),sqrt(%s),power(%s\\, -0.5),power(%s\\, 1.25),exp(least(%s\\, 40.5)),"
+                        + "exp(-least(%s\\, 40.5)),ln(2 + %s),greatest(%s\\, %s),CASE WHEN (n) > 1 THEN %s ELSE %s END")
+                .formatted(positive(depth - 1), positive(random.nextInt(depth)));
+    }
+
     String extraction() {
         String text = several(0, 8, () -> pick("a,a,a,b,b,c,A,😀"));
         String pattern = alternatives(2);

@@ -228,16 +228,16 @@ class SameAsPostgresTest {
     }
 
     @Test
-    void anAverageKeepsEighteenDigitsAndFailsOnlyIfItDoesNotFitItself() {
+    void anAverageKeepsAtLeastEighteenDigitsHoweverLargeItIs() {
         String query = "SELECT %s(x::decimal(38,0))::text FROM (VALUES (%s), (%s), (%s)) v (x)";
         assertThat(Answer.of(twins.tideline(), query.formatted("avg", 1, 1, 0)).rows())
-                .containsExactly(List.of("0.666666666666666667"));
+                .containsExactly(List.of("0.66666666666666666667"));
         assertThat(Answer.of(twins.tideline(), query.formatted("avg", "9e37", "-9e37", "-1e20"))
                         .rows())
                 .containsExactly(List.of("-33333333333333333333.333333333333333333"));
         assertThat(Answer.of(twins.tideline(), query.formatted("avg", "1e20", "1e20", "1e20"))
-                        .error())
-                .isEqualTo("22003");
+                        .rows())
+                .containsExactly(List.of("100000000000000000000.000000000000000000"));
         assertThat(Answer.of(twins.tideline(), query.formatted("sum", "9e37", "1e37", 0))
                         .error())
                 .isEqualTo("22003");

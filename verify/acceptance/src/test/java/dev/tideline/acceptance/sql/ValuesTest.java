@@ -3,7 +3,6 @@ package dev.tideline.acceptance.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.Loader;
 import dev.tideline.columns.Column;
@@ -64,14 +63,15 @@ class ValuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"decimal-sums", "ratios", "powers", "rare-functions"})
+    @ValueSource(strings = {"decimal-sums", "ratios", "powers", "tiny-and-huge-decimals", "rare-functions"})
     void writtenCases(String file) throws IOException {
         assertThat(differences(SameAsPostgresTest.cases(file))).isEmpty();
     }
 
     @Test
     void aSumThatDoesNotFitIsAnError() {
-        assertThat(error("SELECT rate + n * 1000000000000000 FROM amounts")).isEqualTo("22003");
+        assertThat(error("SELECT n * 9e37 + n * 9e37 FROM amounts")).isEqualTo("22003");
+        assertThat(error("SELECT n * 9e999 + n * 9e999 FROM amounts")).isEqualTo("22003");
     }
 
     @Test
@@ -108,6 +108,11 @@ class ValuesTest {
     }
 
     @Test
+    void decimalsOfAnySizeKeepTheirFirstDigits() {
+        assertSameOrRefused(RandomSpellings::magnitude, COUNT * 9 / 10);
+    }
+
+    @Test
     void regularExpressionsExtractWhatPostgresDoes() {
         assertThat(differences("""
                 SELECT substring('NYC-17' FROM '(NY|NYC).*'), regexp_replace('12 kgs net', '^\\d+ (kg|kgs)\\D*$', '\\1')
@@ -122,7 +127,7 @@ class ValuesTest {
 
     @Test
     void rareFormsThatWouldBeWrongAreRefused() {
-        assertThat(Stream.of("mod(1e40, 10)", "to_char(now(), 'Yyyy')", "to_char(now(), 'Dd')", "to_date('1', 'Dd')")
+        assertThat(Stream.of("to_char(now(), 'Yyyy')", "to_char(now(), 'Dd')", "to_date('1', 'Dd')")
                         .map(call -> error("SELECT " + call)))
                 .containsOnly("0A000");
     }
@@ -188,19 +193,6 @@ class ValuesTest {
     }
 
     @Test
-    @KnownIssue(name = "doubles-stand-in-for-decimals", failsWith = "but got")
-    void theExponentialOfADecimalIsADecimal() {
-        assertThat(twins.difference("SELECT round(2.5 * exp(0.0))::int")).isEmpty();
-    }
-
-    @Test
-    @KnownIssue(name = "doubles-stand-in-for-decimals", failsWith = "but got")
-    void aHugeLiteralIsExactOrRefusedWhereverItGoes() {
-        String query = "SELECT sum(1e40) + 1 > sum(1e40)";
-        assertThat(twins.difference(query).filter(_ -> error(query) == null)).isEmpty();
-    }
-
-    @Test
     void aTableFromAQueryRoundsOnlyToAScaleThatWasDeclared() throws SQLException, IOException {
         twins.execute("""
                 CREATE TABLE reported AS SELECT 0.5 AS constant, sum(late)::numeric AS whole, sum(charge) AS total,
@@ -221,24 +213,6 @@ class ValuesTest {
                     .extracting(Column::refusesRounding)
                     .containsExactly(true, true, true, true, false, false);
         }
-    }
-
-    @Test
-    @KnownIssue(name = "tiny-and-huge-decimals", failsWith = "but got")
-    void tinyValuesKeepTheirDigits() {
-        assertThat(
-                        differences(
-                                Stream.of(
-                                        "SELECT round(sum(n) / sum(n * 3000000000000000) * 1e20), (sum(n) * 1e-20::float8)::numeric > 0 FROM amounts")))
-                .isEmpty();
-    }
-
-    @Test
-    @KnownIssue(name = "tiny-and-huge-decimals", failsWith = "22003")
-    void hugeVariancesAndProductsOfAveragesHaveAnAnswer() {
-        assertThat(differences(Stream.of(
-                        "SELECT variance(x) > 0, avg(x) * avg(x) > 0 FROM (VALUES (0), (400000000000)) v (x)")))
-                .isEmpty();
     }
 
     /** We may refuse what PostgreSQL reads, but must agree with it on enough of the queries to mean something. */
