@@ -14,7 +14,7 @@ subquery is joined with are taken only from rows that do get there, and only tho
 
 **Cost.** A condition that can fail is tried later than before.
 
-What a subquery works out from its own tables is [still not guarded](subquery-fails-on-rows-nobody-asks-for.md).
+What a subquery works out from its own tables is [guarded in another way](subquery-fails-on-rows-nobody-asks-for.md).
 
 **What an independent review found.** Each guarded operand is a column that reads all those before it, and `Bounds` and `Estimates` followed every path to them. So a CASE or an OR of
 twenty `x + 1 IN (SELECT ...)` was planned for minutes. Both now remember the columns that they have met (`ValuesTest.aLongChainOfGuardedSubqueriesIsPlanned`).
@@ -22,9 +22,11 @@ twenty `x + 1 IN (SELECT ...)` was planned for minutes. Both now remember the co
 A second review found two things that had worked before the fix.
 
 - In `FROM a, b WHERE a.k > (SELECT ...) AND a.code::int = b.k` the equality waited for the subquery, so all pairs were tried. Now `FromItems` applies such a subquery to the item
-  that it tests, and the equality joins what is left. A subquery that tests both sides comes after that equality, and after the plain conditions before it, and so guards none of them. The same holds in PostgreSQL's hash join, and here also if the other side is the enclosing query.
-  Under an outer join, as in `a CROSS JOIN b LEFT JOIN c`, the items are not taken apart, and the equality is a key only where `KeysForProducts` finds that the subquery has moved down.
-  The test is `SameAsPostgresTest.anEqualityThatCanFailIsStillAKeyAfterASubquery`.
+  that it tests, and the equality joins what is left.
+  The items are taken apart beneath left and inner joins too, as in `a CROSS JOIN b LEFT JOIN c`, which at first still tried all pairs.
+  A subquery that tests two items is given the pairs that match and those on which the equality fails, and the equality is tried again on what it leaves. That reads the items once more for each side that can fail.
+  It is not done if the other side is the enclosing query, or in a recursive term: there the equality comes first, as it always does in PostgreSQL's hash join.
+  The tests are `anEqualityThatCanFailIsStillAKeyAfterASubquery`, `anEqualityThatCanFailIsStillAKeyBeneathOtherJoins` and `aSubqueryThatReadsTwoItemsGuardsAnEquality`, in `SameAsPostgresTest`.
 - After each condition that had waited, the next correlated subquery took its outer values from all that came before, so the plan doubled, and ten of them passed the limit of 500 reads.
   That is now done only while the plan reads at most 8 tables. Beyond that the condition is applied to the earlier rows, skipping those on which it fails
   (`SameAsPostgresTest.subqueriesMayAlternateWithConditionsThatCanFail`). Each subquery then tries all earlier conditions again, so the time grows with the square of their number.

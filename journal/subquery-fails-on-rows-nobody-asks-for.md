@@ -1,24 +1,35 @@
-# A subquery fails on rows that nobody asks for (open)
+# A subquery failed on rows that nobody asks for
 
-2027-01-05
+2027-01-05. Fixed, except in a recursive term.
 
-**How it shows.** These fail with 22012 if some `x` is 0, though PostgreSQL never meets that row:
+**How it showed.** These failed with 22012 if some `x` was 0, though PostgreSQL never meets that row:
 
 ```sql
 SELECT CASE WHEN k > 5 THEN (SELECT max(1 / x) FROM t) END FROM t;             -- no k is over 5
 SELECT (SELECT max(10 / b.x) FROM t b WHERE b.k = a.k) FROM t a WHERE k = 2;   -- x is 0 only where k is not 2
+SELECT (SELECT count(*) FROM t b WHERE b.x > a.k AND 10 / b.x > 1) FROM t a;   -- the correlation is the guard
 ```
 
-It is always an error, never a wrong answer. `nullif(x, 0)`, or a condition inside the subquery, avoids it.
+So did a subquery with several rows that no outer row reached, with 21000.
 
 **Cause.** A subquery runs once, as a join, for all keys.
 
-**Why it is open.** The cure is to join the subquery with the outer rows that ask for it before anything in it that can fail. That reads the outer query twice, and the binder
-cannot tell what can fail: without statistics, any `a + b` can. Done for all such subqueries, it would change the plans and the waits of many that are answered today. It was not tried.
+**Fix.** After an error in a value, the query starts over on a careful plan (`CarefulSubqueries`). `GuardLookups` works out which outer rows read a subquery's value, through
+`CASE`, `COALESCE`, `AND` and `OR`, and `Askers` puts a semi join with those rows beneath each step of the subquery that the statistics do not clear. Under `ORDER BY` and `LIMIT` only the rows that are kept ask.
+An error that is asked for comes again in the second run.
 
-**Test.** `SameAsPostgresTest.aSubqueryMeetsOnlyTheRowsThatAreAskedFor`, which is expected to fail.
+Timing must not decide whether the second run is possible. So if rows can leave before the subquery is done, the gateway remembers them, and changes plans before they get too many. If two plans could
+give different rows (a `LIMIT`, ties), the careful plan is used from the start, and `EXPLAIN` shows it.
 
-**More forms**, from an independent review. No fix was tried.
-- A condition that refers to the enclosing query guards nothing: `(SELECT count(*) FROM a WHERE a.k = o.id AND 10 / a.k > 1)` fails on a zero that no outer row matches.
-  `OpenDifferencesTest.aCorrelationGuardsTheConditionsAfterIt` is expected to fail. One such query, with a join and another subquery inside, passed at 82c65289 because its join happened to drop the zeros first, and now fails.
-- A subquery that reads two items of the `FROM` clause does not guard a later join equality, as in `a.k IN (SELECT id FROM c z WHERE z.id <> o.id) AND 10 / a.k = c.id`. That has no test.
+| option | why not |
+|---|---|
+| The careful plan always | It reads the outer rows again, for queries that are answered without it. |
+| An error as a value of each key | Every operator and format would have to carry one. |
+
+**Tests.** `sql/unasked.sql`, `RandomSubqueries` in `SameAsPostgresTest`, and `UnaskedRowsTest` for rows that have been sent.
+
+**Cost.** A query that does fail in a value runs twice, if it has a subquery or a joined view that could fail. One that streams a large result beside such a subquery starts over once, and one with a `LIMIT` or a sealed sort
+may read its outer rows twice. A plan whose subqueries the statistics clear is as it was.
+
+**What stays open.** The outer rows cannot be read twice if they are a recursive term's own, or come from a recursion that has a `LIMIT` or `USING KEY`. A subquery of those still meets all its rows
+(`UnaskedRowsTest.aSubqueryInARecursiveTermMeetsOnlyTheRowsThatAreAskedFor`, which is expected to fail). So do the later ones of about seven that can fail and that each depend on the one before, since each doubles the careful plan.

@@ -34,3 +34,4 @@ SELECT id FROM a WHERE k < 0 OR 10 / k IN (SELECT id FROM c)
 SELECT id FROM a WHERE k >= (SELECT min(k) FROM a) AND 10 / k > 2
 SELECT CASE WHEN k > 0 THEN (SELECT id FROM c) END FROM a
 SELECT a.id FROM a, c WHERE a.k >= (SELECT min(k) FROM a) AND 10 / a.k = c.id
+SELECT a.id FROM a, c WHERE EXISTS (SELECT 1 FROM b WHERE b.id <> a.id + c.id) AND 10 / a.k = c.id

@@ -9,6 +9,7 @@ import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.wire.UnknownTagException;
+import dev.tideline.dataflow.execution.Fallback;
 import dev.tideline.dataflow.execution.GatewayOperators;
 import dev.tideline.dataflow.execution.Replanning;
 import dev.tideline.dataflow.gateway.GatewayRoom;
@@ -58,15 +59,18 @@ public final class Engine {
             Snapshot snapshot,
             QueryOptions options,
             MemoryAdmission admission,
+            Fallback fallback,
             boolean defersErrors) {
+        Request fallingBack(Plan plan) {
+            return new Request(number, certify(plan), snapshot, options, admission, Fallback.NONE, false);
+        }
+
         Request deferringErrors(Plan plan) {
-            return new Request(
-                    number,
-                    Certifier.certify(plan, snapshot, options.allBarriers()),
-                    snapshot,
-                    options,
-                    admission,
-                    true);
+            return new Request(number, certify(plan), snapshot, options, admission, fallback, true);
+        }
+
+        private Certificate certify(Plan plan) {
+            return Certifier.certify(plan, snapshot, options.allBarriers());
         }
     }
 
@@ -97,16 +101,16 @@ public final class Engine {
 
     /** Starts a query, from any thread. The snapshot's files must be kept until it ends. */
     public RunningQuery start(Certificate certificate, Snapshot snapshot, QueryOptions options) {
-        return start(0, certificate, snapshot, options, MemoryAdmission.AT_ONCE);
+        return start(0, certificate, snapshot, options, MemoryAdmission.AT_ONCE, Fallback.NONE);
     }
 
     /** Likewise, under a number by which the nodes' logs name it, and once there is room. */
     public RunningQuery start(
-            long number, Certificate certificate, Snapshot snapshot, QueryOptions options, MemoryAdmission admission) {
+            long number, Certificate certificate, Snapshot snapshot, QueryOptions options, MemoryAdmission admission, Fallback fallback) {
         // Rows that wait for the client cannot be made again, so unlike an operator's state they spill only for want of
         // room.
         RunningQuery results = new RunningQuery(budget.spillingTo(host::newSpillFile, budget.limitBytes() / 2));
-        run(new Request(number, certificate, snapshot, options, admission, false), results, Replanning.Past.none());
+        run(new Request(number, certificate, snapshot, options, admission, fallback, false), results, Replanning.Past.none());
         return results;
     }
 
@@ -141,6 +145,10 @@ public final class Engine {
                     }
                 }));
             }
+            replanning.fallBackIfNeeded(request.fallback, slower -> {
+                Request careful = request.fallingBack(slower);
+                return more -> run(careful, results, more);
+            });
             GatewayOperators.run(query, plan, request.snapshot, replanning);
             if (!request.defersErrors) {
                 replanning.deferErrorsIfNeeded(request.certificate.plan(), plan, deferring -> {

@@ -27,7 +27,20 @@ public final class PlanSize {
     public static long check(Plan plan) {
         PlanSize size = new PlanSize();
         size.add(plan);
+        if (size.bytes > MOST_BYTES) {
+            throw new SqlException(
+                    SqlState.RESOURCE_LIMIT,
+                    "With its views, WITH queries and constants written out, the statement takes over %d MB. Store a part in a table."
+                            .formatted(MOST_BYTES >> 20));
+        }
         return size.bytes;
+    }
+
+    /** Whether {@link #check} would accept it. */
+    public static boolean fits(Plan plan) {
+        PlanSize size = new PlanSize();
+        size.add(plan);
+        return size.bytes <= MOST_BYTES;
     }
 
     /** Roughly what its literal rows take, such as those of a system table. No bound applies to them here. */
@@ -55,6 +68,9 @@ public final class PlanSize {
     }
 
     private void add(Plan plan) {
+        if (bytes > MOST_BYTES) {
+            return;
+        }
         add(STEP_BYTES);
         switch (plan) {
             case Plan.Filter filter -> add(filter.condition());
@@ -71,6 +87,9 @@ public final class PlanSize {
     }
 
     private void add(Expression expression) {
+        if (bytes > MOST_BYTES) {
+            return;
+        }
         switch (expression) {
             case Expression.Reference _ -> add(VALUE_BYTES);
             case Expression.Literal literal ->
@@ -86,11 +105,5 @@ public final class PlanSize {
 
     private void add(long more) {
         bytes += more;
-        if (bytes > MOST_BYTES) {
-            throw new SqlException(
-                    SqlState.RESOURCE_LIMIT,
-                    "With its views, WITH queries and constants written out, the statement takes over %d MB. Store a part in a table."
-                            .formatted(MOST_BYTES >> 20));
-        }
     }
 }

@@ -5,6 +5,7 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.MemoryAdmission;
+import dev.tideline.dataflow.execution.Fallback;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.PlanSize;
@@ -12,6 +13,7 @@ import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.explain.Explain;
+import dev.tideline.plan.rewrite.CarefulSubqueries;
 import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.queue.QuerySize;
@@ -19,8 +21,10 @@ import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Settings;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.SystemTables;
+import dev.tideline.sql.bind.Repeatable;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Takes plans through the rewriter and the certifier to the engine. */
@@ -45,7 +49,7 @@ final class Queries {
     }
 
     Certificate certify(Plan plan, StatementSnapshot view, Caller caller) {
-        return certify(plan, view, caller, false);
+        return certify(plan, view, caller, false).certificate();
     }
 
     /** How a query would run, without running it. */
@@ -98,16 +102,28 @@ final class Queries {
                 settings.showsBounds());
     }
 
-    private Certificate certify(Plan plan, StatementSnapshot view, Caller caller, boolean measured) {
+    private record Certified(Certificate certificate, Fallback fallback) {}
+
+    private Certified certify(Plan plan, StatementSnapshot view, Caller caller, boolean measured) {
         Plan filled = filledIn(plan, view, caller);
         Snapshot snapshot = view.taken();
+        Function<Plan, Certificate> certifier = rewritten -> Certifier.certify(
+                measured ? Plans.unshared(rewritten) : rewritten,
+                snapshot,
+                caller.settings().allBarriers());
         return DeepStack.call(() -> {
             Plan rewritten = Rewriter.rewrite(filled, snapshot);
             PlanSize.check(rewritten);
-            return Certifier.certify(
-                    measured ? Plans.unshared(rewritten) : rewritten,
-                    snapshot,
-                    caller.settings().allBarriers());
+            Certificate usual = certifier.apply(rewritten);
+            CarefulSubqueries careful =
+                    CarefulSubqueries.of(filled, snapshot, Repeatable::of).orElse(null);
+            if (careful == null) {
+                return new Certified(usual, Fallback.NONE);
+            }
+            boolean late = careful.mayBeNeededLate(usual);
+            return late && !careful.canResume()
+                    ? new Certified(careful.plan().map(certifier).orElse(usual), Fallback.NONE)
+                    : new Certified(usual, new Fallback(() -> DeepStack.call(careful::plan), late));
         });
     }
 
@@ -121,7 +137,8 @@ final class Queries {
         Execution execution = new Execution(text, caller, view, log, queue);
         try {
             Plan plan = planning.get();
-            Certificate certificate = certify(plan, view, caller, measured);
+            Certified certified = certify(plan, view, caller, measured);
+            Certificate certificate = certified.certificate();
 
             execution.awaitTurn(QuerySize.of(certificate.plan(), view.taken()));
             QueryOptions options = options(
@@ -134,7 +151,7 @@ final class Queries {
             execution.follow(
                     plan.columns(),
                     certificate,
-                    idle.watch(engine.start(execution.id(), certificate, view.taken(), options, admission)));
+                    idle.watch(engine.start(execution.id(), certificate, view.taken(), options, admission, certified.fallback())));
             return execution;
         } catch (RuntimeException | Error e) {
             execution.fail(e);

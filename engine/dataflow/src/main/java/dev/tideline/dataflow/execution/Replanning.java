@@ -17,6 +17,7 @@ import dev.tideline.plan.placement.LargeSteps;
 import dev.tideline.plan.rewrite.DeferStepErrors;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -68,6 +69,9 @@ public final class Replanning {
     private final Map<Integer, PhysicalNode> growing = new TreeMap<>();
 
     private ResumePoint point;
+
+    /** Starts over on a {@link Fallback} that resumes. While there is one, sent rows are remembered. */
+    private Optional<Runnable> resumeOnFallback = Optional.empty();
 
     public Replanning(Query query, Past past, Consumer<Past> runAgain) {
         this.query = query;
@@ -208,6 +212,18 @@ public final class Replanning {
         }
     }
 
+    /** Call while wiring. After an error in a value, the query starts over on the fallback's plan. */
+    public void fallBackIfNeeded(Fallback fallback, Function<Plan, Consumer<Past>> prepare) {
+        Runnable fallBack = () -> {
+            if (!past.hasSentRows() || fallback.resumes() && canStartOver()) {
+                fallback.plan().get().map(prepare).ifPresent(run -> query.startOver(() -> run.accept(past)));
+                resumeOnFallback = Optional.empty();
+            }
+        };
+        query.ifValueFails(fallBack);
+        resumeOnFallback = Optional.of(fallBack).filter(_ -> fallback.resumes());
+    }
+
     boolean trustsDisk() {
         return past.lostSpills() < MOST_LOST_SPILLS;
     }
@@ -239,10 +255,14 @@ public final class Replanning {
             return;
         }
         long bytes = past.sent().bytes() + Batches.bytes(next);
+        if (isTooMuch(bytes) || !point.isRepeatable()) {
+            // An error would come too late from here on, and timing must not decide whether there is one.
+            resumeOnFallback.ifPresent(Runnable::run);
+        }
         if (isTooMuch(bytes)) {
             startOverIfNews(growing.values().stream());
         }
-        if (growing.isEmpty() || !point.isRepeatable() || isTooMuch(bytes)) {
+        if (growing.isEmpty() && resumeOnFallback.isEmpty() || !point.isRepeatable() || isTooMuch(bytes)) {
             past.sent().forget();
             remembered.close();
         } else {

@@ -54,6 +54,7 @@ public final class Query {
     private final Strand strand;
     private final RunningQuery results;
     private final Queue<Runnable> fallbacks = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> afterValueError = new ConcurrentLinkedQueue<>();
     private final List<Stage> newStages = new ArrayList<>();
     private final List<Stage> stages = new ArrayList<>();
     private final List<StageScheduler> coordinators = new ArrayList<>();
@@ -68,7 +69,6 @@ public final class Query {
     private long progressedAt;
     private long stirredAt;
     private Consumer<RuntimeException> recovery = _ -> {};
-    private Runnable afterValueError = () -> {};
     private ReducerPlacement homes;
     private volatile boolean postponesUnreachable;
     private boolean over;
@@ -148,7 +148,7 @@ public final class Query {
 
     /** Call while wiring. If a value raises an error, such as an overflow, this may start the query over before it fails. */
     public void ifValueFails(Runnable fallback) {
-        afterValueError = fallback;
+        afterValueError.add(fallback);
     }
 
     /** Runs something on the control thread after a random part of this time, even though the query is over. */
@@ -507,7 +507,7 @@ public final class Query {
                     && !error.isCausedByValues()) {
                 fallbacks.forEach(Runnable::run);
             } else if (failure instanceof SqlException error && error.isCausedByValues()) {
-                afterValueError.run();
+                afterValueError.forEach(Runnable::run);
             }
             failNow(failure);
         } catch (RuntimeException instead) {

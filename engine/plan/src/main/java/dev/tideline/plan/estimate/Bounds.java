@@ -36,6 +36,27 @@ public record Bounds(Snapshot snapshot) {
         return of(plan, expression).mayFail();
     }
 
+    /** Whether the step itself, as opposed to its inputs, could raise an error in a value. */
+    public boolean mayFail(Plan step) {
+        return switch (step) {
+            case Plan.Filter filter -> mayFail(filter.input(), filter.condition());
+            case Plan.Project project ->
+                project.expressions().stream()
+                        .anyMatch(value -> value instanceof Expression.Call && mayFail(project.input(), value));
+            case Plan.Having having -> mayFailMidway(having);
+            case Plan.Aggregate groups -> !groups.calls().stream().allMatch(call -> neverFails(call, groups.input()));
+            case Plan.Window window ->
+                window.calls().stream()
+                        .anyMatch(call ->
+                                call instanceof WindowCall.Total total && !neverFails(total.call(), window.input()));
+            case Plan.Join join ->
+                mayFail(
+                        new Plan.Join(JoinKind.INNER, join.left(), join.right(), join.keys(), Expression.TRUE),
+                        join.residual());
+            case Plan.Leaf _, Plan.Sort _, Plan.Limit _, Plan.Union _, Plan.SetOperation _, Plan.Recursion _ -> false;
+        };
+    }
+
     public Range column(Plan plan, int column) {
         return column(plan, column, new IdentityHashMap<>());
     }

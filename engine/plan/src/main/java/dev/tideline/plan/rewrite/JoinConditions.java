@@ -69,8 +69,17 @@ final class JoinConditions {
     }
 
     private void placeFilter(Expression conjunct) {
-        boolean moves = kind != JoinKind.FULL && onLeft(conjunct) && !bounds.mayFail(pairs, conjunct);
+        // A left join drops no left row. Beneath it, an equality that can fail may be the key that a product lacks.
+        boolean meetsSameRows = kind == JoinKind.LEFT && above.isEmpty() && isProduct(pairs.left());
+        boolean moves = kind != JoinKind.FULL && onLeft(conjunct) && (meetsSameRows || !bounds.mayFail(pairs, conjunct));
         (moves ? left : above).add(conjunct);
+    }
+
+    private static boolean isProduct(Plan plan) {
+        return plan instanceof Plan.Join join
+                && (join.kind() == JoinKind.LEFT
+                        ? isProduct(join.left())
+                        : join.kind() == JoinKind.INNER && join.keys().isEmpty());
     }
 
     /** A row that can match nothing may be dropped early, unless the join keeps unmatched rows of that side. */

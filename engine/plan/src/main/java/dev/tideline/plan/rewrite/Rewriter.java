@@ -86,7 +86,7 @@ public final class Rewriter {
         });
     }
 
-    private static Plan named(Plan plan, List<Column> columns) {
+    static Plan named(Plan plan, List<Column> columns) {
         if (plan instanceof Plan.Project project) {
             return new Plan.Project(project.input(), project.expressions(), columns);
         }

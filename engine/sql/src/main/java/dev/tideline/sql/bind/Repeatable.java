@@ -10,10 +10,10 @@ import java.util.List;
  * A LIMIT may choose different rows each time it runs, and a window may number ties differently. Before a plan is used in two places, every
  * such choice is settled by sorting on all columns, so that both places see the same rows.
  */
-final class Repeatable {
+public final class Repeatable {
     private Repeatable() {}
 
-    static Plan of(Plan plan) {
+    public static Plan of(Plan plan) {
         return Plans.transformUp(plan, step -> switch (step) {
             case Plan.Sort sort when sort.limit() != Plan.Sort.ALL -> ordered(sort, sort.limit());
             case Plan.Window window when !followsSequence(window) -> window.withoutTies();

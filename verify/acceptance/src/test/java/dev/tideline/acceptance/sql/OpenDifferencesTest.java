@@ -61,14 +61,6 @@ class OpenDifferencesTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
-    void aCorrelationGuardsTheConditionsAfterIt() throws SQLException {
-        assertThat(CLUSTER.query(0, """
-                SELECT sum((SELECT count(*) FROM open_scores a WHERE a.k > o.k AND 10 / (a.k - 1) > 1))
-                FROM open_scores o""")).containsExactly("15");
-    }
-
-    @Test
     @KnownIssue(name = "valid-sql-is-called-wrong", failsWith = "neither answered nor unsupported")
     void validSqlIsAnsweredOrRefusedAsUnsupported() throws SQLException {
         assertThat(errors(

@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -68,7 +69,8 @@ class SameAsPostgresTest {
                 "grouping-sets",
                 "guards",
                 "rare-forms",
-                "sums"
+                "sums",
+                "unasked"
             })
     void writtenCases(String file) throws IOException {
         assertThat(differences(twins, cases(file))).isEmpty();
@@ -174,6 +176,37 @@ class SameAsPostgresTest {
         assertCountsCodes("coded, (SELECT n AS m FROM coded) o WHERE " + guard + " AND code::int = m");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "LEFT JOIN c ON c.id = m WHERE n > 7",
+                "LEFT JOIN c ON c.id = m WHERE n > (SELECT max(id) FROM c)",
+                "LEFT JOIN c ON c.id = m + n LEFT JOIN c z ON z.id = c.k WHERE n NOT IN (SELECT id FROM c)",
+                "LEFT JOIN c ON c.id = m WHERE n > (SELECT max(id) FROM c) AND c.id IS NULL",
+                "JOIN c ON c.id = 1 WHERE n > (SELECT max(id) FROM c)",
+                "WHERE EXISTS (SELECT 1 FROM c WHERE id = 7 AND id < n AND id <> m)"
+            })
+    void anEqualityThatCanFailIsStillAKeyBeneathOtherJoins(String rest) throws SQLException {
+        assertCountsCodes("coded CROSS JOIN (SELECT n AS m FROM coded) o " + rest + " AND code::int = m");
+    }
+
+    /** PostgreSQL tries the equality first, so it is asked what the subquery comes to. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a, b o, c WHERE %s AND 10 / a.k = c.id",
+                "a, b o WHERE %s AND 10 / a.k = o.id",
+                "a, b o WHERE %s AND 100 / a.k > 20 AND 10 / a.k = o.id + 1",
+                "a CROSS JOIN b o LEFT JOIN c ON c.id = o.id WHERE %s AND 10 / a.k = o.id",
+                "a, b o WHERE %s AND 10 / a.k = 10 / o.k"
+            })
+    void aSubqueryThatReadsTwoItemsGuardsAnEquality(String form) {
+        String query = "SELECT a.id, o.id FROM " + form;
+        Answer expected = Answer.of(twins.postgres(), query.formatted("a.k > 0 AND a.k <> o.id"));
+        Answer actual = Answer.of(twins.tideline(), query.formatted("a.k IN (SELECT id FROM c z WHERE z.id <> o.id)"));
+        assertThat(expected.difference(actual, false)).isEmpty();
+    }
+
     @Test
     void aCorrelationThatCanFailIsStillAKeyAfterASubquery() throws SQLException {
         assertCountsCodes("""
@@ -211,12 +244,30 @@ class SameAsPostgresTest {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "22012")
-    void aSubqueryMeetsOnlyTheRowsThatAreAskedFor() {
-        Stream<String> queries = Stream.of(
-                "SELECT CASE WHEN k > 50 THEN (SELECT max(1 / k) FROM a) END FROM c",
-                "SELECT (SELECT max(10 / b.k) FROM b WHERE b.k = a.k) FROM a WHERE k > 0");
-        assertThat(differences(twins, queries)).isEmpty();
+    void randomSubqueriesFailOnlyOnRowsThatAreAskedFor() {
+        assertThat(seeds(0).limit(COUNT / 5)
+                        .mapToObj(SameAsPostgresTest::differenceInSubqueries)
+                        .flatMap(Optional::stream)
+                        .limit(30))
+                .isEmpty();
+    }
+
+    /**
+     * Where the quotient by zero bears on the answer, there must be an error. Where it does not, PostgreSQL may still meet
+     * it, and either outcome will do.
+     */
+    private static Optional<String> differenceInSubqueries(long seed) {
+        String query = new RandomSubqueries(seed, "10 / %s"::formatted).query();
+        Answer expected = Answer.of(twins.postgres(), query);
+        Answer actual = Answer.of(twins.tideline(), query);
+        Stream<Answer> references = expected.error() == null || actual.error() != null
+                ? Stream.of(expected)
+                : Stream.of("10 / nullif(%s, 0)", "coalesce(10 / nullif(%s, 0), 99)")
+                        .map(total -> Answer.of(twins.postgres(), new RandomSubqueries(seed, total::formatted).query()));
+        return references
+                .flatMap(reference -> reference.difference(actual, false).stream())
+                .findFirst()
+                .map(how -> query + "\n    " + how);
     }
 
     @Test

@@ -1,0 +1,224 @@
+package dev.tideline.plan.rewrite;
+
+import dev.tideline.columns.Column;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * The rows on one side of a join, which ask for rows of the other side. It puts a semi join with them beneath each step
+ * there that may fail, so that the step meets only rows that are asked for.
+ *
+ * <p>Its conditions are over a row of the askers, followed by a row of whichever step is being restricted.
+ */
+final class Askers {
+    private final Failures failures;
+    private final UnaryOperator<Plan> repeatable;
+    private final Plan rows;
+    private final int width;
+
+    private Askers(Failures failures, UnaryOperator<Plan> repeatable, Plan rows) {
+        this.repeatable = repeatable;
+        this.failures = failures;
+        this.rows = failures.excuse(rows);
+        this.width = Plans.width(rows);
+    }
+
+    /** A right input with which the join gives the same rows. The left input is then read again, perhaps several times. */
+    static Plan restrictRight(Plan.Join join, Failures failures, UnaryOperator<Plan> repeatable) {
+        int width = Plans.width(join.left());
+        Plan pairs = new Plan.Join(JoinKind.INNER, join.left(), join.right(), List.of(), Expression.TRUE);
+        List<Expression> references = Expressions.references(pairs.columns());
+        List<Expression> conditions = Lists.map(
+                join.hashableKeys(),
+                key -> Expressions.test(
+                        key.nullsMatch() ? Function.NOT_DISTINCT : Function.EQUAL,
+                        references.get(key.left()),
+                        references.get(width + key.right())));
+        List<Expression> own = new ArrayList<>();
+        for (Expression conjunct : Expressions.conjuncts(join.residual())) {
+            Expression harmless = failures.of(pairs, conjunct) ? orFails(conjunct) : conjunct;
+            (Expressions.readsOnly(conjunct, 0, width) ? own : conditions).add(harmless);
+        }
+        BitSet used = Expressions.columnsUsed(Expressions.and(conditions)).get(0, width);
+        Plan rows = withoutUnusedJoins(Plans.filter(join.left(), own), used);
+        // A step of its own, since the join's own input is not excused.
+        Plan copy = new Plan.Project(rows, references.subList(0, width), rows.columns());
+        return new Askers(failures, repeatable, copy).restrict(join.right(), conditions, false);
+    }
+
+    /** A second copy of one might never end. */
+    static boolean hasRecursion(Plan plan) {
+        return plan instanceof Plan.Recursion || plan.inputs().stream().anyMatch(Askers::hasRecursion);
+    }
+
+    /** A pair on which the condition fails is kept for the join, which will raise the error if it is one. */
+    private static Expression orFails(Expression condition) {
+        Expression succeeds = Expressions.test(Function.SUCCEEDS, condition);
+        return Expressions.test(Function.CASE, succeeds, condition, Expression.TRUE);
+    }
+
+    /** The same values in these columns. With all earlier subqueries in it, each one would double the plan. */
+    private static Plan withoutUnusedJoins(Plan plan, BitSet columns) {
+        BitSet used = (BitSet) columns.clone();
+        switch (plan) {
+            case Plan.Filter filter -> Expressions.addColumnsUsed(filter.condition(), used);
+            case Plan.Project project -> {
+                used.clear();
+                columns.stream()
+                        .forEach(column -> Expressions.addColumnsUsed(project.expressions().get(column), used));
+            }
+            case Plan.Join join
+            when join.kind() == JoinKind.LEFT && used.length() <= Plans.width(join.left()) -> {
+                List<Column> all = join.columns();
+                List<Expression> values = Expressions.references(join.left().columns());
+                all.subList(values.size(), all.size())
+                        .forEach(unused -> values.add(new Expression.Literal(null, unused.type())));
+                return new Plan.Project(withoutUnusedJoins(join.left(), used), values, all);
+            }
+            case Plan.Join join -> {
+                Expressions.addColumnsUsed(join.residual(), used);
+                join.keys().forEach(key -> used.set(key.left()));
+                Plan left = withoutUnusedJoins(join.left(), used.get(0, Plans.width(join.left())));
+                return Plans.withInputs(join, List.of(left, join.right()));
+            }
+            default -> {
+                return plan;
+            }
+        }
+        return Plans.mapInputs(plan, input -> withoutUnusedJoins(input, used));
+    }
+
+    /** @param exactly whether rows that nobody asks for must go. Otherwise they may, and some may be wrong. */
+    private Plan restrict(Plan step, List<Expression> conditions, boolean exactly) {
+        if (!failures.within(step)) {
+            return exactly ? asked(step, conditions) : step;
+        }
+        return switch (step) {
+            case Plan.Project project -> project(project, conditions, exactly);
+            case Plan.Join join -> join(join, conditions, exactly);
+            case Plan.Filter _, Plan.Union _ -> through(step, conditions, conditions, exactly);
+            case Plan.Sort sort when sort.limit() == Plan.Sort.ALL -> through(step, conditions, conditions, exactly);
+            case Plan.Grouped grouped -> {
+                List<Expression> inputs = Expressions.references(grouped.input().columns());
+                List<Expression> onKeys = onGroups(conditions, Plans.positions(0, grouped.keys().size()));
+                Plan restricted = through(step, conditions, over(onKeys, Lists.map(grouped.keys(), inputs::get)), exactly);
+                // Without keys there is a row even if no input passes.
+                yield exactly && grouped.keys().isEmpty() && conditions.isEmpty()
+                        ? asked(restricted, conditions)
+                        : restricted;
+            }
+            case Plan.Window window -> through(step, conditions, onGroups(conditions, window.partition()), exactly);
+            case Plan.SetOperation _ ->
+                through(step, conditions, onGroups(conditions, Plans.positions(0, Plans.width(step))), exactly);
+            // Any row may bear on any other, so it only matters whether anyone asks at all.
+            case Plan.Sort _, Plan.Limit _, Plan.Recursion _, Plan.Leaf _ ->
+                through(step, conditions, List.of(), exactly);
+        };
+    }
+
+    /** @param passing those of the conditions that can be tried on the step's inputs instead */
+    private Plan through(Plan step, List<Expression> conditions, List<Expression> passing, boolean exactly) {
+        boolean allPass = passing.size() == conditions.size();
+        boolean beneath = exactly && allPass || failures.at(step) || step instanceof Plan.Recursion;
+        Plan restricted = Plans.mapInputs(step, input -> restrict(input, passing, beneath));
+        return exactly && !allPass ? asked(restricted, conditions) : restricted;
+    }
+
+    /** A value that may fail, and that a condition reads, is worked out ahead of the others. */
+    private Plan project(Plan.Project project, List<Expression> conditions, boolean exactly) {
+        Plan input = project.input();
+        List<Expression> values = project.expressions();
+        Predicate<Integer> mayFail = column -> failures.of(input, values.get(column));
+        List<Expression> passing = over(reading(conditions, mayFail.negate()), values);
+        List<Integer> read = columnsRead(Expressions.and(conditions));
+        if (passing.size() == conditions.size()
+                || read.containsAll(Plans.positions(0, values.size()).stream()
+                        .filter(mayFail)
+                        .toList())) {
+            return through(project, conditions, passing, exactly);
+        }
+        Projector first = Projector.extending(input);
+        List<Expression> rest = new ArrayList<>(values);
+        read.forEach(column -> rest.set(
+                column, new Reference(first.add(values.get(column)), values.get(column).type())));
+        return new Plan.Project(restrict(first.build(), over(conditions, rest), true), rest, project.columns());
+    }
+
+    /** What the join's own left rows ask of its right input is left for later, once they are as few as they can be. */
+    private Plan join(Plan.Join join, List<Expression> conditions, boolean exactly) {
+        if (join.kind() == JoinKind.FULL) {
+            return through(join, conditions, List.of(), exactly);
+        }
+        int leftWidth = Plans.width(join.left());
+        List<Expression> onLeft = reading(conditions, column -> column < leftWidth);
+        boolean allOnLeft = onLeft.size() == conditions.size();
+        boolean risky = failures.at(join) || failures.within(join.right());
+        Plan left = restrict(join.left(), onLeft, risky || exactly && allOnLeft);
+        Plan right = join.right();
+        List<Expression> onRight = Lists.map(
+                reading(conditions, column -> column >= leftWidth),
+                it -> Expressions.remap(it, column -> column < width ? column : column - leftWidth));
+        if (join.kind() == JoinKind.INNER && !onRight.isEmpty()) {
+            // This is how a correlation that is no equality reaches a table: through a join with the outer values.
+            boolean leftIsAsked = failures.within(left) && !hasRecursion(right) && !Plans.readsFound(join);
+            right = restrict(leftIsAsked ? repeatable.apply(right) : right, onRight, risky || leftIsAsked);
+            if (leftIsAsked) {
+                Plan.Join both = (Plan.Join) Plans.withInputs(join, List.of(left, right));
+                left = restrictRight(Plans.turnedRound(JoinKind.INNER, both), failures, repeatable);
+            }
+        }
+        Plan restricted = Plans.withInputs(join, List.of(left, right));
+        return exactly && !allOnLeft ? asked(restricted, conditions) : restricted;
+    }
+
+    private Plan asked(Plan step, List<Expression> conditions) {
+        // What a recursion finds comes of its seed, which has been asked for.
+        if (Plans.readsFound(step)) {
+            return step;
+        }
+        return Plans.turnedRound(
+                JoinKind.SEMI, new Plan.Join(JoinKind.INNER, rows, step, List.of(), Expressions.and(conditions)));
+    }
+
+    /** The conditions that keep or drop whole groups of rows with these keys. */
+    private List<Expression> onGroups(List<Expression> conditions, List<Integer> keys) {
+        return reading(conditions, keys::contains).stream()
+                .filter(condition -> !Regrouping.splitsGroups(condition))
+                .toList();
+    }
+
+    private List<Expression> reading(List<Expression> conditions, Predicate<Integer> allowed) {
+        return conditions.stream()
+                .filter(condition -> columnsRead(condition).stream().allMatch(allowed))
+                .toList();
+    }
+
+    /** Of the step that is being restricted. */
+    private List<Integer> columnsRead(Expression condition) {
+        return Expressions.columnsUsed(condition).stream()
+                .filter(column -> column >= width)
+                .mapToObj(column -> column - width)
+                .toList();
+    }
+
+    /** Puts in the definitions of the step's columns, which moves the conditions to its input. */
+    private List<Expression> over(List<Expression> conditions, List<Expression> definitions) {
+        return Lists.map(
+                conditions,
+                condition -> Expressions.replace(
+                        condition,
+                        read -> read.column() < width
+                                ? read
+                                : Expressions.remap(definitions.get(read.column() - width), column -> column + width)));
+    }
+}

@@ -1,0 +1,61 @@
+package dev.tideline.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.KnownIssue;
+import dev.tideline.acceptance.SharedCluster;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A query may have sent rows when its subquery fails on one that nobody asks for. It must then give each just once. */
+class UnaskedRowsTest extends SharedCluster {
+    @BeforeAll
+    static void createTables() throws SQLException {
+        CLUSTER.execute(0, """
+                CREATE TABLE asking PARTITION BY HASH (k) PARTITIONS 16 AS
+                SELECT n AS k, repeat('x', 60) || n AS note FROM generate_series(1, 100000) g (n)""");
+        CLUSTER.execute(0, """
+                CREATE TABLE asked PARTITION BY HASH (k) PARTITIONS 16 AS
+                SELECT n AS k, 1 AS x FROM generate_series(1, 100000) g (n)""");
+        CLUSTER.execute(0, "INSERT INTO asked VALUES (100001, 0)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            k FROM asking o WHERE EXISTS (SELECT 1 FROM asked i WHERE i.k = o.k AND 10 / x > 1); 100000
+            k, repeat(note, 8) FROM asking o WHERE k IN (SELECT k * 1 / x FROM asked i WHERE i.k = o.k); 100000
+            k, (SELECT max(10 / x) FROM asked i WHERE i.k = o.k) FROM asking o; 100000
+            k, (SELECT max(10 / x) FROM asked i WHERE i.k = o.k) FROM asking o ORDER BY k; 100000
+            k, CASE WHEN k % 2 = 0 THEN (SELECT max(10 / x) FROM asked i WHERE i.k = o.k) END FROM asking o LIMIT 99000; 99000
+            """)
+    void everyRowComesOnce(String query, int rows) throws SQLException {
+        for (int node = 0; node < 3; node++) {
+            List<String> answer = CLUSTER.query(node, "SELECT " + query);
+            assertThat(answer.size()).isEqualTo(rows);
+            assertThat(answer.stream().map(row -> row.split("\\|")[0]).distinct().count())
+                    .isEqualTo(rows);
+        }
+    }
+
+    @Test
+    void everyRowIsStoredOnce() throws SQLException {
+        CLUSTER.execute(0, """
+                CREATE TABLE answered AS
+                SELECT k, (SELECT max(10 / x) FROM asked i WHERE i.k = o.k) AS tenth FROM asking o""");
+        assertThat(CLUSTER.query(0, "SELECT count(*), count(DISTINCT k), sum(tenth) FROM answered"))
+                .containsExactly("100000|100000|1000000");
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void aSubqueryInARecursiveTermMeetsOnlyTheRowsThatAreAskedFor() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                WITH RECURSIVE r (n) AS (
+                  SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < (SELECT max(10 / x) FROM asked WHERE k = n))
+                SELECT max(n) FROM r""")).containsExactly("10");
+    }
+}

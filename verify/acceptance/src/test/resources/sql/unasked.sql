@@ -1,0 +1,50 @@
+-- A subquery does not fail on rows that nobody asks for. k is 0 in many rows, and never over 50.
+SELECT CASE WHEN k > 50 THEN (SELECT max(1 / k) FROM a) END FROM c
+SELECT coalesce(id, (SELECT max(1 / k) FROM a)) FROM c
+SELECT id FROM c WHERE id > 0 OR id IN (SELECT 1 / k FROM a)
+SELECT id < 0 AND i NOT IN (SELECT i / k FROM a) FROM c
+SELECT id < 0 AND EXISTS (SELECT 1 FROM a WHERE 1 / k > 5) FROM c
+SELECT CASE WHEN k > 50 THEN (SELECT count(1 / k) FROM a) ELSE (SELECT count(*) FROM a) END FROM c
+SELECT CASE WHEN k > 50 THEN (SELECT 1 / n FROM (SELECT count(*) AS n FROM nothing) q WHERE 1 / n > 0) END FROM c
+SELECT CASE WHEN k > 50 THEN (SELECT max(t::int) FROM a) END FROM c
+SELECT CASE WHEN k > 50 THEN (SELECT sum(f) FROM x WHERE f = 1e308) END FROM c
+SELECT CASE WHEN k > 50 THEN (SELECT max(r) FROM (SELECT 1 / k AS r FROM a UNION SELECT 2 / k FROM b) u) END FROM c
+SELECT CASE WHEN k > 50 THEN (WITH RECURSIVE r (n) AS (SELECT 3 UNION ALL SELECT n - 1 FROM r WHERE 6 / n > 0) SELECT min(n) FROM r) END FROM c
+SELECT CASE WHEN k = 0 THEN 0 WHEN 10 / k > 50 THEN (SELECT max(1 / k) FROM a) END FROM c
+SELECT sum((SELECT max(1 / k) FROM a)) FILTER (WHERE k > 50) FROM c
+SELECT k, CASE WHEN count(*) > 50 THEN (SELECT max(1 / k) FROM a) END FROM c GROUP BY k
+SELECT k FROM a GROUP BY k HAVING k > 0 AND count(*) > (SELECT min(10 / b.k) FROM b WHERE b.k = a.k)
+SELECT id, rank() OVER (ORDER BY CASE WHEN k > 0 THEN (SELECT max(10 / b.k) FROM b WHERE b.k = a.k) END) FROM a
+SELECT CASE WHEN k > 50 THEN v END FROM (SELECT k, (SELECT max(1 / k) FROM a) AS v FROM c) q
+SELECT (SELECT max(1 / k) FROM a) FROM nothing
+SELECT id FROM c WHERE k > 50 AND id > (SELECT max(1 / k) FROM a)
+SELECT (SELECT max(10 / b.k) FROM b WHERE b.k = a.k) FROM a WHERE k > 0
+SELECT (SELECT max(10 / b.k) FROM b WHERE b.k::text::int = a.k) FROM a WHERE k > 0
+SELECT (SELECT max(10 / b.k) FROM b WHERE b.k = a.k::text::int) FROM a WHERE k > 0
+SELECT (SELECT max(10 / b.k) FROM b WHERE b.k = a.k) FROM a WHERE k::text::int > 0
+SELECT * FROM (SELECT k, (SELECT max(10 / b.k) FROM b WHERE b.k = a.k) FROM a) v WHERE k = 2
+SELECT id, (SELECT count(*) FROM a WHERE a.k = o.id AND 10 / a.k > 1) FROM c o
+SELECT id, (SELECT count(*) FROM a WHERE a.k > o.k AND 10 / a.k > 1) FROM c o
+SELECT id, (SELECT count(*) FROM a WHERE a.id = o.id AND 10 / a.k = o.k) FROM a o WHERE k > 0
+SELECT id, (SELECT count(*) FROM a JOIN b ON a.id = b.id WHERE a.k = o.id AND a.id > (SELECT min(id) FROM c) AND 10 / a.k > 1) FROM c o
+SELECT id, (SELECT max((SELECT max(10 / z.k) FROM a z WHERE z.id = y.id)) FROM a y WHERE y.k = o.id) FROM c o
+SELECT id, (SELECT 10 / b.k FROM b WHERE b.k = o.id ORDER BY 1 LIMIT 1) FROM c o
+SELECT id, r FROM c o, LATERAL (SELECT 10 / b.k AS r FROM b WHERE b.k = o.id) l
+SELECT id, r FROM c o, LATERAL (SELECT sum(10 / b.k) AS r FROM b WHERE b.k = o.k) l WHERE k > 0
+SELECT id, (SELECT max(10 / b.k) FROM b WHERE b.k = o.k) FROM (SELECT * FROM a ORDER BY k DESC, id LIMIT 3) o
+SELECT id, (SELECT max(10 / b.k) FROM b WHERE b.k = o.k) FROM a o ORDER BY k DESC, id LIMIT 3
+SELECT id FROM c o WHERE EXISTS (SELECT 1 FROM b WHERE b.k = o.id AND 10 / b.k > 2 OFFSET 0)
+SELECT id FROM c o WHERE id NOT IN (SELECT 4 / b.k FROM b WHERE b.k = o.id)
+SELECT 1 FROM c o WHERE id IN (SELECT b.k FROM b WHERE b.k = o.id AND 10 / b.k > 0) LIMIT 2
+-- Nor does it have too many rows for them.
+SELECT (SELECT id FROM c) FROM nothing
+SELECT id FROM c WHERE k > 50 AND id = (SELECT id FROM a)
+SELECT CASE WHEN k > 50 THEN (SELECT max(id) FROM a WHERE k = (SELECT k FROM b)) END FROM c
+SELECT id, (SELECT max((SELECT z.id FROM a z WHERE z.id = y.id OR y.k = 0)) FROM a y WHERE y.k = o.id) FROM c o
+-- What is asked for still fails.
+SELECT CASE WHEN id = 3 THEN (SELECT max(1 / k) FROM a) END FROM c
+SELECT (SELECT max(10 / b.k) FROM b WHERE b.k = a.k) FROM a
+SELECT id, (SELECT count(*) FROM a WHERE a.k >= o.k AND 10 / a.k > 1) FROM a o
+SELECT CASE WHEN 10 / k > 50 THEN (SELECT max(1 / k) FROM a) END FROM a
+SELECT (SELECT max(10 / b.id) FROM b WHERE b.t::int = a.k) FROM a
+SELECT (SELECT id FROM c) FROM a
