@@ -243,6 +243,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [CASE ran its subquery once for each WHEN](case-runs-its-subquery-for-each-when.md)
 - [A condition with a subquery guarded nothing](condition-with-a-subquery-guards-nothing.md)
 - [A subquery failed on rows that nobody asks for](subquery-fails-on-rows-nobody-asks-for.md) (open in a recursive term)
+- [Some valid SQL was refused as if it were wrong](valid-sql-is-called-wrong.md)
+- [Some invalid SQL was accepted](invalid-requests-are-accepted.md)
 - [random() was drawn once for all outer rows](random-is-drawn-once-for-all-rows.md)
 
 ### Numbers, times and text
@@ -303,5 +305,3 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Large queries through one gateway can still fail each other](queries-side-by-side-get-53200.md)
 - [A query fails if its gateway's own disk does](gateway-needs-its-own-disk.md)
 - [A step that spills stops streaming](a-step-that-spills-stops-streaming.md): though EXPLAIN says that it streams.
-- [Some valid SQL is refused as if it were wrong](valid-sql-is-called-wrong.md)
-- [Some invalid requests are accepted](invalid-requests-are-accepted.md)

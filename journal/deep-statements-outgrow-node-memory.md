@@ -15,4 +15,17 @@ An expression too deep for a worker to read gave XX000, and now gives 53200 (`De
 **Cost.** The start of a deep statement's planning is done twice, and it may wait for other deep ones. A thousand sessions can still touch 500 MB together.
 
 **What an independent review found.** Two walks of the plan were left on the small stack, so an INSERT of 300 `SELECT`s joined by UNION ALL got 53200, as did a query of 700.
-One now borrows a stack, and the other does not recurse (`AbsurdStatementsTest.aDeepQueryOfConstantsIsStored`, `QuerySizeTest`). `EXPLAIN ANALYZE` of about 500, and a statement with about 1,000 nested subqueries, can still get 53200.
+One now borrows a stack, and the other does not recurse (`AbsurdStatementsTest.aDeepQueryOfConstantsIsStored`, `QuerySizeTest`).
+
+**What PostgreSQL answered and Tideline did not.** Twenty shapes were tried at depths of 400, 1,000 and 3,000. No earlier build had answered more of them.
+
+| shape | got 53200 from about | cure |
+|---|---|---|
+| `+`, `\|\|`, nested `CASE` or functions | 600 | The threads that read and run plans have 8 MB of stack, and a message may nest 5,000 deep. |
+| `UNION` or `UNION ALL` of constants | 700 | A chain of unions is one step. |
+| `LIKE` or `BETWEEN` joined by `OR`, casts joined by `\|\|` | 400 | `LongChains` puts the parts in parentheses for the parser. |
+
+Four more walks of the plan ran on the session's stack, so whether a statement was too deep depended on what had been compiled. They now borrow a stack, or do not recurse.
+The test is `AbsurdStatementsTest.longChainsAreAnswered`. The cost is that each compute thread, and the network's, may keep 8 MB.
+
+The limit of 500 reads of tables stays, since each is a stage on every node. PostgreSQL itself took over a minute for a chain of 1,000 `WITH` queries, and gave up on 3,000 nested subqueries.

@@ -1,10 +1,13 @@
-# Some invalid requests are accepted (open)
+# Some invalid SQL was accepted
 
 2027-01-05
 
-**How it shows.** PostgreSQL refuses all of these, and Tideline does what they seem to mean:
-- `a = b = c`, and a type or a column in a schema that does not exist (`1::nosuch.int4`, `nosuch.t.a`).
+**How it showed.** PostgreSQL refuses `a = b = c`, and a type or a column in a schema that does not exist (`1::nosuch.int4`, `nosuch.t.a`). Tideline did what they seem to mean.
 
-**Cause.** The checks are missing. No fix was tried.
+**Cause.** The checks were missing.
 
-**Test.** `OpenDifferencesTest.invalidSqlIsRefused`, which is expected to fail.
+**Fix.** They get 42601, 42704 and 42P01. For the type PostgreSQL says 3F000, but a new state would change a stored format. A view that an earlier build saved with such a mistake goes on working.
+
+**Tests.** `StoredViewsTest` and `sql/rare-forms.sql`.
+
+**Cost.** A query with one of these mistakes must be corrected.

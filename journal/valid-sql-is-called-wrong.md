@@ -1,17 +1,20 @@
-# Some valid SQL is refused as if it were wrong (open)
+# Some valid SQL was refused as if it were wrong
 
 2027-01-05
 
-**How it shows.** PostgreSQL answers each of these. What Tideline lacks should get `0A000`, but these errors blame the statement. None gives a wrong answer.
+**How it showed.** PostgreSQL answers each of these. What Tideline lacks should get `0A000`, but these errors blamed the statement. None gave a wrong answer.
 
-| form | state |
-|---|---|
-| `GROUP BY a AND b HAVING a AND b` | 42803 |
-| `RANGE` with an offset, over an interval | 42883 |
-| `RANGE '0.5' PRECEDING`, or an untyped parameter with that text | 22P02 |
-| `(a, b) = (SELECT x, y)`, `PARTITION BY (SELECT ...)`, `2 ^ sum(x) OVER ()` | 42601 |
-| `cot(0)`, which is infinite | 2201F |
+| form | got | now |
+|---|---|---|
+| `GROUP BY a AND b HAVING a AND b` | 42803 | answered |
+| `EXISTS (SELECT a.* ...)`, where `a` is an enclosing query's | 42P01 | answered |
+| `RANGE '0.5' PRECEDING`, or an untyped parameter with that text | 22P02 | answered |
+| `cot(0)`, which is infinite | 2201F | answered |
+| `RANGE` with an offset, over an interval | 42883 | `0A000` |
+| `(a, b) = (SELECT x, y)`, `PARTITION BY (SELECT ...)`, `2 ^ sum(x) OVER ()` | 42601 | `0A000` |
 
-**Cause.** Each is a gap of its own in the parser or the binder. No fix was tried.
+**Cause and fix.** Each was a gap of its own in the parser or the binder.
 
-**Test.** `OpenDifferencesTest.validSqlIsAnsweredOrRefusedAsUnsupported`, which is expected to fail.
+**Tests.** `sql/rare-forms.sql` and `sql/unsupported.sql`.
+
+**Cost.** None.

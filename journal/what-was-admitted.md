@@ -31,7 +31,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | A failing row that the answer does not need may or may not be reached. | No broken promise. PostgreSQL leaves that to the plan too, and whatever is called final is right. |
 | A subquery fails on rows that nobody asks for. | [Fixed](subquery-fails-on-rows-nobody-asks-for.md), but **open** in a recursive term: `UnaskedRowsTest`. |
 | Large variances and products of averages overflow. | [Fixed](tiny-and-huge-decimals.md): `ValuesTest`. |
-| Some invalid SQL is accepted. | **[Open](invalid-requests-are-accepted.md)**: `OpenDifferencesTest`. |
+| Some invalid SQL is accepted. | [Fixed](invalid-requests-are-accepted.md). |
 | An old view lists its old types. | [Fixed](old-views-listed-old-types.md). |
 | A query that has sent rows fails if its second plan is not repeatable, and we knew of none that did. | There was one. [Fixed](stored-limit-fails-after-starting-over.md). |
 | An exception on the control thread was only logged. | [Fixed](exceptions-on-the-control-thread.md). |
@@ -78,7 +78,7 @@ none of the opposite. Roles had only been read, and attacking them found [two](d
 |---|---|
 | `SELECT TRIM()` was an internal error, and an aggregate of the outer query inside a subquery got 42803. | [Fixed](rare-forms-give-wrong-answers.md). They get 42601 and `0A000`. |
 | `RANGE` with an infinite offset gave infinite keys the wrong frame. | [Fixed](infinite-range-offset.md). |
-| Seven valid forms get other states than `0A000`, and an `INSERT` that races a `DROP` gets 42P01. | **[Open](valid-sql-is-called-wrong.md)**: `OpenDifferencesTest`. The race is [fixed](refusals-after-the-load-id-fixes.md). |
+| Seven valid forms get other states than `0A000`, and an `INSERT` that races a `DROP` gets 42P01. | [Fixed](valid-sql-is-called-wrong.md). So is [the race](refusals-after-the-load-id-fixes.md). |
 | A portal sees writes made after its Bind. | [Fixed](portal-sees-writes-after-its-bind.md). |
 | A second Parse or Bind of a name, extra parameters and format code 2 are accepted. | [Fixed](invalid-messages-were-accepted.md). That any database name connects breaks no promise. |
 | `(a, b) NOT IN (SELECT ...)` on nullable columns tries all pairs. Once, a small query beside it had no answer for a minute. | Its own slowness breaks no promise. The other query's wait would, if it was more than a busy machine. Not explained, and not tested. |

@@ -17,3 +17,19 @@ SELECT count(DISTINCT (SELECT count(*) FROM b WHERE b.id > a.id - 100 AND b.id <
 SELECT id FROM a WHERE EXISTS (SELECT 1 FROM (SELECT k, random() AS r FROM c) q WHERE q.k = a.k AND r < 2)
 -- Not valid
 SELECT TRIM()
+-- These were called wrong.
+SELECT p AND k > 1 FROM a GROUP BY p AND k > 1 HAVING p AND k > 1
+SELECT id, count(*) OVER (ORDER BY f RANGE '0.5' PRECEDING), count(*) OVER (ORDER BY d RANGE BETWEEN '0.25' PRECEDING AND '1.5' FOLLOWING) FROM a
+SELECT cot(0), cot('-0'::float8), cot(f) FROM c
+SELECT id FROM a WHERE EXISTS (SELECT a.* FROM b WHERE b.k = a.id)
+SELECT id FROM c WHERE EXISTS (SELECT c.*)
+SELECT l.id, l.t FROM c, LATERAL (SELECT c.* FROM b WHERE b.k = c.k) l
+SELECT (SELECT o.*) AS k FROM (SELECT k FROM c) o GROUP BY k
+SELECT (SELECT c.* FROM b WHERE FALSE) FROM c
+SELECT public.c.id, 1::pg_catalog.int4, (k = 1) = p, p = (k = 1), k = 1 IS NULL = p, k = ANY (SELECT 1) = p, p = NOT k = 1 FROM c
+-- And these were accepted.
+SELECT TRUE = TRUE = TRUE
+SELECT id FROM c WHERE 1 < abs(k) + 1 <> p
+SELECT CAST(1 AS public.int4)
+SELECT nosuch.c.k FROM c
+SELECT nosuch.c.* FROM c

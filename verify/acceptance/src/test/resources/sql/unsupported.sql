@@ -199,3 +199,9 @@ SELECT (SELECT id FROM (SELECT id, k, random() AS r FROM b) q WHERE q.k = a.k OR
 SELECT a.id FROM a, LATERAL (SELECT id FROM (SELECT id, k FROM b ORDER BY random()) q WHERE q.k = a.k LIMIT 1) p
 SELECT (SELECT count(*) FROM b JOIN c ON random() < 0.5 WHERE b.k = a.k) FROM a
 SELECT (SELECT count(*) FROM c, generate_series(a.id, c.id + (random() * 9)::int)) FROM a
+SELECT count(*) OVER (ORDER BY ts - dt RANGE INTERVAL '1 day' PRECEDING) FROM a
+SELECT count(*) OVER (ORDER BY ts - dt RANGE '1 day' PRECEDING) FROM a
+SELECT (1, 2) = (SELECT 1, 2)
+SELECT count(*) OVER (PARTITION BY (SELECT 1)) FROM a
+SELECT 2 ^ sum(k) OVER () FROM c
+SELECT 2 ^ count(*) FILTER (WHERE p) FROM c

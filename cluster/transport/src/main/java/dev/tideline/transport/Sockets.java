@@ -1,5 +1,6 @@
 package dev.tideline.transport;
 
+import dev.tideline.columns.DeepStack;
 import dev.tideline.transport.tls.Handshakes;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -20,6 +21,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -38,7 +40,13 @@ final class Sockets implements AutoCloseable {
 
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(
             1,
-            new DefaultThreadFactory("network", true),
+            new DefaultThreadFactory("network", true) {
+                /** It reads plans, which may be deep. */
+                @Override
+                protected Thread newThread(Runnable loop, String name) {
+                    return new FastThreadLocalThread(threadGroup, loop, name, DeepStack.BYTES);
+                }
+            },
             EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
 
     private final Optional<Handshakes> tls;

@@ -12,7 +12,9 @@ import java.util.function.Supplier;
  * thread that ends with it. Only a few of those run at once.
  */
 public final class DeepStack {
-    private static final long BYTES = 8 << 20;
+    /** The few threads that run plans have as much, so that what has been planned can be run. */
+    public static final long BYTES = 8 << 20;
+
     private static final Semaphore STACKS = new Semaphore(4, true);
     private static final int WAIT_MILLIS = 50;
     private static final int SPARE_FRAMES = 1000;

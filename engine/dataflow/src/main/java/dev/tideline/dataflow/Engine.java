@@ -106,11 +106,19 @@ public final class Engine {
 
     /** Likewise, under a number by which the nodes' logs name it, and once there is room. */
     public RunningQuery start(
-            long number, Certificate certificate, Snapshot snapshot, QueryOptions options, MemoryAdmission admission, Fallback fallback) {
+            long number,
+            Certificate certificate,
+            Snapshot snapshot,
+            QueryOptions options,
+            MemoryAdmission admission,
+            Fallback fallback) {
         // Rows that wait for the client cannot be made again, so unlike an operator's state they spill only for want of
         // room.
         RunningQuery results = new RunningQuery(budget.spillingTo(host::newSpillFile, budget.limitBytes() / 2));
-        run(new Request(number, certificate, snapshot, options, admission, fallback, false), results, Replanning.Past.none());
+        run(
+                new Request(number, certificate, snapshot, options, admission, fallback, false),
+                results,
+                Replanning.Past.none());
         return results;
     }
 

@@ -25,7 +25,7 @@ final class ParserLimits {
     /** About a second's work. */
     private static final double MOST_EFFORT = 3e9;
 
-    private static final Pattern PIECE = Pattern.compile("(?:'[^']*+')++|(?:\"[^\"]*+\")++|[\\w.]++|[^\\s\\]]");
+    static final Pattern PIECE = Pattern.compile("(?:'[^']*+')++|(?:\"[^\"]*+\")++|[\\w.]++|[^\\s\\]]");
 
     private static final int PLAIN_EFFORT = 6;
     private static final Set<String> COSTLY = Set.of("between", "like", "ilike", "similar", "[");

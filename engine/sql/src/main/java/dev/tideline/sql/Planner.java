@@ -196,7 +196,7 @@ public final class Planner {
                 name -> context.views()
                         .apply(name)
                         .map(view -> new Lookups.View(
-                                ((Statement.Query) Statements.parse(view.query())).tree(), view.columns())),
+                                Statements.parseView(view.query()).tree(), view.columns())),
                 context.aggregates());
         return new Binding(
                 lookups,

@@ -48,6 +48,7 @@ final class QueryParser {
 
     private static SqlNode parse(Respelling respelled, String text) {
         if (text.length() > ParserLimits.SURELY_BRIEF) {
+            text = LongChains.grouped(text);
             ParserLimits.checkChains(text);
         }
         try {

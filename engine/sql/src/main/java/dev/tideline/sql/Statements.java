@@ -56,15 +56,19 @@ public final class Statements {
 
     /** Parses one statement, which may end in a semicolon. */
     public static Statement parse(String text) {
-        return DeepStack.call(() -> read(text));
+        return DeepStack.call(() -> read(text, false));
     }
 
-    private static Statement read(String text) {
+    static Statement.Query parseView(String text) {
+        return (Statement.Query) DeepStack.call(() -> read(text, true));
+    }
+
+    private static Statement read(String text, boolean stored) {
         List<Token> all = Lexer.tokens(text);
         while (all.size() > 1 && all.get(all.size() - 2).is(";")) {
             all.remove(all.size() - 2);
         }
-        Tokens tokens = new Tokens(all);
+        Tokens tokens = new Tokens(all, stored);
         try {
             Statement statement = tokens.atEnd() ? new Statement.Empty() : new Statements(tokens, text).statement();
             if (!tokens.atEnd()) {

@@ -222,7 +222,7 @@ public final class Gateway implements Database {
             Rows.Running run = rows.running().orElseThrow();
             Explain explain = new Explain(
                     run.certificate(), run.query().plan(), hints, run.query().analysis()::figures);
-            return lines(explain, Optional.of(execution.summary()), json);
+            return DeepStack.call(() -> lines(explain, Optional.of(execution.summary()), json));
         }
     }
 

@@ -22,8 +22,12 @@ import dev.tideline.server.session.Settings;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.sql.bind.Repeatable;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -44,8 +48,24 @@ final class Queries {
 
     /** With the rows of any system tables in it. */
     Plan filledIn(Plan plan, StatementSnapshot view, Caller caller) {
-        view.stageRowsFor(plan);
-        return system.fillIn(plan, view::state, caller.account());
+        Set<String> scanned = tablesOf(plan);
+        view.stageRowsOf(scanned);
+        // Only a plan that reads one is walked here, since filling in takes locks and must not run out of stack midway.
+        return scanned.stream().anyMatch(name -> SystemTables.find(name).isPresent())
+                ? system.fillIn(plan, view::state, caller.account())
+                : plan;
+    }
+
+    private static Set<String> tablesOf(Plan plan) {
+        Set<String> names = new HashSet<>();
+        Deque<Plan> steps = new ArrayDeque<>(List.of(plan));
+        while (steps.poll() instanceof Plan step) {
+            if (step instanceof Plan.Scan scan) {
+                names.add(scan.table().name());
+            }
+            step.inputs().forEach(steps::push);
+        }
+        return names;
     }
 
     Certificate certify(Plan plan, StatementSnapshot view, Caller caller) {
@@ -139,8 +159,9 @@ final class Queries {
             Plan plan = planning.get();
             Certified certified = certify(plan, view, caller, measured);
             Certificate certificate = certified.certificate();
+            Snapshot snapshot = view.taken();
 
-            execution.awaitTurn(QuerySize.of(certificate.plan(), view.taken()));
+            execution.awaitTurn(DeepStack.call(() -> QuerySize.of(certificate.plan(), snapshot)));
             QueryOptions options = options(
                     caller.settings(),
                     measured,
@@ -151,7 +172,8 @@ final class Queries {
             execution.follow(
                     plan.columns(),
                     certificate,
-                    idle.watch(engine.start(execution.id(), certificate, view.taken(), options, admission, certified.fallback())));
+                    idle.watch(engine.start(
+                            execution.id(), certificate, view.taken(), options, admission, certified.fallback())));
             return execution;
         } catch (RuntimeException | Error e) {
             execution.fail(e);

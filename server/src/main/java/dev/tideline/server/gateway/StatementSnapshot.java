@@ -10,8 +10,6 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.Plans;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Request;
@@ -23,7 +21,6 @@ import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
 import java.time.Instant;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -140,15 +137,8 @@ final class StatementSnapshot implements AutoCloseable {
     }
 
     /** Workers read only files. So the transaction's rows for the tables that a plan reads can wait no longer. */
-    void stageRowsFor(Plan plan) {
+    void stageRowsOf(Set<String> scanned) {
         if (!changes.isEmpty()) {
-            Set<String> scanned = new HashSet<>();
-            Plans.transformUp(plan, step -> {
-                if (step instanceof Plan.Scan scan) {
-                    scanned.add(scan.table().name());
-                }
-                return step;
-            });
             boolean readsSystemTable =
                     scanned.stream().anyMatch(name -> SystemTables.find(name).isPresent());
             changes.stage(table -> readsSystemTable || scanned.contains(table.name()));

@@ -3,6 +3,7 @@ package dev.tideline.server.session;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.gateway.RunningQuery;
@@ -43,8 +44,8 @@ public final class Rows implements AutoCloseable {
         this.running = running;
         this.planBytes = running == null
                 ? 0
-                : 2 * PlanSize.check(running.certificate().plan())
-                        + PlanSize.ofRows(running.certificate().plan());
+                : DeepStack.call(() -> 2 * PlanSize.check(running.certificate().plan())
+                        + PlanSize.ofRows(running.certificate().plan()));
         this.columns = columns;
         this.source = source;
         this.onClose = onClose;

@@ -9,7 +9,8 @@ import java.util.Arrays;
 
 /** Reads what a {@link WireWriter} wrote. It allocates only for data that is really there. */
 public final class WireReader {
-    private static final int MAX_DEPTH = 1000;
+    /** PostgreSQL takes about 4,000 operators around a column. */
+    private static final int MAX_DEPTH = 5000;
 
     private final byte[] bytes;
     private int position;

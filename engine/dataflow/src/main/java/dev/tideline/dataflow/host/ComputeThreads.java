@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.host;
 
+import dev.tideline.columns.DeepStack;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.HashSet;
@@ -19,14 +20,18 @@ public final class ComputeThreads {
     }
 
     static Thread unstarted(Runnable work) {
-        return Thread.ofPlatform().daemon().name("compute").unstarted(() -> {
-            begin();
-            try {
-                work.run();
-            } finally {
-                end();
-            }
-        });
+        return Thread.ofPlatform()
+                .daemon()
+                .name("compute")
+                .stackSize(DeepStack.BYTES)
+                .unstarted(() -> {
+                    begin();
+                    try {
+                        work.run();
+                    } finally {
+                        end();
+                    }
+                });
     }
 
     private static synchronized void begin() {

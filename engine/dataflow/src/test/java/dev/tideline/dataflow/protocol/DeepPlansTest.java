@@ -19,7 +19,7 @@ class DeepPlansTest {
         Expression deep = Stream.iterate(
                         (Expression) Expression.TRUE,
                         inner -> new Expression.Call(Function.NOT, List.of(inner), Type.BOOLEAN))
-                .skip(1100)
+                .skip(5100)
                 .findFirst()
                 .orElseThrow();
         Codec<Expression> codec = Codec.of(Expression.class);

@@ -21,12 +21,12 @@ import java.util.function.UnaryOperator;
  * <p>Its conditions are over a row of the askers, followed by a row of whichever step is being restricted.
  */
 final class Askers {
-    private final Failures failures;
+    private final FailingSteps failures;
     private final UnaryOperator<Plan> repeatable;
     private final Plan rows;
     private final int width;
 
-    private Askers(Failures failures, UnaryOperator<Plan> repeatable, Plan rows) {
+    private Askers(FailingSteps failures, UnaryOperator<Plan> repeatable, Plan rows) {
         this.repeatable = repeatable;
         this.failures = failures;
         this.rows = failures.excuse(rows);
@@ -34,7 +34,7 @@ final class Askers {
     }
 
     /** A right input with which the join gives the same rows. The left input is then read again, perhaps several times. */
-    static Plan restrictRight(Plan.Join join, Failures failures, UnaryOperator<Plan> repeatable) {
+    static Plan restrictRight(Plan.Join join, FailingSteps failures, UnaryOperator<Plan> repeatable) {
         int width = Plans.width(join.left());
         Plan pairs = new Plan.Join(JoinKind.INNER, join.left(), join.right(), List.of(), Expression.TRUE);
         List<Expression> references = Expressions.references(pairs.columns());
@@ -75,7 +75,8 @@ final class Askers {
             case Plan.Project project -> {
                 used.clear();
                 columns.stream()
-                        .forEach(column -> Expressions.addColumnsUsed(project.expressions().get(column), used));
+                        .forEach(column ->
+                                Expressions.addColumnsUsed(project.expressions().get(column), used));
             }
             case Plan.Join join
             when join.kind() == JoinKind.LEFT && used.length() <= Plans.width(join.left()) -> {
@@ -110,8 +111,10 @@ final class Askers {
             case Plan.Sort sort when sort.limit() == Plan.Sort.ALL -> through(step, conditions, conditions, exactly);
             case Plan.Grouped grouped -> {
                 List<Expression> inputs = Expressions.references(grouped.input().columns());
-                List<Expression> onKeys = onGroups(conditions, Plans.positions(0, grouped.keys().size()));
-                Plan restricted = through(step, conditions, over(onKeys, Lists.map(grouped.keys(), inputs::get)), exactly);
+                List<Expression> onKeys =
+                        onGroups(conditions, Plans.positions(0, grouped.keys().size()));
+                Plan restricted =
+                        through(step, conditions, over(onKeys, Lists.map(grouped.keys(), inputs::get)), exactly);
                 // Without keys there is a row even if no input passes.
                 yield exactly && grouped.keys().isEmpty() && conditions.isEmpty()
                         ? asked(restricted, conditions)
@@ -150,7 +153,8 @@ final class Askers {
         Projector first = Projector.extending(input);
         List<Expression> rest = new ArrayList<>(values);
         read.forEach(column -> rest.set(
-                column, new Reference(first.add(values.get(column)), values.get(column).type())));
+                column,
+                new Reference(first.add(values.get(column)), values.get(column).type())));
         return new Plan.Project(restrict(first.build(), over(conditions, rest), true), rest, project.columns());
     }
 

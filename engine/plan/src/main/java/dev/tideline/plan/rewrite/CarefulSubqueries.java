@@ -27,14 +27,14 @@ public final class CarefulSubqueries {
     private final Plan original;
     private final Snapshot snapshot;
     private final UnaryOperator<Plan> repeatable;
-    private final Failures failures;
+    private final FailingSteps failures;
     private long readsAdded;
 
     private CarefulSubqueries(Plan original, Snapshot snapshot, UnaryOperator<Plan> repeatable) {
         this.original = original;
         this.snapshot = snapshot;
         this.repeatable = repeatable;
-        this.failures = new Failures(new Bounds(snapshot));
+        this.failures = new FailingSteps(new Bounds(snapshot));
     }
 
     /**
@@ -44,7 +44,8 @@ public final class CarefulSubqueries {
      * @param repeatable settles a plan's choices among rows, so that it can be read twice
      */
     public static Optional<CarefulSubqueries> of(Plan original, Snapshot snapshot, UnaryOperator<Plan> repeatable) {
-        return Optional.of(new CarefulSubqueries(original, snapshot, repeatable)).filter(it -> it.isNeededIn(original));
+        return Optional.of(new CarefulSubqueries(original, snapshot, repeatable))
+                .filter(it -> it.isNeededIn(original));
     }
 
     /** Rewritten, and ready to be certified. Empty if it would be no different, or too large. */
@@ -131,7 +132,8 @@ public final class CarefulSubqueries {
         Plan left = restricted(repeatable.apply(join.left()), isLimited);
         Plan right = join.right();
         if (readsAdded < MOST_READS) {
-            Plan asked = Askers.restrictRight((Plan.Join) Plans.withInputs(join, List.of(left, right)), failures, repeatable);
+            Plan asked = Askers.restrictRight(
+                    (Plan.Join) Plans.withInputs(join, List.of(left, right)), failures, repeatable);
             long added = PlanSize.fits(asked) ? reads(asked) - reads(right) : Long.MAX_VALUE;
             if (added <= MOST_READS_COPIED) {
                 readsAdded += added;
@@ -142,6 +144,7 @@ public final class CarefulSubqueries {
     }
 
     private static long reads(Plan plan) {
-        return Math.max(1, plan.inputs().stream().mapToLong(CarefulSubqueries::reads).sum());
+        return Math.max(
+                1, plan.inputs().stream().mapToLong(CarefulSubqueries::reads).sum());
     }
 }

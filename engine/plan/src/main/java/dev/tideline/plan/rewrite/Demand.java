@@ -50,11 +50,13 @@ record Demand(List<List<Expression>> ways) {
 
     /** Over other columns, without the conditions that cannot be put that way. */
     Demand restated(Predicate<Expression> possible, UnaryOperator<Expression> change) {
-        return new Demand(Lists.map(ways, way -> way.stream()
-                .filter(possible)
-                .map(change)
-                .filter(condition -> partsLeft(condition, MOST_PARTS) >= 0)
-                .toList()));
+        return new Demand(Lists.map(
+                ways,
+                way -> way.stream()
+                        .filter(possible)
+                        .map(change)
+                        .filter(condition -> partsLeft(condition, MOST_PARTS) >= 0)
+                        .toList()));
     }
 
     Expression condition() {

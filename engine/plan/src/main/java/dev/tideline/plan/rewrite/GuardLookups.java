@@ -21,7 +21,7 @@ import java.util.List;
  * A subquery that is used as a value is a <i>lookup</i>: a join that gives each left row once. Where only some rows read
  * what it finds, as in a branch of CASE, this makes that a condition of the join. The others find NULLs.
  */
-record GuardLookups(Failures failures) {
+record GuardLookups(FailingSteps failures) {
     Plan apply(Plan plan) {
         return apply(plan, all(plan, Demand.ALWAYS));
     }
@@ -113,8 +113,8 @@ record GuardLookups(Failures failures) {
         }
         List<Expression> conditions = Expressions.conjuncts(join.residual());
         if (!asking.isAlways()) {
-            conditions.addFirst(asking.restated(_ -> true, it -> unlessItFails(it, left))
-                    .condition());
+            conditions.addFirst(
+                    asking.restated(_ -> true, it -> unlessItFails(it, left)).condition());
         }
         return withCounts(new Plan.Join(JoinKind.LEFT, left, right, join.keys(), Expressions.and(conditions)), join);
     }
@@ -155,7 +155,8 @@ record GuardLookups(Failures failures) {
         for (Expression conjunct : Expressions.conjuncts(join.residual())) {
             if (conjunct instanceof Call call
                     && (call.function() == Function.EQUAL || call.function() == Function.NOT_DISTINCT)) {
-                for (List<Expression> sides : List.of(call.arguments(), call.arguments().reversed())) {
+                for (List<Expression> sides :
+                        List.of(call.arguments(), call.arguments().reversed())) {
                     if (sides.getFirst() instanceof Reference key
                             && key.column() >= leftWidth
                             && Expressions.readsOnly(sides.getLast(), 0, leftWidth)) {
@@ -182,7 +183,9 @@ record GuardLookups(Failures failures) {
                 && Plans.positions(0, groups.keys().size()).stream()
                         .allMatch(key -> columns.get(key)
                                 || groups.input() instanceof Plan.Project values
-                                        && values.expressions().get(groups.keys().get(key)) instanceof Literal);
+                                        && values.expressions()
+                                                        .get(groups.keys().get(key))
+                                                instanceof Literal);
     }
 
     /** The demand for the columns from {@code from} up to {@code to}, in terms of those alone. */
@@ -190,7 +193,8 @@ record GuardLookups(Failures failures) {
         return Lists.map(
                 demands.subList(from, to),
                 demand -> demand.restated(
-                        it -> Expressions.readsOnly(it, from, to), it -> Expressions.remap(it, column -> column - from)));
+                        it -> Expressions.readsOnly(it, from, to),
+                        it -> Expressions.remap(it, column -> column - from)));
     }
 
     private static List<Demand> all(Plan plan, Demand demand) {

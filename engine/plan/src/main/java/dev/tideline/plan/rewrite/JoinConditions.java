@@ -71,7 +71,8 @@ final class JoinConditions {
     private void placeFilter(Expression conjunct) {
         // A left join drops no left row. Beneath it, an equality that can fail may be the key that a product lacks.
         boolean meetsSameRows = kind == JoinKind.LEFT && above.isEmpty() && isProduct(pairs.left());
-        boolean moves = kind != JoinKind.FULL && onLeft(conjunct) && (meetsSameRows || !bounds.mayFail(pairs, conjunct));
+        boolean moves =
+                kind != JoinKind.FULL && onLeft(conjunct) && (meetsSameRows || !bounds.mayFail(pairs, conjunct));
         (moves ? left : above).add(conjunct);
     }
 

@@ -30,7 +30,8 @@ final class TopRowsBeforeLookups {
                 && GuardLookups.isLookup(join)
                 && keys.stream().allMatch(key -> Expressions.readsOnly(key, 0, Plans.width(join.left())))) {
             Plan deeper = beneath(join.left(), top, keys);
-            return Plans.withInputs(join, List.of(deeper == join.left() ? best(deeper, top, keys) : deeper, join.right()));
+            return Plans.withInputs(
+                    join, List.of(deeper == join.left() ? best(deeper, top, keys) : deeper, join.right()));
         }
         return step;
     }

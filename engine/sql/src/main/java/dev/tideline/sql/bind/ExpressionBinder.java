@@ -230,6 +230,9 @@ final class ExpressionBinder {
                 if (!RowComparison.isComparison(kind)) {
                     throw Syntax.unsupported(call);
                 }
+                if (call.operand(0).getKind() == SqlKind.ROW && Syntax.isQuery(call.operand(1))) {
+                    throw SqlException.notSupported("Comparing a row with a subquery, other than by IN, ANY or ALL,");
+                }
                 yield RowComparison.of(kind, row(call.operand(0)), row(call.operand(1)));
             }
         };

@@ -76,6 +76,13 @@ final class FrameBinder {
             throw invalid("RANGE with an offset needs exactly one ORDER BY column");
         }
         WindowStep.Key key = order.getFirst();
+        Type type = key.value().type();
+        if (type.kind() == Type.Kind.TEXT
+                || type.kind() == Type.Kind.BOOLEAN
+                || Intervals.is(new ExpressionBinder(scope)
+                        .term(Ordering.withoutDirection(window.getOrderList().getFirst())))) {
+            throw SqlException.notSupported("RANGE with an offset, over anything but numbers, dates and timestamps,");
+        }
         TypedExpression widened = TypedExpression.of(widened(key.value()));
         List<TypedExpression> terms = new ArrayList<>(List.of(widened));
         for (SqlNode edge : offsets) {
@@ -125,9 +132,13 @@ final class FrameBinder {
 
     private TypedExpression rangeOffset(SqlNode edge, Type keyType) {
         TypedExpression offset = offset(edge);
-        if (offset instanceof TypedExpression.Untyped
-                && (keyType.equals(Type.DATE) || keyType.equals(Type.TIMESTAMP))) {
-            offset = Coercions.explicit(offset, new TypeName("interval", List.of()));
+        boolean isTime = keyType.equals(Type.DATE) || keyType.equals(Type.TIMESTAMP);
+        if (offset instanceof TypedExpression.Untyped && !keyType.isInteger()) {
+            String type = isTime ? "interval" : keyType.kind() == Type.Kind.DECIMAL ? "numeric" : "float8";
+            offset = Coercions.explicit(offset, new TypeName(type, List.of()));
+        }
+        if (Intervals.is(offset) != isTime) {
+            throw SqlException.notSupported("RANGE with this type of offset for this type of key");
         }
         if (offset instanceof TypedExpression.Untyped untyped
                 && (keyType.isDecimal() || keyType.layout() == Type.Layout.DOUBLE)) {

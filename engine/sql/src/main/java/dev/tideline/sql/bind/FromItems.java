@@ -58,8 +58,8 @@ final class FromItems {
             if (join.kind() == JoinKind.INNER) {
                 split(join.right(), right);
             } else {
-                unjoined.add(
-                        new Optionally(relation(join.right(), right), Expressions.substitute(join.residual(), columns)));
+                unjoined.add(new Optionally(
+                        relation(join.right(), right), Expressions.substitute(join.residual(), columns)));
             }
         }
     }
@@ -162,7 +162,9 @@ final class FromItems {
         return whole.covers(key)
                 && !Plans.readsFound(whole.plan())
                 && items.stream().noneMatch(Block::isTooLargeToDouble)
-                && ((Call) key).arguments().stream().allMatch(side -> readBy(List.of(side)).size() == 1);
+                && ((Call) key)
+                        .arguments().stream()
+                                .allMatch(side -> readBy(List.of(side)).size() == 1);
     }
 
     /**

@@ -82,6 +82,10 @@ public final class Lookups {
         });
     }
 
+    boolean isInView() {
+        return openViews > 0;
+    }
+
     Optional<Defined> aggregate(String name) {
         Optional<Defined> found = ask(aggregates, name);
         found.ifPresent(_ -> note(aggregatesNamed, name));

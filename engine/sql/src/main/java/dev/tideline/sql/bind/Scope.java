@@ -2,6 +2,7 @@ package dev.tideline.sql.bind;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +39,7 @@ record Scope(Binding binding, Scope outer, Block block, Names names, Map<String,
     }
 
     TypedExpression column(List<String> path) {
+        checkSchema(path);
         String name = path.getLast();
         for (Scope scope = this; scope != null; scope = scope.outer) {
             List<Field> candidates = path.size() == 1
@@ -68,8 +70,30 @@ record Scope(Binding binding, Scope outer, Block block, Names names, Map<String,
         if (path.size() == 1) {
             return names.columns();
         }
+        checkSchema(path);
         String table = path.get(path.size() - 2);
-        return Optional.ofNullable(names.tables().get(table)).orElseThrow(() -> missingTable(table));
+        if (names.tables().containsKey(table)) {
+            return names.tables().get(table);
+        }
+        for (Scope scope = outer; scope != null; scope = scope.outer) {
+            Block owner = scope.block;
+            if (scope.names.tables().get(table) instanceof List<Field> fields) {
+                fields.forEach(field -> owner.noteRead(field.term()));
+                return fields.stream()
+                        .map(field -> new Field(field.name(), field.term().map(owner::overGroups)))
+                        .toList();
+            }
+        }
+        throw missingTable(table);
+    }
+
+    /** Earlier builds did not look, and their views must go on working. */
+    private void checkSchema(List<String> path) {
+        if (path.size() > 2
+                && !TableNames.isSchema(path.subList(0, path.size() - 2))
+                && !binding.lookups().isInView()) {
+            throw missingTable(String.join(".", path.subList(0, path.size() - 1)));
+        }
     }
 
     static SqlException undefinedColumn(String name) {

@@ -149,7 +149,7 @@ final class SelectBinder {
         List<Item> items = new ArrayList<>();
         for (SqlNode node : select.getSelectList()) {
             if (AggregateCalls.isStar(node)) {
-                if (lacksFrom(select)) {
+                if (lacksFrom(select) && ((SqlIdentifier) node).names.size() == 1) {
                     throw Syntax.syntaxError("SELECT * with no tables specified is not valid");
                 }
                 scope.star(((SqlIdentifier) node).names).forEach(field -> items.add(Item.of(field)));

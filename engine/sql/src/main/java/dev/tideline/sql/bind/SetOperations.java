@@ -4,6 +4,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -28,7 +29,9 @@ final class SetOperations {
         boolean intersects = operator.getKind() == SqlKind.INTERSECT;
         Plan plan;
         if (operator.getKind() == SqlKind.UNION) {
-            plan = operator.isAll() ? unionAll(sides) : Plans.distinct(unionAll(sides));
+            List<Plan> branches = new ArrayList<>(branchesOf(first, !operator.isAll()));
+            branches.add(second);
+            plan = operator.isAll() ? unionAll(branches) : Plans.distinct(unionAll(branches));
         } else if (operator.isAll()) {
             plan = new Plan.SetOperation(
                     intersects ? Plan.SetOperation.Kind.INTERSECT : Plan.SetOperation.Kind.EXCEPT, first, second);
@@ -44,6 +47,22 @@ final class SetOperations {
                     Expression.TRUE);
         }
         return Result.of(left.relation().binding(), plan);
+    }
+
+    /** A chain of thousands of unions is one step, and not a plan too deep for any stack. */
+    private static List<Plan> branchesOf(Plan side, boolean repeatsGo) {
+        if (side instanceof Plan.Project(Plan input, List<Expression> values, List<Column> columns)
+                && columns.equals(input.columns())
+                && values.equals(Expressions.references(columns))) {
+            Plan rows =
+                    repeatsGo && input instanceof Plan.Aggregate groups && input.equals(Plans.distinct(groups.input()))
+                            ? groups.input()
+                            : input;
+            if (rows instanceof Plan.Union union) {
+                return union.inputs();
+            }
+        }
+        return List.of(side);
     }
 
     /** These steps compare bits, and equal intervals can differ in them. */

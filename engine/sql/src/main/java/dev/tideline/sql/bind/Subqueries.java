@@ -65,7 +65,11 @@ final class Subqueries {
      * they can fail: a subquery that is written before them may be their guard.
      */
     void restrict(SqlNode condition, String clause) {
-        List<Conjunct> conjuncts = Syntax.flatten(condition, SqlKind.AND).stream()
+        // The whole of a HAVING may be a key of the groups.
+        List<SqlNode> parts = block.isGrouped() && !Syntax.hasSubquery(condition)
+                ? List.of(condition)
+                : Syntax.flatten(condition, SqlKind.AND);
+        List<Conjunct> conjuncts = parts.stream()
                 .flatMap(node -> Syntax.hasSubquery(node)
                         ? Stream.of(new Conjunct(node, null))
                         : Expressions.conjuncts(new ExpressionBinder(scope).condition(node, clause)).stream()

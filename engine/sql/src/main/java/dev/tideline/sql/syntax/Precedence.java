@@ -9,12 +9,18 @@ import java.util.Set;
  * right. Calcite's tree keeps no parentheses, so the two must be told apart in the tokens.
  */
 final class Precedence {
-    private static final Set<String> COMPARISONS = Set.of("=", "<>", "!=", "<", "<=", ">", ">=");
+    static final Set<String> COMPARISONS = Set.of("=", "<>", "!=", "<", "<=", ">", ">=");
     private static final Set<String> AFTER_OPERAND = Set.of("""
             , and or when then else as from where having order limit offset fetch union intersect except join on \
             window""".split(" "));
 
     private Precedence() {}
+
+    /** Whether a piece of respelled text is surely part of the operand of a comparison before it. Names are quoted there. */
+    static boolean staysInOperand(String piece) {
+        return Set.of("null", "true", "false").contains(piece)
+                || !piece.isEmpty() && !Character.isLetter(piece.charAt(0)) && "(,".indexOf(piece.charAt(0)) < 0;
+    }
 
     /** Looks through the operand that comes next. */
     static void refuseComparisonInOperand(Tokens tokens) {

@@ -27,6 +27,7 @@ public final class RareForms {
                     "A join inside a join, without parentheses,",
                     "join(?:(?! on | using ).){1,200} join(?>.*? (on|using) )(?>.*? (on|using)(?= ))"),
             new Form("WINDOW without FROM", "(0|') window \\w+ as"),
+            new Form("A bare subquery in PARTITION BY", "partition by \\( (select|with|values)"),
             new Form("A GROUPS frame", "groups (0|current)"),
             new Form("EXCLUDE", "exclude no others"),
             new Form("SEARCH or CYCLE", "\\) (search (depth|breadth) first|cycle .* set)"),

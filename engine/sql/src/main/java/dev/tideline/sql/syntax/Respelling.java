@@ -38,6 +38,9 @@ public final class Respelling {
     private final List<Integer> parameters = new ArrayList<>();
     private boolean afterOperand;
     private boolean afterUnaryPlus;
+    /** Whether only an operand has come since one. Comparisons do not chain. */
+    private boolean afterComparison;
+
     private boolean inWindow;
     private boolean lacksFrom;
     private boolean operandHasSign;
@@ -80,6 +83,7 @@ public final class Respelling {
         boolean wasInWindow = inWindow;
         boolean lackedFrom = lacksFrom;
         boolean hadSign = operandHasSign;
+        boolean wasAfterComparison = afterComparison;
         lacksFrom = false;
         inWindow = tokens.peek(-1).is("over") || tokens.peek(-1).is("as") && !startsQuery(tokens.peek(1));
         tokens.expect("(");
@@ -96,6 +100,7 @@ public final class Respelling {
         inWindow = wasInWindow;
         lacksFrom = lackedFrom;
         operandHasSign = hadSign;
+        afterComparison = wasAfterComparison;
     }
 
     /** Whether the rest of this group has such a clause of its own. */
@@ -168,6 +173,9 @@ public final class Respelling {
         } else if ((symbol.is("+") || symbol.is("-")) && afterOperand) {
             write("& '" + symbol.text() + "' &");
         } else if (Vocabulary.PLAIN_SYMBOLS.contains(symbol.text())) {
+            if (afterComparison && Precedence.COMPARISONS.contains(symbol.text()) && !tokens.areStored()) {
+                throw symbol.syntaxError();
+            }
             write(symbol.text());
         } else if (symbol.is("[") || Lexer.isOperator(symbol.text().charAt(0))) {
             throw SqlException.notSupported("The operator " + symbol.text() + (afterOperand ? "" : " before a value"));
@@ -188,6 +196,10 @@ public final class Respelling {
         do {
             spellNext();
         } while (tokens.sees(".") || tokens.sees("::") || tokens.peek(-1).is("."));
+        if (tokens.peek(-1).is(")")
+                && (tokens.sees("over") || tokens.sees("filter", "(") || tokens.sees("within", "group"))) {
+            throw SqlException.notSupported("OVER, FILTER or WITHIN GROUP in an exponent, without parentheses,");
+        }
         write("]");
     }
 
@@ -327,6 +339,7 @@ public final class Respelling {
         afterOperand = endsOperand(piece);
         operandHasSign =
                 piece.equals("-") || operandHasSign && (afterOperand || Vocabulary.WITHIN_OPERAND.contains(piece));
+        afterComparison = Precedence.COMPARISONS.contains(piece) || afterComparison && Precedence.staysInOperand(piece);
         afterUnaryPlus = piece.equals("+") || afterUnaryPlus && (piece.equals("(") || piece.equals("-"));
         for (int at = piece.indexOf('\n'); at >= 0; at = piece.indexOf('\n', at + 1)) {
             lines.add(source);

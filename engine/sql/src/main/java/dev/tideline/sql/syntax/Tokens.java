@@ -12,16 +12,23 @@ public final class Tokens {
     private static final int LOOKS_PER_CHECK = 1 << 16;
 
     private final List<Token> tokens;
+    private final boolean stored;
     private int at;
     private int looks;
 
     public Tokens(String text) {
-        this(Lexer.tokens(text));
+        this(Lexer.tokens(text), false);
     }
 
     /** Takes tokens that end with an END token. */
-    public Tokens(List<Token> tokens) {
+    public Tokens(List<Token> tokens, boolean stored) {
         this.tokens = tokens;
+        this.stored = stored;
+    }
+
+    /** Whether they are a view's. An earlier build may have accepted mistakes in it, and it must go on working. */
+    public boolean areStored() {
+        return stored;
     }
 
     public Token peek() {

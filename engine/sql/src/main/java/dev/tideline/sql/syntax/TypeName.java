@@ -15,7 +15,11 @@ public record TypeName(String name, List<Integer> modifiers) {
     private static final int REAL_BITS = 24;
 
     public static TypeName read(Tokens tokens) {
-        String written = tokens.dottedName().getLast();
+        List<String> path = tokens.dottedName();
+        if (path.size() > 1 && !tokens.areStored()) {
+            checkSchema(path);
+        }
+        String written = path.getLast();
         if (written.equals("double")) {
             tokens.accept("precision");
         }
@@ -41,6 +45,13 @@ public record TypeName(String name, List<Integer> modifiers) {
             default -> written;
         };
         return new TypeName(name, written.equals("float") ? List.of() : modifiers);
+    }
+
+    private static void checkSchema(List<String> path) {
+        List<String> schema = path.subList(0, path.size() - 1);
+        if (!TableNames.isSchema(schema) || schema.contains("public") || schema.contains("system")) {
+            throw new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + String.join(".", path) + "\" does not exist");
+        }
     }
 
     /** Whether it is NUMERIC without a precision, which takes its scale from the value. */

@@ -22,6 +22,19 @@ record Derived(Library library, UnaryOperator<Expression> folder) {
         return NAMES.contains(name);
     }
 
+    /** At zero it is infinite, with the sign of that zero. */
+    private static TypedExpression cotangent(Expression tangent) {
+        Expression zero = new Literal(0.0, Type.DOUBLE);
+        Expression angle = new Call(Function.ATAN2, List.of(tangent, new Literal(-1.0, Type.DOUBLE)), Type.DOUBLE);
+        Expression infinity = Conditions.choose(
+                Expressions.test(Function.LESS, angle, zero),
+                new Literal(Double.NEGATIVE_INFINITY, Type.DOUBLE),
+                new Literal(Double.POSITIVE_INFINITY, Type.DOUBLE));
+        Expression inverse = new Call(Function.DIVIDE, List.of(new Literal(1.0, Type.DOUBLE), tangent), Type.DOUBLE);
+        return TypedExpression.of(
+                Conditions.choose(Expressions.test(Function.EQUAL, tangent, zero), infinity, inverse));
+    }
+
     TypedExpression call(String name, List<TypedExpression> arguments) {
         if (name.startsWith("num_") && !arguments.isEmpty()) {
             Function test = name.equals("num_nulls") ? Function.IS_NULL : Function.IS_NOT_NULL;
@@ -32,7 +45,7 @@ record Derived(Library library, UnaryOperator<Expression> folder) {
                     .orElseThrow();
         }
         return switch (name + "/" + arguments.size()) {
-            case "cot/1" -> Signatures.call("power", Signatures.call("tan", arguments), integer(-1));
+            case "cot/1" -> cotangent(Signatures.call("tan", arguments).value());
             case "div/2" -> wholeQuotient(decimal(arguments.getFirst()), decimal(arguments.getLast()));
             case "gcd/2" -> gcd(arguments);
             case "lcm/2" -> {

@@ -69,6 +69,21 @@ class AbsurdStatementsTest {
         }
     }
 
+    /** As tools write them. PostgreSQL answers each. */
+    @Test
+    void longChainsAreAnswered() throws SQLException {
+        for (String query : List.of(
+                "SELECT x" + " + x - x".repeat(1000) + " FROM one",
+                "SELECT length(x::text" + " || one.x::text".repeat(1999) + ") / 2000 FROM one",
+                "SELECT " + "CASE WHEN x = 0 THEN 0 ELSE ".repeat(1500) + "x" + " END".repeat(1500) + " FROM one",
+                "SELECT x FROM one WHERE " + "x::text LIKE '2%' OR x BETWEEN 2 AND 3 AND x > 0 OR ".repeat(1000)
+                        + "x = 1",
+                "SELECT count(*) / 3000 FROM (SELECT 1" + " UNION ALL SELECT 1".repeat(2999) + ") u",
+                "SELECT 1" + " UNION SELECT 1".repeat(2999))) {
+            assertThat(cluster.query(3, query)).containsExactly("1");
+        }
+    }
+
     /** The filters become one, so only what reads the plan before the rewriter meets its depth. */
     @Test
     void aDeepQueryOfConstantsIsStored() throws SQLException {

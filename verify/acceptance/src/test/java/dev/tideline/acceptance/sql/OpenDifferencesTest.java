@@ -4,11 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
-import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -57,40 +53,6 @@ class OpenDifferencesTest extends SharedCluster {
                     SELECT n, (SELECT max(score) FROM open_scores WHERE k = n - 20) FROM r LIMIT 3"""))
                     .as("the first rows")
                     .containsExactly("1|NULL", "2|NULL", "3|NULL");
-        }
-    }
-
-    @Test
-    @KnownIssue(name = "valid-sql-is-called-wrong", failsWith = "neither answered nor unsupported")
-    void validSqlIsAnsweredOrRefusedAsUnsupported() throws SQLException {
-        assertThat(errors(
-                        "SELECT a AND b FROM (VALUES (true, true)) v (a, b) GROUP BY a AND b HAVING a AND b",
-                        "SELECT count(*) OVER (ORDER BY i RANGE INTERVAL '1 day' PRECEDING) FROM (VALUES (INTERVAL '1 day')) v (i)",
-                        "SELECT count(*) OVER (ORDER BY score::float8 RANGE '0.5' PRECEDING) FROM open_scores",
-                        "SELECT (1, 2) = (SELECT 1, 2)",
-                        "SELECT count(*) OVER (PARTITION BY (SELECT 1)) FROM open_scores",
-                        "SELECT 2 ^ sum(k) OVER () FROM open_scores WHERE k = 1",
-                        "SELECT cot(0)"))
-                .as("neither answered nor unsupported")
-                .allMatch(state -> state.equals("none") || state.equals("0A000"));
-    }
-
-    @Test
-    @KnownIssue(name = "invalid-requests-are-accepted", failsWith = "none")
-    void invalidSqlIsRefused() throws SQLException {
-        assertThat(errors(
-                        "SELECT true = true = true",
-                        "SELECT 1::nosuch.int4",
-                        "SELECT nosuch.open_scores.k FROM open_scores"))
-                .containsExactly("42601", "3F000", "42P01");
-    }
-
-    private static List<String> errors(String... queries) throws SQLException {
-        try (Connection connection = CLUSTER.connect(0)) {
-            return Arrays.stream(queries)
-                    .map(query -> Objects.requireNonNullElse(
-                            Answer.of(connection, query).error(), "none"))
-                    .toList();
         }
     }
 }

@@ -86,7 +86,8 @@ final class RandomSubqueries {
         String inner = "s" + aliases++;
         String from = from(inner, outer);
         return switch (random.nextInt(4)) {
-            case 0 -> "%sEXISTS (SELECT 1 %s AND %s > 4 ORDER BY i OFFSET 0)".formatted(pick("", "NOT "), from, risky(inner));
+            case 0 ->
+                "%sEXISTS (SELECT 1 %s AND %s > 4 ORDER BY i OFFSET 0)".formatted(pick("", "NOT "), from, risky(inner));
             case 1 -> "%s.id %sIN (SELECT %s %s ORDER BY 1)".formatted(outer, pick("", "NOT "), risky(inner), from);
             case 2 -> "%s.id > %s (SELECT %s %s ORDER BY 1)".formatted(outer, pick("ANY", "ALL"), risky(inner), from);
             default -> "%s.id > %s".formatted(outer, scalar(outer, depth));

@@ -263,7 +263,8 @@ class SameAsPostgresTest {
         Stream<Answer> references = expected.error() == null || actual.error() != null
                 ? Stream.of(expected)
                 : Stream.of("10 / nullif(%s, 0)", "coalesce(10 / nullif(%s, 0), 99)")
-                        .map(total -> Answer.of(twins.postgres(), new RandomSubqueries(seed, total::formatted).query()));
+                        .map(total ->
+                                Answer.of(twins.postgres(), new RandomSubqueries(seed, total::formatted).query()));
         return references
                 .flatMap(reference -> reference.difference(actual, false).stream())
                 .findFirst()

@@ -36,7 +36,10 @@ class UnaskedRowsTest extends SharedCluster {
         for (int node = 0; node < 3; node++) {
             List<String> answer = CLUSTER.query(node, "SELECT " + query);
             assertThat(answer.size()).isEqualTo(rows);
-            assertThat(answer.stream().map(row -> row.split("\\|")[0]).distinct().count())
+            assertThat(answer.stream()
+                            .map(row -> row.split("\\|")[0])
+                            .distinct()
+                            .count())
                     .isEqualTo(rows);
         }
     }

@@ -7,11 +7,11 @@ import java.util.IdentityHashMap;
 import java.util.Map;
 
 /** Which steps of a plan may raise an error in a value, for all that the statistics say. */
-final class Failures {
+final class FailingSteps {
     private final Bounds bounds;
     private final Map<Plan, Boolean> known = new IdentityHashMap<>();
 
-    Failures(Bounds bounds) {
+    FailingSteps(Bounds bounds) {
         this.bounds = bounds;
     }
 
