@@ -8,6 +8,7 @@ import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.User.Role;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.segment.ChunkCache;
@@ -24,6 +25,7 @@ import dev.tideline.server.gateway.WarmUp;
 import dev.tideline.server.http.HttpPort;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.session.Database;
+import dev.tideline.server.spill.ClusterDisks;
 import dev.tideline.server.system.Activity;
 import dev.tideline.server.system.Metrics;
 import dev.tideline.server.system.QueryLog;
@@ -171,12 +173,7 @@ public final class Node {
             Path spillFolder) {
         int cores = Runtime.getRuntime().availableProcessors();
         Engine engine = new Engine(
-                new ThreadedHost(
-                        new EngineCluster(catalog, transport),
-                        transport.loop(),
-                        cores,
-                        budget.limitBytes(),
-                        spillFolder),
+                new ThreadedHost(new EngineCluster(catalog, transport, new ClusterDisks(catalog, transport, spillFolder)), transport.loop(), cores, budget.limitBytes()),
                 storage,
                 storage.segmentSink(),
                 budget);
@@ -189,7 +186,7 @@ public final class Node {
         return engine;
     }
 
-    private record EngineCluster(Catalog catalog, Transport transport) implements ThreadedHost.Cluster {
+    private record EngineCluster(Catalog catalog, Transport transport, ClusterDisks disks) implements ThreadedHost.Cluster {
         @Override
         public int self() {
             return catalog.self();
@@ -214,6 +211,11 @@ public final class Node {
         @Override
         public Snapshot latestSnapshot() {
             return catalog.local().snapshot();
+        }
+
+        @Override
+        public SpillFile newSpillFile(int copies) {
+            return disks.newFile(copies);
         }
     }
 }

@@ -114,7 +114,7 @@ public final class Engine {
             Fallback fallback) {
         // Rows that wait for the client cannot be made again, so unlike an operator's state they spill only for want of
         // room.
-        RunningQuery results = new RunningQuery(budget.spillingTo(host::newSpillFile, budget.limitBytes() / 2));
+        RunningQuery results = new RunningQuery(budget.spillingTo(host::newMirroredSpillFile, budget.limitBytes() / 2));
         run(
                 new Request(number, certificate, snapshot, options, admission, fallback, false),
                 results,

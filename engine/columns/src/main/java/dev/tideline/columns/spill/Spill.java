@@ -54,7 +54,7 @@ public final class Spill implements AutoCloseable {
     }
 
     public Batch read(Block block) throws IOException {
-        return decode(checked(block, file().read(block.position(), block.length())));
+        return decode(readIntact(block));
     }
 
     /** The blocks as they are stored, for {@link #decode}. Neighbours in the file are read with one call to the disk. */
@@ -66,10 +66,10 @@ public final class Spill implements AutoCloseable {
             for (; to < blocks.size() && blocks.get(to).position() == position + length; to++) {
                 length += blocks.get(to).length();
             }
-            byte[] all = file().read(position, length);
-            for (Block block : blocks.subList(from, to)) {
-                int at = (int) (block.position() - position);
-                encoded.add(checked(block, to - from == 1 ? all : Arrays.copyOfRange(all, at, at + block.length())));
+            if (to - from == 1) {
+                encoded.add(readIntact(blocks.get(from)));
+            } else {
+                encoded.addAll(readNeighbours(blocks.subList(from, to), length));
             }
         }
         return encoded;
@@ -107,11 +107,26 @@ public final class Spill implements AutoCloseable {
         }
     }
 
-    private static byte[] checked(Block block, byte[] bytes) throws IOException {
-        if (checksum(bytes) != block.checksum()) {
-            throw new IOException("a block is damaged");
+    private byte[] readIntact(Block block) throws IOException {
+        return file().readIntact(block.position(), block.length(), bytes -> checksum(bytes) == block.checksum());
+    }
+
+    /** A block that does not come intact with the others is asked for by itself, since the file may have it on another disk. */
+    private List<byte[]> readNeighbours(List<Block> blocks, int length) throws IOException {
+        long position = blocks.getFirst().position();
+        byte[] all;
+        try {
+            all = file().read(position, length);
+        } catch (IOException _) {
+            all = null;
         }
-        return bytes;
+        List<byte[]> encoded = new ArrayList<>();
+        for (Block block : blocks) {
+            int at = (int) (block.position() - position);
+            byte[] bytes = all == null ? null : Arrays.copyOfRange(all, at, at + block.length());
+            encoded.add(bytes != null && checksum(bytes) == block.checksum() ? bytes : readIntact(block));
+        }
+        return encoded;
     }
 
     /** The file is made by the first write, under its lock. Reads come later, and need none. */

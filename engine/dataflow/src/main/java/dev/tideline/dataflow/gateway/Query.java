@@ -495,7 +495,7 @@ public final class Query {
 
     private SpillFile newSpillFile() throws IOException {
         note(Tactic.SPILL);
-        return host().newSpillFile();
+        return host().newMirroredSpillFile();
     }
 
     private void recoverOrFail(Throwable failure) {

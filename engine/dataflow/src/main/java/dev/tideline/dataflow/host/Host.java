@@ -65,6 +65,11 @@ public interface Host {
     /** Call on a compute thread. */
     SpillFile newSpillFile() throws IOException;
 
+    /** Likewise, with a second copy if one can be had. A gateway may be unable to make its rows again, once some have left. */
+    default SpillFile newMirroredSpillFile() throws IOException {
+        return newSpillFile();
+    }
+
     /** What stops a piece of work at its checks. A full heap may stop it at any of them, so a simulation adds that. */
     default Cancellation.Signal stopping(Cancellation.Signal signal) {
         return signal;

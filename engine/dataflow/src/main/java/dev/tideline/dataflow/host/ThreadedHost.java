@@ -4,9 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.table.Snapshot;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -28,6 +26,8 @@ public final class ThreadedHost implements Host, AutoCloseable {
         void send(int node, byte[] message);
 
         Snapshot latestSnapshot();
+
+        SpillFile newSpillFile(int copies);
     }
 
     /** Enough to keep a disk busy. With many more, a slow disk's answers would take so long that it passed for hung. */
@@ -40,17 +40,15 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
     private final Cluster cluster;
     private final Sizes sizes;
-    private final Path spillFolder;
     private final ScheduledExecutorService controlLoop;
     private final int cores;
     private final ComputePool pool;
     private final ExecutorService readers;
 
     public ThreadedHost(
-            Cluster cluster, ScheduledExecutorService controlLoop, int cores, long budgetBytes, Path spillFolder) {
+            Cluster cluster, ScheduledExecutorService controlLoop, int cores, long budgetBytes) {
         this.sizes = Sizes.parse(System.getProperty("tideline.sizes", ""))
                 .orElse(Sizes.USUAL.with(Memory.of(budgetBytes, cores)));
-        this.spillFolder = spillFolder;
         this.cluster = cluster;
         this.controlLoop = controlLoop;
         this.cores = cores;
@@ -147,8 +145,13 @@ public final class ThreadedHost implements Host, AutoCloseable {
     }
 
     @Override
-    public SpillFile newSpillFile() throws IOException {
-        return new TemporaryFile(spillFolder);
+    public SpillFile newSpillFile() {
+        return cluster.newSpillFile(1);
+    }
+
+    @Override
+    public SpillFile newMirroredSpillFile() {
+        return cluster.newSpillFile(2);
     }
 
     @Override

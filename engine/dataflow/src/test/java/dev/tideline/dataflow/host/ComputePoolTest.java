@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(20)
 class ComputePoolTest {
     private final ScheduledExecutorService loop = Executors.newSingleThreadScheduledExecutor();
-    private final ThreadedHost host = new ThreadedHost(null, loop, 1, 1 << 20, null);
+    private final ThreadedHost host = new ThreadedHost(null, loop, 1, 1 << 20);
     private final CompletableFuture<Void> release = new CompletableFuture<>();
 
     @AfterEach

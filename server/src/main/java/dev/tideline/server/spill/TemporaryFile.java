@@ -1,4 +1,4 @@
-package dev.tideline.dataflow.host;
+package dev.tideline.server.spill;
 
 import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.SpillFile;
