@@ -45,7 +45,7 @@ public final class Operators {
             case Operation.Join(var step, var _) -> {
                 HashJoin join = new HashJoin(step, budget, out);
                 yield new Holding(
-                        List.of(join.left(), join.right()), join::releaseUnmatched, () -> {}, join::hasSpilled);
+                        List.of(join.left(), join.right()), join::releaseUnmatched, join::flush, join::isBehind);
             }
             case Operation.CoLocatedUnion _ -> union(out);
             case Operation.NewRows(var step) -> {
@@ -58,7 +58,7 @@ public final class Operators {
                         List.of(operator.left(), operator.right()),
                         (_, settled) -> operator.release(settled),
                         operator::flush,
-                        operator::hasSpilled);
+                        operator::isBehind);
             }
         };
     }
@@ -82,7 +82,7 @@ public final class Operators {
                         aggregate.mergesStates() ? grouping::addPartials : grouping::addRows, grouping::finish)),
                 (_, settled) -> grouping.release(settled),
                 grouping::flush,
-                grouping::holdsBack,
+                grouping::isBehind,
                 grouping::peek);
     }
 

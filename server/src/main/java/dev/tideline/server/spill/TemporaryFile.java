@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A real spill file. On Unix it loses its name as soon as it is open, so not even a crash leaves it behind. */
 final class TemporaryFile implements SpillFile {
@@ -21,6 +22,12 @@ final class TemporaryFile implements SpillFile {
     /** Generous, since a busy disk holds writers back for seconds, and a refused write may cost a query its life. */
     private static final DiskWatch DISK = new DiskWatch(Duration.ofSeconds(15));
 
+    /** Tests lower this, through a property, to have small disks. */
+    private static final long MOST_BYTES = Long.getLong("tideline.mostSpillBytes", Long.MAX_VALUE);
+
+    private static final AtomicLong BYTES_OF_ALL = new AtomicLong();
+
+    private final AtomicLong countedBytes = new AtomicLong();
     private final Path folder;
     private final FileChannel channel;
     private long size;
@@ -50,13 +57,14 @@ final class TemporaryFile implements SpillFile {
 
     @Override
     public long roomBytes() {
-        return roomBytes;
+        return Math.clamp(MOST_BYTES - BYTES_OF_ALL.get(), 0, roomBytes);
     }
 
     @Override
     public void delete() {
         DiskWatch.start(() -> {
             channel.close();
+            BYTES_OF_ALL.addAndGet(-countedBytes.getAndSet(0));
             return null;
         });
     }
@@ -64,14 +72,19 @@ final class TemporaryFile implements SpillFile {
     private long appendNow(byte[] bytes) throws IOException {
         if (size >= checkSpaceAt) {
             roomBytes = Math.max(0, folder.toFile().getUsableSpace() - LEAST_FREE_BYTES);
-            if (roomBytes == 0) {
-                throw new IOException("the disk is nearly full");
-            }
-            checkSpaceAt = size + CHECK_SPACE_EVERY;
+            checkSpaceAt = roomBytes == 0 ? size : size + CHECK_SPACE_EVERY;
+        }
+        if (roomBytes() == 0) {
+            throw new IOException("the disk is nearly full");
         }
         long position = size;
         for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
             size += channel.write(buffer, size);
+        }
+        countedBytes.addAndGet(bytes.length);
+        BYTES_OF_ALL.addAndGet(bytes.length);
+        if (!channel.isOpen()) {
+            delete();
         }
         return position;
     }

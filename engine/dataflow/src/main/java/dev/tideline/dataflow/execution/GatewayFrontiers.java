@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Now and then looks at which rows can still reach the gateway's operators, and has them give what is settled. A look
@@ -46,6 +47,7 @@ final class GatewayFrontiers {
 
     /** One connected node of the plan. Lives on the strand. */
     final class Source {
+        private final long rank = sources++;
         private final PhysicalNode node;
         private final List<Source> inputs = new ArrayList<>();
         private Operator operator;
@@ -83,15 +85,19 @@ final class GatewayFrontiers {
 
         /** An input of its operator. A step that lets rows go must do so before they fill its memory. */
         Sink taking(Sink input) {
-            if (!follows()) {
-                return input;
-            }
+            boolean follows = follows();
             return Sink.of(
                     rows -> {
                         input.accept(rows);
-                        arrived(Batches.bytes(rows));
+                        catchUpIfBehind();
+                        if (follows) {
+                            arrived(Batches.bytes(rows));
+                        }
                     },
-                    input::finish);
+                    () -> {
+                        input.finish();
+                        catchUpIfBehind();
+                    });
         }
 
         /** Has each look find its frontier. */
@@ -100,6 +106,22 @@ final class GatewayFrontiers {
                 query.decide(GatewayFrontiers.this::waitForNextLook);
             }
             listeners.add(Map.entry(this, listener));
+        }
+
+        private void catchUpIfBehind() {
+            if (operator.isBehind() && isWantedEarly()) {
+                catchUps.add(rank, operator);
+            }
+        }
+
+        /** Not if all that the workers send it is wanted only at the end. */
+        private boolean isWantedEarly() {
+            List<Boolean> eagerness = node.subtree().stream()
+                    .flatMap(each -> each.operation() instanceof Operation.Exchange exchange
+                            ? Stream.of(exchange.eager())
+                            : Stream.empty())
+                    .toList();
+            return eagerness.isEmpty() || eagerness.contains(true) || plan.hasSeals();
         }
 
         private boolean follows() {
@@ -136,9 +158,11 @@ final class GatewayFrontiers {
                     .toList();
             Optional<Rule> rule = follows() ? Rule.of(node.operation(), edges) : Optional.empty();
             rule.ifPresent(known -> known.release(operator));
-            return operator != null && operator.isBehind()
-                    ? frontiers.all(node.id())
-                    : rule.map(Rule::rest).orElseGet(() -> frontiers.after(node.id(), node.operation(), edges));
+            if (operator != null && operator.isBehind()) {
+                catchUpIfBehind();
+                return frontiers.all(node.id());
+            }
+            return rule.map(Rule::rest).orElseGet(() -> frontiers.after(node.id(), node.operation(), edges));
         }
     }
 
@@ -149,9 +173,13 @@ final class GatewayFrontiers {
     private final PhysicalPlan plan;
     private final PlanFrontiers frontiers;
     private final Patience patience;
+    private final CatchUps catchUps;
     private final List<Map.Entry<Source, List<Stage>>> stages = new CopyOnWriteArrayList<>();
     private final List<Map.Entry<Source, Consumer<Frontier>>> listeners = new ArrayList<>();
     private volatile boolean isPrompt;
+
+    /** How many have been made. Each comes before its inputs. */
+    private long sources;
 
     /** Of the rows that the following steps have taken since the last look. Only the strand writes it. */
     private volatile long newBytes;
@@ -166,6 +194,8 @@ final class GatewayFrontiers {
         this.plan = plan;
         this.frontiers = frontiers;
         this.patience = new Patience(query);
+        // A step that was behind hid its frontier from those above it, so they are worth another look.
+        this.catchUps = new CatchUps(query, () -> arrived(0));
     }
 
     Source source(PhysicalNode node) {

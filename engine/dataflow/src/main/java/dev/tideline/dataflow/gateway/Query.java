@@ -69,6 +69,7 @@ public final class Query {
     private long progressedAt;
     private long stirredAt;
     private Consumer<RuntimeException> recovery = _ -> {};
+    private Runnable lastRows = () -> {};
     private ReducerPlacement homes;
     private volatile boolean postponesUnreachable;
     private boolean over;
@@ -149,6 +150,11 @@ public final class Query {
     /** Call while wiring. If a value raises an error, such as an overflow, this may start the query over before it fails. */
     public void ifValueFails(Runnable fallback) {
         afterValueError.add(fallback);
+    }
+
+    /** Call while wiring. This runs on the strand before the query fails for an unreachable partition, and may give rows. */
+    public void beforeGivingUp(Runnable giveRows) {
+        lastRows = giveRows;
     }
 
     /** Runs something on the control thread after a random part of this time, even though the query is over. */
@@ -482,6 +488,9 @@ public final class Query {
             }
         }
         later(() -> {
+            if (error.state() == SqlState.UNREACHABLE) {
+                lastRows.run();
+            }
             throw error;
         });
     }

@@ -34,6 +34,8 @@ public final class Grouping {
     /** Null unless some aggregate cannot be merged. Such a grouping takes only rows, and gives groups only at the end. */
     private final OrderedFolds folds;
 
+    private boolean isBehind;
+
     /** @param atOnce whether the plan is certified as a DISTINCT or a Having whose condition stays true */
     public Grouping(Plan.Grouped plan, boolean atOnce, MemoryBudget budget, Sink out) {
         this.out = out;
@@ -76,6 +78,7 @@ public final class Grouping {
         Evaluator test = Evaluator.of(settled);
         // A value that is not looked at must not be finalized, since it may overflow for now.
         boolean onlyKeys = Expressions.readsOnly(settled, 0, keyColumns);
+        isBehind = false;
         groups.visit(table -> {
             sendHeldBack(table);
             table.closeWhere(test, onlyKeys);
@@ -84,7 +87,8 @@ public final class Grouping {
 
     /** Gives the groups that would have left by now, had none been spilled. */
     public void flush() {
-        if (holdsBack()) {
+        if (isBehind) {
+            isBehind = false;
             groups.visit(this::sendHeldBack);
         }
     }
@@ -101,6 +105,7 @@ public final class Grouping {
             folds.finish();
         }
         groups.current().ensureGroupWithoutKeys();
+        isBehind = false;
         groups.drain(GroupTable::closeAll);
         out.finish();
     }
@@ -128,10 +133,15 @@ public final class Grouping {
             sendCertain(groups.current(), groupOfRow, count);
         }
         groups.spillIfFull();
+        isBehind = holdsBack();
     }
 
-    /** Whether keys that the rows so far prove are waiting on disk. */
-    public boolean holdsBack() {
+    /** Whether keys that the rows so far prove may be waiting on disk. */
+    public boolean isBehind() {
+        return isBehind;
+    }
+
+    private boolean holdsBack() {
         return groups.hasSpilled() && (streamsNewKeys || streamsPassingKeys);
     }
 

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -78,6 +79,23 @@ final class GraceJoin {
                 out.unmatched(unmatchable, leftSightings);
             }
         }
+    }
+
+    /** Shows the rows of one input that can still add to the result. */
+    void forEach(boolean isLeft, Consumer<Batch> rows) {
+        for (int index = 0; index < HashPartitions.COUNT; index++) {
+            (isLeft ? left : right).rows.get(index).forEach(rows);
+        }
+        if (isLeft) {
+            unmatchableLeft.forEach(rows);
+        }
+    }
+
+    /** Ends without giving any rows. */
+    void discard() {
+        unmatchableLeft.close();
+        left.rows.close();
+        right.rows.close();
     }
 
     /** Gives all the rows, but does not finish their sink. */

@@ -6,12 +6,13 @@ import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.Sink;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import java.util.Optional;
 
 /**
  * A join of any kind and size, whose inputs arrive in any order. It is a {@link StreamingJoin} for as long as that is
- * given room, and then a {@link GraceJoin}, which gives the rest of the rows once both inputs have ended. Finishing one
+ * given room, and then a {@link GraceJoin}, which gives rows only when it is flushed, or both inputs have ended. Finishing one
  * input before starting the other makes it a plain build and probe. It keeps none of the batches' arrays.
  */
 public final class HashJoin {
@@ -22,6 +23,8 @@ public final class HashJoin {
     private final Sink out;
     private final Side left = new Side(true);
     private final Side right = new Side(false);
+    private final SettledRows settled = new SettledRows();
+    private boolean isBehind;
     private long tableBytes;
     private int finishedInputs;
 
@@ -61,10 +64,29 @@ public final class HashJoin {
         return Optional.ofNullable(inMemory).map(table -> JoinTable.keys(table.keys(), keyIndex));
     }
 
-    /** Gives an input's rows that have had no match, and meet a condition which says that they never will, unless it has spilled. */
-    public void releaseUnmatched(int input, Expression settled) {
-        if (!hasSpilled()) {
-            inMemory.releaseUnmatched(input == 0, settled);
+    /**
+     * Gives an input's rows that have had no match, and meet a condition which says that they never will. If it has spilled,
+     * they wait for the next {@link #flush}.
+     */
+    public void releaseUnmatched(int input, Expression condition) {
+        boolean isNews = settled.seal(input == 0, condition);
+        if (hasSpilled()) {
+            isBehind |= isNews && finishedInputs < 2 && join.kind() != JoinKind.INNER && join.kind() != JoinKind.SEMI;
+        } else {
+            inMemory.releaseUnmatched(input == 0, condition);
+        }
+    }
+
+    /** Whether rows that are certain by now may be waiting on disk. */
+    public boolean isBehind() {
+        return isBehind;
+    }
+
+    /** Gives the rows that would have left by now, had none been spilled. */
+    public void flush() {
+        if (isBehind) {
+            isBehind = false;
+            onDisk.catchUp(settled);
         }
     }
 
@@ -76,6 +98,7 @@ public final class HashJoin {
         if (!memory.tryResize(tableBytes)) {
             onDisk = new ResumedJoin(join, parts, inMemory, budget, out);
             inMemory = null;
+            isBehind = true;
             memory.resize(0);
         }
     }
@@ -91,6 +114,7 @@ public final class HashJoin {
         public void accept(Batch batch) {
             if (inMemory == null) {
                 onDisk.add(isLeft, batch);
+                isBehind = true;
             } else {
                 inlet().accept(batch);
                 spillIfFull();
@@ -103,7 +127,9 @@ public final class HashJoin {
                 inlet().finish();
                 memory.resize(tableBytes);
             }
-            if (++finishedInputs == 2) {
+            settled.ended(isLeft);
+            isBehind = ++finishedInputs < 2 && hasSpilled();
+            if (finishedInputs == 2) {
                 if (onDisk != null) {
                     onDisk.finish();
                 }

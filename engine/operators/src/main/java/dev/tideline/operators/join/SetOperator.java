@@ -7,12 +7,13 @@ import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.spill.SpillingTable;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
  * INTERSECT ALL and EXCEPT ALL. Each copy of a row cancels one copy from the other input. A
  * cancellation is final, so an intersection streams. What is left over waits for the right input.
- * Copies that were spilled before they met cancel at the end.
+ * Copies that were spilled before they met cancel at the next flush, or the end.
  */
 public final class SetOperator {
     private final boolean intersects;
@@ -20,6 +21,8 @@ public final class SetOperator {
     private final SpillingTable<Surplus> surplus;
     private final Side left = new Side(Surplus.LEFT);
     private final Side right = new Side(Surplus.RIGHT);
+    private Expression settled = Expression.FALSE;
+    private boolean isBehind;
 
     public SetOperator(Plan.SetOperation operation, MemoryBudget budget, Sink out) {
         this.out = out;
@@ -38,20 +41,38 @@ public final class SetOperator {
 
     /** Gives the rows that would have left by now, had none been spilled. */
     public void flush() {
-        if (surplus.hasSpilled()) {
-            surplus.visit(right.finished ? this::emitLeftovers : _ -> {});
+        if (isBehind) {
+            isBehind = false;
+            surplus.visit(right.finished ? this::emitLeftovers : emittingSettled());
         }
     }
 
-    /** Gives the leftovers of an EXCEPT that meet a condition which says that nothing can cancel them, unless it has spilled. */
-    public void release(Expression settled) {
-        if (!intersects && !right.finished && !hasSpilled() && !settled.equals(Expression.FALSE)) {
-            surplus.current().emitLeftCopies(Evaluator.of(settled));
+    /**
+     * Gives the leftovers of an EXCEPT that meet a condition which says that nothing can cancel them. If it has spilled, they
+     * wait for the next {@link #flush}.
+     */
+    public void release(Expression condition) {
+        if (intersects || right.finished || condition.equals(Expression.FALSE)) {
+            return;
+        }
+        isBehind |= surplus.hasSpilled() && !condition.equals(settled);
+        settled = condition;
+        if (!surplus.hasSpilled()) {
+            emittingSettled().accept(surplus.current());
         }
     }
 
-    public boolean hasSpilled() {
-        return surplus.hasSpilled();
+    /** Whether rows that are certain by now may be waiting on disk. */
+    public boolean isBehind() {
+        return isBehind;
+    }
+
+    private Consumer<Surplus> emittingSettled() {
+        if (settled.equals(Expression.FALSE)) {
+            return _ -> {};
+        }
+        Evaluator test = Evaluator.of(settled);
+        return table -> table.emitLeftCopies(test);
     }
 
     private void emitLeftovers(Surplus table) {
@@ -76,11 +97,13 @@ public final class SetOperator {
                 surplus.current().add(batch, sign);
             }
             surplus.spillIfFull();
+            isBehind = surplus.hasSpilled();
         }
 
         @Override
         public void finish() {
             finished = true;
+            isBehind = surplus.hasSpilled() && !(left.finished && right.finished);
             if (!left.finished || !right.finished) {
                 if (this == right && !surplus.hasSpilled()) {
                     emitLeftovers(surplus.current());

@@ -121,6 +121,57 @@ class JoinTest {
         assertThat(disk.openFiles).isZero();
     }
 
+    @Property(tries = 600)
+    void aJoinThatHasSpilledCatchesUpWhenItIsFlushed(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        Plan.Join join = anyJoin(random);
+        List<Type> types = join.left().types();
+        List<List<Object>> rows = random.any(types, 60, 400);
+        int cut = random.below(rows.size() + 1);
+        List<Arrivals.Arrival> order = Arrivals.any(
+                random,
+                random.batches(types, rows.subList(0, cut)),
+                random.batches(types, rows.subList(cut, rows.size())));
+        Recording expected = new Recording();
+        HashJoin inMemory = new HashJoin(join, budget, expected);
+        FakeDisk disk = new FakeDisk();
+        MemoryBudget small = disk.anyBudget(random);
+        Recording out = new Recording();
+        HashJoin spilling = new HashJoin(join, small, out);
+
+        for (int step = 0; step < order.size(); step++) {
+            order.get(step).deliver(inMemory.left(), inMemory.right());
+            order.get(step).deliver(spilling.left(), spilling.right());
+            for (int input = 0; input < (join.kind() == JoinKind.FULL ? 2 : 1); input++) {
+                boolean ofLeft = input == 0;
+                // Only the other input's end is still to come, or nothing of it.
+                if (order.stream().skip(step + 1).noneMatch(next -> next.left() != ofLeft && next.batch() != null)) {
+                    Expression some = new Expression.Call(
+                            Function.IS_NULL,
+                            List.of(new Expression.Reference(types.size() - 1, types.getLast())),
+                            Type.BOOLEAN);
+                    inMemory.releaseUnmatched(input, some);
+                    spilling.releaseUnmatched(input, some);
+                }
+            }
+            if (random.below(order.size()) < 4) {
+                spilling.flush();
+                assertThat(spilling.isBehind()).isFalse();
+                var given = out.bag();
+ expected.bag().forEach((row, copies) -> assertThat(given.get(row)).isGreaterThanOrEqualTo(copies));
+                // On disk, a full join pads its right rows with NULL keys at once.
+                if (join.kind() != JoinKind.FULL) {
+                    assertThat(out.bag()).isEqualTo(expected.bag());
+                }
+            }
+        }
+
+        assertThat(out.finished()).isTrue();
+        assertThat(out.bag()).isEqualTo(expected.bag());
+        assertThat(small.usedBytes()).isZero();
+        assertThat(disk.openFiles).isZero();
+    }
+
     @Example
     void aKeyThatHoldsMostRowsComesOutInBoundedBatches() {
         Recording out = new Recording();
