@@ -173,7 +173,11 @@ public final class Node {
             Path spillFolder) {
         int cores = Runtime.getRuntime().availableProcessors();
         Engine engine = new Engine(
-                new ThreadedHost(new EngineCluster(catalog, transport, new ClusterDisks(catalog, transport, spillFolder)), transport.loop(), cores, budget.limitBytes()),
+                new ThreadedHost(
+                        new EngineCluster(catalog, transport, new ClusterDisks(catalog, transport, spillFolder)),
+                        transport.loop(),
+                        cores,
+                        budget.limitBytes()),
                 storage,
                 storage.segmentSink(),
                 budget);
@@ -186,7 +190,8 @@ public final class Node {
         return engine;
     }
 
-    private record EngineCluster(Catalog catalog, Transport transport, ClusterDisks disks) implements ThreadedHost.Cluster {
+    private record EngineCluster(Catalog catalog, Transport transport, ClusterDisks disks)
+            implements ThreadedHost.Cluster {
         @Override
         public int self() {
             return catalog.self();

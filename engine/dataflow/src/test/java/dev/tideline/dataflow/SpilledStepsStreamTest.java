@@ -48,7 +48,9 @@ class SpilledStepsStreamTest {
 
         assertThat(inMemory.getFirst().size()).isGreaterThan(100);
         List<Map<List<Object>, Integer>> spilling = earlyAndAllRows(sql, true);
-        assertThat(spilling.getFirst().size()).as("early rows").isEqualTo(inMemory.getFirst().size());
+        assertThat(spilling.getFirst().size())
+                .as("early rows")
+                .isEqualTo(inMemory.getFirst().size());
         assertThat(spilling.equals(inMemory)).isTrue();
     }
 

@@ -45,8 +45,7 @@ public final class ThreadedHost implements Host, AutoCloseable {
     private final ComputePool pool;
     private final ExecutorService readers;
 
-    public ThreadedHost(
-            Cluster cluster, ScheduledExecutorService controlLoop, int cores, long budgetBytes) {
+    public ThreadedHost(Cluster cluster, ScheduledExecutorService controlLoop, int cores, long budgetBytes) {
         this.sizes = Sizes.parse(System.getProperty("tideline.sizes", ""))
                 .orElse(Sizes.USUAL.with(Memory.of(budgetBytes, cores)));
         this.cluster = cluster;

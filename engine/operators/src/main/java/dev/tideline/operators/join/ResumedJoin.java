@@ -179,9 +179,12 @@ final class ResumedJoin {
         boolean[] rightsDue = due(false, new Batch(joined.size(), columns.subList(leftWidth, columns.size())));
         for (int row = 0; row < unseen.length; row++) {
             if (right.isNull(row)) {
-                unseen[row] = parts.lefts() && left.values()[row] != KEPT_AND_MATCHED && (leftsDue == null || leftsDue[row]);
+                unseen[row] =
+                        parts.lefts() && left.values()[row] != KEPT_AND_MATCHED && (leftsDue == null || leftsDue[row]);
             } else if (left.isNull(row)) {
-                unseen[row] = parts.rights() && right.values()[row] != KEPT_AND_MATCHED && (rightsDue == null || rightsDue[row]);
+                unseen[row] = parts.rights()
+                        && right.values()[row] != KEPT_AND_MATCHED
+                        && (rightsDue == null || rightsDue[row]);
             } else {
                 unseen[row] = parts.matches() && (left.values()[row] == NEW || right.values()[row] == NEW);
             }

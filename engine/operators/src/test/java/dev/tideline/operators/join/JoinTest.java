@@ -158,7 +158,8 @@ class JoinTest {
                 spilling.flush();
                 assertThat(spilling.isBehind()).isFalse();
                 var given = out.bag();
- expected.bag().forEach((row, copies) -> assertThat(given.get(row)).isGreaterThanOrEqualTo(copies));
+                expected.bag()
+                        .forEach((row, copies) -> assertThat(given.get(row)).isGreaterThanOrEqualTo(copies));
                 // On disk, a full join pads its right rows with NULL keys at once.
                 if (join.kind() != JoinKind.FULL) {
                     assertThat(out.bag()).isEqualTo(expected.bag());

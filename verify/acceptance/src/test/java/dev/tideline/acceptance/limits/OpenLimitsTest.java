@@ -1,105 +1,31 @@
 package dev.tideline.acceptance.limits;
 
-import static dev.tideline.acceptance.TestCluster.assertFails;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.StreamingClient;
-import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Open bugs in steps that only the gateway can run. Each test has a gateway of its own. */
+/** Open bugs in steps that only the gateway can run. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class OpenLimitsTest {
-    private static final int ROWS = 200_000;
-    private static final int SPILLS_AT_ONCE = 3;
-
-    /** Ordinary sizes, but for the last: an operator spills past 16 KB. */
-    private static final String LITTLE_STATE =
-            "-Dtideline.sizes=262144,4194304,4194304,8192,20000,500000,40000,4194304,16777216,16777216,4194304,8388608,16384";
-
     private static TestCluster cluster;
 
     @BeforeAll
-    static void start() throws SQLException {
-        cluster = TestCluster.create(5, "512m");
-        cluster.local().withJavaOptions(node -> node == SPILLS_AT_ONCE ? List.of(LITTLE_STATE) : List.of());
-        cluster.restart();
-        Tables.createNumbers(cluster, ROWS / 1000);
+    static void start() {
+        cluster = TestCluster.start(5, "512m");
     }
 
     @AfterAll
     static void stop() {
         cluster.close();
-    }
-
-    /** A segment that might hold any key is lost, so the input never ends. What has not left by the error has waited for it. */
-    @Test
-    @KnownIssue(name = "a-step-that-spills-stops-streaming", failsWith = "rows before the error")
-    void aQueryThatIsSaidToStreamDoesSoThoughItSpills() throws Exception {
-        cluster.execute(
-                0,
-                "CREATE TABLE lost PARTITION BY HASH (x) PARTITIONS 1 AS SELECT * FROM (VALUES (-1::bigint), (20000)) v (x)");
-        deleteEveryCopy("lost");
-        String query = """
-                SELECT DISTINCT x FROM (SELECT x FROM numbers WHERE x < 20000 UNION ALL SELECT x FROM lost LIMIT 1000000) some_rows""";
-        assertThat(cluster.query(SPILLS_AT_ONCE, "EXPLAIN " + query)).contains("Waits: streams. Barriers: 0.");
-        // A run that spills before its first row has left could start over on the workers, so one try is not enough.
-        for (int tries = 0; tries < 10; tries++) {
-            List<String[]> rows = new ArrayList<>();
-            try (StreamingClient client = new StreamingClient(cluster.url(SPILLS_AT_ONCE))) {
-                client.run("SET tideline.partition_deadline = '5s'");
-                assertFails("58000", () -> client.run(query, rows::add));
-            }
-            assertThat(rows.size()).as("rows before the error").isEqualTo(20_000);
-        }
-    }
-
-    @Test
-    @KnownIssue(name = "gateway-needs-its-own-disk", failsWith = "got 53200")
-    void aLargeSortOutlastsAGatewayThatCannotSpill() throws Exception {
-        Path folder = cluster.local().dataDirectory(0).resolve("spill");
-        Files.deleteIfExists(folder);
-        Files.createFile(folder);
-        String query = """
-                SELECT max(n) FROM (
-                    SELECT row_number() OVER (ORDER BY repeat(md5(x::text), 32)) AS n FROM (SELECT x FROM numbers LIMIT 199999) a) b""";
-        try {
-            for (int tries = 0; tries < 3; tries++) {
-                assertThat(outcome(0, query)).isEqualTo("got 199999");
-            }
-        } finally {
-            Files.delete(folder);
-        }
-    }
-
-    /** Which files hold the cursor's rows cannot be seen from outside, so all are emptied, and there are several tries. */
-    @Test
-    @KnownIssue(name = "gateway-needs-its-own-disk", failsWith = "got 58000")
-    void aCursorOutlastsDamageToItsUnreadRows() throws Exception {
-        for (int tries = 0; tries < 10; tries++) {
-            try (StreamingClient client = new StreamingClient(cluster.url(2))) {
-                client.run("BEGIN; DECLARE c CURSOR FOR SELECT x, md5(x::text) FROM numbers; FETCH 1 FROM c");
-                for (int looks = 0; looks < 15; looks++) {
-                    Thread.sleep(200);
-                    emptySpillFiles(2);
-                }
-                assertThat(outcome(client, "FETCH ALL FROM c; SELECT 'all'")).isEqualTo("got all");
-            }
-        }
     }
 
     /** It runs until it is stopped, by the timeout or for want of memory, whichever comes first. */
@@ -130,39 +56,5 @@ class OpenLimitsTest {
             values.add(error.getSQLState());
         }
         return "got " + values.getLast();
-    }
-
-    /** Spill files have no names, so they are reached through the node's descriptors. */
-    private static void emptySpillFiles(int node) throws IOException {
-        long pid = cluster.local().process(node).orElseThrow().pid();
-        try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + pid + "/fd"))) {
-            for (Path descriptor : descriptors.toList()) {
-                try {
-                    if (Files.readSymbolicLink(descriptor).toString().contains(".spill")) {
-                        FileChannel.open(descriptor, WRITE, TRUNCATE_EXISTING).close();
-                    }
-                } catch (IOException _) {
-                    // The node has closed it.
-                }
-            }
-        }
-    }
-
-    private static void deleteEveryCopy(String table) throws SQLException, IOException {
-        String segment = cluster.query(0, "SELECT max(segment) FROM system.replicas WHERE table_name = '" + table + "'")
-                .getFirst();
-        String prefix = "%016x-".formatted(Long.parseLong(segment));
-        int deleted = 0;
-        for (int node : cluster.local().nodes()) {
-            // Listing names only, since other files come and go meanwhile.
-            try (Stream<Path> files =
-                    Files.list(cluster.local().dataDirectory(node).resolve("storage/segments"))) {
-                deleted +=
-                        (int) files.filter(file -> file.getFileName().toString().startsWith(prefix))
-                                .filter(copy -> copy.toFile().delete())
-                                .count();
-            }
-        }
-        assertThat(deleted).isEqualTo(3);
     }
 }

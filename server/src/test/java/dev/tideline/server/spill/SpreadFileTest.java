@@ -1,0 +1,196 @@
+package dev.tideline.server.spill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SpillFile;
+import dev.tideline.columns.spill.Spill;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 0 spills, and three others lend it their disks. */
+class SpreadFileTest implements SpreadFile.Disks {
+    private static final int MEGABYTE = 1 << 20;
+
+    private final List<Disk> disks = Stream.generate(Disk::new).limit(4).toList();
+    private final List<DiskLender> lenders =
+            disks.stream().map(disk -> new DiskLender(disk::newFile)).toList();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<byte[]> written = new ArrayList<>();
+    private final List<Spill.Block> blocks = new ArrayList<>();
+    private long files;
+
+    @Test
+    void aFileMayBeLargerThanAnyDisk() throws IOException {
+        try (Spill spill = spill(1)) {
+            write(spill, 14 * MEGABYTE);
+
+            assertAllIsRead(spill);
+        }
+        assertThat(disks).allMatch(disk -> disk.files.isEmpty());
+    }
+
+    @Test
+    void lendersKeepAboutHalfOfTheirRoom() {
+        assertThatThrownBy(() -> write(spill(1), 32 * MEGABYTE)).hasMessage("the disk is full");
+
+        assertThat(disks.subList(1, 4)).allMatch(disk -> disk.roomBytes() >= 3 * MEGABYTE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMirroredFileOutlastsDamageToAnyOneDisk(boolean ownIsFull) throws IOException {
+        disks.getFirst().capacity = ownIsFull ? 0 : 8 * MEGABYTE;
+        Spill spill = spill(2);
+        write(spill, 3 * MEGABYTE);
+
+        for (Disk disk : disks) {
+            disk.isDamaged = true;
+            assertAllIsRead(spill);
+            disk.isDamaged = false;
+        }
+    }
+
+    @Test
+    void damageToEveryCopyIsAnError() throws IOException {
+        Spill spill = spill(2);
+        write(spill, MEGABYTE);
+        disks.forEach(disk -> disk.isDamaged = true);
+
+        assertThatThrownBy(() -> spill.readAll(blocks)).hasMessage("a block is damaged");
+    }
+
+    @Test
+    void aMirrorIsNotNeeded() throws IOException {
+        disks.subList(1, 4).forEach(disk -> disk.capacity = 0);
+        Spill spill = spill(2);
+        write(spill, MEGABYTE);
+
+        assertAllIsRead(spill);
+    }
+
+    @Test
+    void aFileThatIsNotRenewedIsDeleted() throws IOException {
+        DiskLender lender = lenders.get(1);
+        lender.serve(0, new LoanRequest.Append(1, 0, new byte[1]));
+        lender.serve(2, new LoanRequest.Append(1, 0, new byte[2]));
+
+        for (int times = 0; times <= DiskLender.LEASE; times++) {
+            lender.serve(2, new LoanRequest.Renew(1));
+            lender.age();
+        }
+
+        assertThat(disks.get(1).files).singleElement().matches(file -> file.bytes.length == 2);
+    }
+
+    @Override
+    public List<Integer> candidates(boolean forSpare) {
+        return IntStream.range(0, disks.size()).boxed().toList();
+    }
+
+    @Override
+    public SpillFile newFileOn(int node) {
+        return node == 0
+                ? disks.getFirst().newFile()
+                : new BorrowedFile(files++, new BorrowedFile.Line() {
+                    @Override
+                    public byte[] ask(LoanRequest request) throws IOException {
+                        return lenders.get(node).serve(0, LoanRequest.CODEC.decode(LoanRequest.CODEC.encode(request)));
+                    }
+
+                    @Override
+                    public void hangUp(LoanRequest.Delete last) {
+                        try {
+                            ask(last);
+                        } catch (IOException failure) {
+                            throw new AssertionError(failure);
+                        }
+                    }
+                });
+    }
+
+    @Override
+    public void keptWaiting(int node) {}
+
+    @Override
+    public long nanos() {
+        return 0;
+    }
+
+    private Spill spill(int copies) {
+        return new Spill(new MemoryBudget(MEGABYTE).spillingTo(() -> new SpreadFile(this, copies), MEGABYTE));
+    }
+
+    /** Blocks that are sent together, alone, and in parts. */
+    private void write(Spill spill, int bytes) throws IOException {
+        for (int total = 0; total < bytes; total += written.getLast().length) {
+            byte[] block =
+                    new byte[written.size() == 5 ? MEGABYTE + 7 : 1 + random.nextInt(1 << random.nextInt(8, 19))];
+            random.nextBytes(block);
+            blocks.add(spill.write(block));
+            written.add(block);
+        }
+    }
+
+    private void assertAllIsRead(Spill spill) throws IOException {
+        assertThat(Arrays.deepEquals(spill.readAll(blocks).toArray(), written.toArray()))
+                .isTrue();
+    }
+
+    private static final class Disk {
+        final List<File> files = new ArrayList<>();
+        long capacity = 8 * MEGABYTE;
+        boolean isDamaged;
+
+        long roomBytes() {
+            return capacity
+                    - files.stream().mapToLong(file -> file.bytes.length).sum();
+        }
+
+        SpillFile newFile() {
+            files.add(new File());
+            return files.getLast();
+        }
+
+        final class File implements SpillFile {
+            byte[] bytes = {};
+
+            @Override
+            public long append(byte[] more) throws IOException {
+                if (more.length > roomBytes()) {
+                    throw new IOException("the disk is full");
+                }
+                int position = bytes.length;
+                bytes = Arrays.copyOf(bytes, position + more.length);
+                System.arraycopy(more, 0, bytes, position, more.length);
+                return position;
+            }
+
+            @Override
+            public byte[] read(long position, int length) {
+                return isDamaged
+                        ? new byte[length]
+                        : Arrays.copyOfRange(bytes, (int) position, (int) position + length);
+            }
+
+            @Override
+            public long roomBytes() {
+                return Disk.this.roomBytes();
+            }
+
+            @Override
+            public void delete() {
+                files.remove(this);
+            }
+        }
+    }
+}
