@@ -16,8 +16,10 @@ final class BorrowedFile implements SpillFile {
         void hangUp(LoanRequest.Delete last);
     }
 
-    /** Small blocks are sent together, since each request waits for its reply. */
-    private static final int MOST_UNSENT_BYTES = 128 << 10;
+    /** Small blocks are sent together, since each request waits for its reply. They may be this part of the file. */
+    private static final int UNSENT_SHARE = 64;
+
+    private static final int LEAST_SENT_AT_ONCE = 32 << 10;
 
     private final long number;
     private final Line lender;
@@ -36,11 +38,12 @@ final class BorrowedFile implements SpillFile {
     @Override
     public long append(byte[] bytes) throws IOException {
         long position = sentBytes + unsent.size();
-        if (unsent.size() + (long) bytes.length > MOST_UNSENT_BYTES) {
+        int mostUnsent = Math.clamp(sentBytes / UNSENT_SHARE, LEAST_SENT_AT_ONCE, LoanRequest.MOST_BYTES);
+        if (unsent.size() + (long) bytes.length > mostUnsent) {
             send(unsent.toByteArray());
         }
         // The first bytes go at once, so that a lender without room is not taken for one that has it.
-        if (position == 0 || bytes.length > MOST_UNSENT_BYTES) {
+        if (position == 0 || bytes.length > mostUnsent) {
             send(bytes);
         } else {
             unsent.writeBytes(bytes);

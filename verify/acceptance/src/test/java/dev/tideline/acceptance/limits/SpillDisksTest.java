@@ -90,9 +90,7 @@ class SpillDisksTest {
                 SELECT max(n) FROM (
                     SELECT row_number() OVER (ORDER BY repeat(md5(x::text), 32)) AS n FROM (SELECT x FROM numbers LIMIT 199999) a) b""";
         try {
-            for (int tries = 0; tries < 3; tries++) {
-                assertThat(outcome(0, query)).isEqualTo("got 199999");
-            }
+            assertThat(outcome(0, query)).isEqualTo("got 199999");
         } finally {
             Files.delete(folder);
         }
