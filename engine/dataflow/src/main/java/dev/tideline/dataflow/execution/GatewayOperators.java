@@ -10,6 +10,7 @@ import dev.tideline.dataflow.gateway.GatewayRows;
 import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.gateway.Stage;
 import dev.tideline.dataflow.gateway.Tactic;
+import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.outlook.PendingRows;
 import dev.tideline.operators.Limiter;
 import dev.tideline.operators.Operator;
@@ -21,6 +22,7 @@ import dev.tideline.plan.physical.PhysicalPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 
 /** Makes the operators of the part of a physical plan that runs on the gateway, and connects them. */
@@ -40,6 +42,9 @@ public final class GatewayOperators {
         }
     }
 
+    /** No input waits longer than this for another, whose partitions may be late. */
+    private static final long HEAD_START = 2 * Durations.SECOND;
+
     private final Query query;
     private final Replanning replanning;
     private final WorkerStages workers;
@@ -47,6 +52,7 @@ public final class GatewayOperators {
     private final Optional<PendingRows> pending;
     private final GatewayFrontiers frontiers;
     private final boolean hasSeals;
+    private final boolean hasRecursion;
 
     private GatewayOperators(Query query, PhysicalPlan plan, Optional<PendingRows> pending, Replanning replanning) {
         this.pending = pending;
@@ -56,6 +62,9 @@ public final class GatewayOperators {
         PlanFrontiers transfers = new PlanFrontiers(plan);
         this.frontiers = new GatewayFrontiers(query, plan, transfers);
         this.hasSeals = plan.hasSeals();
+        this.hasRecursion = plan.root().subtree().stream()
+                .anyMatch(node -> node.operation() instanceof Operation.Recursion
+                        || node.operation() instanceof Operation.Rounds);
         this.workers = new WorkerStages(query, tables, this, pending, replanning, transfers);
         this.recursions = new RecursionLoops(query, tables, this, replanning);
     }
@@ -160,10 +169,40 @@ public final class GatewayOperators {
             recursions.add(new Watermark(query, pending.orElseThrow(), node, operator));
         }
         source.runs(operator);
+        int last = inputToStartLast(node);
+        AtomicReference<Runnable> startLast = new AtomicReference<>(() -> {});
         for (int index = 0; index < node.inputs().size(); index++) {
+            PhysicalNode from = node.inputs().get(index);
             Sink input = replanning.watchMemory(node, kept, source.taking(operator.input(index)));
-            source.reads(connect(node.inputs().get(index), Downstream.to(input)));
+            if (index == last) {
+                startLast.set(query.wireForLater(() -> source.reads(connect(from, Downstream.to(input)))));
+                query.decideAfter(HEAD_START, startLast.get());
+            } else if (last < 0) {
+                source.reads(connect(from, Downstream.to(input)));
+            } else {
+                source.reads(connect(from, Downstream.to(Sink.of(input::accept, () -> {
+                    input.finish();
+                    startLast.get().run();
+                }))));
+            }
         }
+    }
+
+    /**
+     * A product keeps one input's rows only until the other has ended. So an input that is itself a product, and too large
+     * to keep, starts after the other. Returns -1 if there is none.
+     */
+    private int inputToStartLast(PhysicalNode node) {
+        if (!Replanning.isStreamingProduct(node) || hasSeals || hasRecursion) {
+            return -1;
+        }
+        int larger =
+                node.input().origin().rows() >= node.inputs().getLast().origin().rows() ? 0 : 1;
+        PhysicalNode input = node.inputs().get(larger);
+        return input.origin().rows() > query.sizes().mostGatewayJoinRows()
+                        && input.subtree().stream().anyMatch(Replanning::isStreamingProduct)
+                ? larger
+                : -1;
     }
 
     private static boolean awaitsWatermark(PhysicalNode node) {

@@ -69,6 +69,11 @@ public final class Replanning {
     private final Map<Integer, PhysicalNode> growing = new TreeMap<>();
 
     private ResumePoint point;
+    private SizeBounds bounds;
+    private KeptForWorkers keptForWorkers;
+
+    /** Whether a recursion runs on the workers. It could not spill if it were brought back to the gateway. */
+    private boolean hasRounds;
 
     /** Starts over on a {@link Fallback} that resumes. While there is one, sent rows are remembered. */
     private Optional<Runnable> resumeOnFallback = Optional.empty();
@@ -81,6 +86,9 @@ public final class Replanning {
 
     void follow(PhysicalPlan plan) {
         point = ResumePoint.of(plan, past.sent().kind());
+        bounds = new SizeBounds(plan);
+        keptForWorkers = new KeptForWorkers(plan);
+        hasRounds = plan.root().subtree().stream().anyMatch(node -> node.operation() instanceof Operation.Rounds);
         if (past.hasSentRows() && !point.isRepeatable()) {
             throw new SqlException(
                     SqlState.RESOURCE_LIMIT,
@@ -90,7 +98,7 @@ public final class Replanning {
         query.ifSetBack(this::recover);
         // The gateway cannot watch what workers keep, so if one has no room, every hope about them is given up.
         query.ifOutOfRoom(() -> startOverIfNews(plan.root().subtree().stream().filter(node -> !node.isOnGateway())));
-        query.ifOutOfRoom(() -> keepRowsOnGateway(plan));
+        query.ifOutOfRoom(this::keepRowsOnGateway);
     }
 
     /** The node's output, which ends any worry about its size when it finishes. */
@@ -98,7 +106,11 @@ public final class Replanning {
         if (node.origin().thoughtSmall().isEmpty() && !(node.operation() instanceof Operation.Sort)) {
             return out;
         }
-        growing.put(node.id(), node);
+        if (!isStreamingProduct(node)
+                || isTooMuch((long)
+                        node.inputs().stream().mapToDouble(bounds::mostBytes).sum())) {
+            growing.put(node.id(), node);
+        }
         return Sink.of(isThoughtToGiveLittle(node) ? watchFanOut(node, out) : out::accept, () -> {
             growing.remove(node.id());
             out.finish();
@@ -138,7 +150,21 @@ public final class Replanning {
                                 startOverIfNews(Stream.of(node));
                             }
                         },
-                        input::finish);
+                        () -> {
+                            // From now on it keeps no more, and on the workers its rows would be slow to leave.
+                            if (isStreamingProduct(node)) {
+                                growing.remove(node.id());
+                            }
+                            input.finish();
+                        });
+    }
+
+    /** A join without keys, whose rows may be any number since they only pass through the gateway. */
+    static boolean isStreamingProduct(PhysicalNode node) {
+        return node.operation() instanceof Operation.Join(var join, var _)
+                && join.hashableKeys().isEmpty()
+                && !node.origin().thoughtSmall().isEmpty()
+                && !isThoughtToGiveLittle(node);
     }
 
     /** The input of the barrier at which rows wait that the gateway is to store. */
@@ -157,7 +183,10 @@ public final class Replanning {
     /** The rows of an exchange that leaves the gateway, all of which are kept there. */
     Sink watchRows(PhysicalNode exchange, Sink workersSide) {
         Sink out = untilFinished(exchange, workersSide);
-        return Sink.of(whenTooMuch(() -> startOverIfNews(Stream.of(exchange))).andThen(out::accept), out::finish);
+        return Sink.of(whenTooMuch(() -> startOverIfNews(Stream.of(exchange))).andThen(out::accept), () -> {
+            keptForWorkers.finished(exchange);
+            out.finish();
+        });
     }
 
     /** Where the node's rows go. If it is the {@link ResumePoint}, those that an earlier run sent are dropped first. */
@@ -168,6 +197,9 @@ public final class Replanning {
         MemoryBudget remembered = query.budget().child();
         Sink recording = Sink.of(
                 batch -> {
+                    if (!point.isRepeatable() && !past.hasSentRows() && batch.size() > 0) {
+                        giveUpRiskyHopes();
+                    }
                     if (!point.isOrdered()) {
                         keepOrForgetSentRows(remembered, batch);
                     }
@@ -228,11 +260,21 @@ public final class Replanning {
         return past.lostSpills() < MOST_LOST_SPILLS;
     }
 
-    private void keepRowsOnGateway(PhysicalPlan plan) {
-        boolean feedsWorkers = plan.root().subtree().stream()
-                .anyMatch(node -> node.operation() instanceof Operation.Exchange
-                        && node.input().isOnGateway());
-        if (feedsWorkers && !past.large().overflowedGateway() && canStartOver()) {
+    /**
+     * The rows that are about to leave will keep the query from starting over. So it does that now, with a safer plan, if
+     * the rows that the gateway keeps for workers could still prove too many.
+     */
+    private void giveUpRiskyHopes() {
+        long mostBytes = query.sizes().memory().mostGatewayBytes();
+        List<PhysicalNode> risky = keptForWorkers.thatMayOutgrow(mostBytes);
+        startOverIfNews(risky.stream());
+        if (!risky.isEmpty() && !hasRounds) {
+            keepRowsOnGateway();
+        }
+    }
+
+    private void keepRowsOnGateway() {
+        if (!keptForWorkers.isEmpty() && !past.large().overflowedGateway() && canStartOver()) {
             startOver(past.knowing(past.large().overflowingGateway()));
         }
     }
@@ -261,8 +303,10 @@ public final class Replanning {
         }
         if (isTooMuch(bytes)) {
             startOverIfNews(growing.values().stream());
+            giveUpRiskyHopes();
         }
-        if (growing.isEmpty() && resumeOnFallback.isEmpty() || !point.isRepeatable() || isTooMuch(bytes)) {
+        boolean mayStartOver = !growing.isEmpty() || resumeOnFallback.isPresent() || keptForWorkers.isUnfinished();
+        if (!mayStartOver || !point.isRepeatable() || isTooMuch(bytes)) {
             past.sent().forget();
             remembered.close();
         } else {

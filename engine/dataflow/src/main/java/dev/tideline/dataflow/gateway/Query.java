@@ -115,6 +115,21 @@ public final class Query {
         });
     }
 
+    /** Call while wiring. The stages that this part of it adds start only once the returned task has run, which it may do often. */
+    public Runnable wireForLater(Runnable wiring) {
+        int first = newStages.size();
+        wiring.run();
+        List<Stage> added = newStages.subList(first, newStages.size());
+        List<Stage> waiting = new ArrayList<>(added);
+        added.clear();
+        return () -> decide(() -> {
+            List<Stage> due = List.copyOf(waiting);
+            waiting.clear();
+            stages.addAll(due);
+            due.forEach(Stage::start);
+        });
+    }
+
     /** On the strand: ends this run of the query in favour of another, and does not return. */
     public void startOver(Runnable startOther) {
         note(Tactic.START_OVER);
