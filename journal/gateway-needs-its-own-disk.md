@@ -1,15 +1,25 @@
-# A query fails if its gateway's own disk does (open)
+# A query failed if its gateway's own disk did
 
-2027-01-05. What [One node that could not spill](one-bad-disk-fails-large-queries.md) leaves.
+2027-01-05. What [One node that could not spill](one-bad-disk-fails-large-queries.md) left.
 
-**How it shows.** Every replica is up and the other disks have room, and yet:
-- a step that can only run on the gateway, such as a sort above an unordered `LIMIT`, gets 53200 if it outgrows memory and that node cannot spill;
-- a query gets 58000 if the gateway's spill file is damaged, and held rows that waited for the client, or rows from beneath such a `LIMIT`.
+**How it showed.** Every replica was up and the other disks had room, and yet:
+- a step that only the gateway can run, such as a sort above an unordered `LIMIT`, got 53200 if that node could not spill;
+- a query got 58000 if the gateway's spill file was damaged, and held rows that waited for the client, or rows from beneath such a `LIMIT`;
+- a `FULL JOIN` with one hot key got 53200 once that key's reducer had filled its disk. Any other node filled its own in turn.
 
-It also gets 58000 if a worker is lost while the gateway is partway through 32 MB of identical rows or of partial states. None gives a wrong answer, and the query can be run again through another node.
+**Cause.** A node spilled only to its own disk, and kept one copy. A gateway can start over only if it can tell which rows the client has had.
 
-**Cause.** A gateway spills only to its own disk, and keeps one copy. It can start over only if it can tell which rows the client has had.
+**Fix.** Nodes lend each other their disks (`server.spill`). A spill file goes on on another node whenever a disk refuses it (`SpreadFile`), so it may be larger than any one.
+What a gateway spills is written to two disks, and a block that fails its checksum is read from the other. A lender gives at most half of its room, and deletes a file
+that has not been renewed for five minutes. Operators know nothing of this, and the checksums stay in the borrower's memory, so a bad lender cannot change an answer.
 
-**Why it is open.** The cure is to spill to other nodes. That was not tried.
+Losing a worker partway through a large piece failed a query only if the gateway's copy of it was damaged too. That copy now has a second, by the same fix. It has no test of its own.
 
-**Tests.** `OpenLimitsTest.aLargeSortOutlastsAGatewayThatCannotSpill` and `aCursorOutlastsDamageToItsUnreadRows`, both expected to fail. The lost worker has none.
+**Not chosen.** Starting over with the work on other nodes cannot replace rows that wait for the client, or that an unordered `LIMIT` chose.
+
+**Tests.** `SpillDisksTest`: `aLargeSortOutlastsAGatewayThatCannotSpill`, `aCursorOutlastsDamageToItsUnreadRows` and `aHotKeyMayUseEveryDisk`. `SpreadFileTest` has the rules.
+The simulation has no lenders, and so still tries what happens when none has room.
+
+**Cost.** All that a gateway spills crosses the network, and takes twice the disk. A sort of 200 MB on a gateway of 512 MB took 12 s where it took 6.5, on a very busy machine.
+A lender that stops answering holds a writer up for 5 s, and a reader who has no other copy for 20 s. Nodes have a new kind of message.
+The second copy is made only if some node has room for it. If both copies are lost, the query starts over or gets 58000, as it did with one.

@@ -16,4 +16,4 @@ It is 53200 once every node that could do a split has run short so, or the other
 `FullNodesTest`: `aNodeThatCannotSpillLeavesItsWorkToOthers` and `ifNoNodeCanSpillTheErrorSaysSo`.
 
 ## Cost
-Each query finds the bad disk for itself. A step that runs on the gateway, such as a last sort, still needs the gateway's own disk if it outgrows memory.
+Each query finds the bad disk for itself. A node now [borrows other disks](gateway-needs-its-own-disk.md) first, and all this applies only if it finds none.

@@ -8,4 +8,8 @@
 
 **Tried.** The state now takes a little over twice its texts [where it took eight times](long-texts-get-53200.md), so 21 MB fit on such a node. That only moves the limit.
 
+**How far below memory.** On a node of 512 MB, whose queries have 93 MB, 45 MB of long texts fit and 60 MB do not. So the limit is half of the pool: the rows and the finished value are in memory together.
+By that rule a default node of 2 GB holds about 650 MB, and one of 4 GB reaches the 1 GB that is PostgreSQL's limit too. Very short texts take more: three million of one character fit.
+Sorting the rows on disk would at best double that, since the value must still be whole, so it was not done.
+
 **Test.** `OneLargeGroupTest`, which is expected to fail.

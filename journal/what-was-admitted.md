@@ -35,7 +35,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | An old view lists its old types. | [Fixed](old-views-listed-old-types.md). |
 | A query that has sent rows fails if its second plan is not repeatable, and we knew of none that did. | There was one. [Fixed](stored-limit-fails-after-starting-over.md). |
 | An exception on the control thread was only logged. | [Fixed](exceptions-on-the-control-thread.md). |
-| The label may be false on large tables. | **[Open](a-step-that-spills-stops-streaming.md)** for a step that spills: `OpenLimitsTest`. That `streams` becomes `sealed` as partitions grow breaks nothing, since `EXPLAIN` says so. That a seal closes keys is still the planner's word alone; we know of no false `sealed`, and did not hunt for one. |
+| The label may be false on large tables. | [Fixed](a-step-that-spills-stops-streaming.md) for a step that spills. That `streams` becomes `sealed` as partitions grow breaks nothing, since `EXPLAIN` says so. That a seal closes keys is still the planner's word alone; we know of no false `sealed`, and did not hunt for one. |
 
 ## Crashes and hangs
 | what was admitted | verdict |
@@ -43,7 +43,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | `EarlyDaysTest` once hung where it should have got 58000. | Bugs that would explain it are fixed, such as [a frozen gateway](first-query-freezes-gateway.md) and [a missed deadline](lost-segment-hangs-slow-scan.md). It left no dump, so which it was is not known. |
 | A heap that fills where no check is reached halts its node, and the wrong query may be blamed. Relays do not charge the pieces that they gather. | **Open**, not tested. The known ways are fixed, such as [long texts](text-aggregates-halt-a-node.md) and [large messages](large-copy-messages-halt-a-node.md), and [a halt should no longer spread](a-query-halts-replicas-in-turn.md). Memory that no budget counts remains. |
 | The causes of one node's long silence, and of one failure each of `IdleCursorsTest` and `ManyMembersTest`, were only inferred. | They still are. No broken promise is known. |
-| A huge product that has moved to the workers writes until the disk is full, though its client wants few rows. | **Open**, not tested. A task's rows leave only when it ends, so it does not stream as its label says. [More](what-a-busy-machine-showed.md#a-product-that-filled-the-disk). |
+| A huge product that has moved to the workers writes until the disk is full, though its client wants few rows. | [Fixed](a-huge-product-fills-the-disks.md) for small tables, but **open** with a large one: `UnforeseenSizesTest`. |
 | An endless recursion goes on until the disks are nearly full. | No broken promise. It can be cancelled, as in PostgreSQL, and [leaves room for saved data](finite-recursion-gets-53200.md). |
 | A look at a frontier has no budget of time, and a new timer could starve scans. | No broken promise. The first costs time and can be cancelled, and the second is a warning about code that is not yet written. |
 | A long recursion in waves gets its 58000 well after the deadline. | **Open**, not tested. [The hang](lost-segment-hangs-recursion.md) is fixed, but the error still waits for as long as the other partitions give new rows. |
@@ -58,14 +58,14 @@ An independent review listed every fault, exception and doubt that these pages a
 | what was admitted | verdict |
 |---|---|
 | One group's `string_agg` must fit in memory, and so must one over a frame. | **[Open](one-string-agg-must-fit.md)**: `OneLargeGroupTest`, for the group. |
-| Rows that the gateway keeps to broadcast or scatter cannot spill, and fail a query that cannot start over. | **Open**, not tested. |
+| Rows that the gateway keeps to broadcast or scatter cannot spill, and fail a query that cannot start over. | [Fixed](a-broadcast-that-cannot-start-over.md), but **open** for long texts: `UnforeseenSizesTest`. |
 | A query that others crowd out after it has sent 64 MB gets 53200. | Fixed for [scans](streaming-scan-is-crowded-out.md) and [broadcasts](broadcast-joins-deadlock-on-memory.md). **Open**, not tested, for one that holds memory itself and stays crowded out. |
 | Recursions were limited in rows and rounds, and in the rows that they ran ahead. | Fixed: [the counts](finite-recursion-gets-53200.md), [wide waves](wide-wave-fails-recursion.md) and [long chains](long-series-gets-53200.md). **Open**, not tested, for thousands of rounds on a small gateway, and for a recursion that must stay there beneath an unordered `LIMIT`. |
 | An idle cursor's unread rows were limited to 16 times the memory. | [Fixed](paused-cursor-gets-53200.md), but **open** for the two cases that the entry lists. |
 | A large allocation gets 53200 if no room can be made, and a full heap can fail bystanders. | **[Open](queries-side-by-side-get-53200.md)**. Seen twice in two tries, and has no test. |
-| A join's hot key fills one node's disk, while the others have room. | **Open**, not tested. [It was seen](../docs/benchmarks.md) with over 11 GB of spill. |
-| A chain of joins without keys that streams, or a broadcast that finds no room after the first group has left, may get 53200. | **Open**, not tested. Starting over may have cured some of it, but nothing shows that. |
-| Damage to a gateway's spill file, or losing a worker partway through a large piece, gives 58000. | **[Open](gateway-needs-its-own-disk.md)**: `OpenLimitsTest`, for the damage. |
+| A join's hot key fills one node's disk, while the others have room. | [Fixed](gateway-needs-its-own-disk.md). Its reducer goes on on the other nodes' disks. |
+| A chain of joins without keys that streams, or a broadcast that finds no room after the first group has left, may get 53200. | [Not reproduced](a-broadcast-that-cannot-start-over.md), beyond the broadcast above. |
+| Damage to a gateway's spill file, or losing a worker partway through a large piece, gives 58000. | [Fixed](gateway-needs-its-own-disk.md). Its spill files have a second copy. |
 | TPC-DS at scale 10, where 13 queries once ran out of memory, has not been run. | It still has not. Any 53200 there would be a bug. |
 
 ## Security
@@ -91,4 +91,3 @@ none of the opposite. Roles had only been read, and attacking them found [two](d
 - [A sorted subquery loses its order in `UNION ALL`](order-is-lost-in-union-all.md).
 - [A `LIMIT` over a recursion may take other rows than the first, or not end it](limit-over-a-recursion-takes-any-rows.md).
 - [Tables that earlier builds made from a query still round](what-earlier-builds-defined.md).
-- [A step that only the gateway can run needs that node's disk](gateway-needs-its-own-disk.md).

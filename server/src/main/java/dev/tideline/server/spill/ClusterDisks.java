@@ -34,6 +34,7 @@ public final class ClusterDisks implements SpreadFile.Disks {
     private static final long SHUNNED_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final Catalog catalog;
+    private final Transport transport;
     private final SpillSpace own;
     private final DiskLender lender;
     private final Calls calls;
@@ -42,6 +43,7 @@ public final class ClusterDisks implements SpreadFile.Disks {
 
     public ClusterDisks(Catalog catalog, Transport transport, Path folder) {
         this.catalog = catalog;
+        this.transport = transport;
         this.own = () -> new TemporaryFile(folder);
         this.lender = new DiskLender(own);
         this.calls = new Calls(
@@ -85,6 +87,9 @@ public final class ClusterDisks implements SpreadFile.Disks {
         return new BorrowedFile(number, new BorrowedFile.Line() {
             @Override
             public byte[] ask(LoanRequest request) throws IOException {
+                if (transport.inLoop()) {
+                    throw new IllegalStateException("The network's thread would wait for itself.");
+                }
                 try {
                     return call(node, request).join();
                 } catch (CompletionException failure) {

@@ -1,0 +1,65 @@
+package dev.tideline.acceptance.limits;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.KnownIssue;
+import dev.tideline.acceptance.TestCluster;
+import dev.tideline.cli.client.StreamingClient;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Joins that prove far larger than the place that they were given. The disks are small, so that none can fill a real one. */
+@Timeout(value = 200, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class UnforeseenSizesTest {
+    private static final int ROWS = 100_000;
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void start() throws SQLException {
+        cluster = TestCluster.create(5, "512m");
+        cluster.local().withJavaOptions(_ -> List.of("-Dtideline.mostSpillBytes=" + (400 << 20)));
+        cluster.restart();
+        Tables.createNumbers(cluster, ROWS / 1000);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    /** No task's rows fit on these disks, so the first can come only if it leaves before its task has ended. */
+    @Test
+    @KnownIssue(name = "a-huge-product-fills-the-disks", failsWith = "rows that came")
+    void aProductWithALargeTableGivesItsFirstRows() throws SQLException {
+        List<String[]> rows = new ArrayList<>();
+        try (StreamingClient client = new StreamingClient(cluster.url(0))) {
+            client.run("SET statement_timeout = '5s'; BEGIN");
+            try {
+                client.run(
+                        "DECLARE c CURSOR FOR SELECT a.x, b.x, c.x FROM numbers a, numbers b, small c; FETCH 5 FROM c",
+                        rows::add);
+            } catch (SQLException error) {
+                assertThat(error.getSQLState()).isIn("57014", "53200");
+            }
+        }
+        assertThat(rows.size()).as("rows that came").isEqualTo(5);
+    }
+
+    /** The first branch's row leaves at once, and another run might give another. The texts are 100 MB. */
+    @Test
+    @KnownIssue(name = "a-broadcast-that-cannot-start-over", failsWith = "give the nodes more memory")
+    void aBroadcastOfLongTextsMayProveLargeAfterRowsHaveLeft() throws SQLException {
+        assertThat(cluster.query(1, """
+                SELECT -1::bigint UNION ALL
+                SELECT x FROM (SELECT x FROM small LIMIT 1) one WHERE x < 0 UNION ALL
+                SELECT count(*) FROM numbers a
+                JOIN (SELECT x, repeat(md5(x::text), 32) AS t FROM numbers WHERE x - x = 0 AND x * 0 = 0 AND x % 1 = 0) b
+                    ON a.x / 2 = b.x AND b.t <> a.x::text""")).containsExactlyInAnyOrder("-1", String.valueOf(ROWS));
+    }
+}
