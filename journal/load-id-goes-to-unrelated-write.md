@@ -18,10 +18,9 @@ A repeat is now known in spite of new comments and spaces, and a write that runs
 a query that timed out is usually changed for the repeat, which would then run without its id.
 
 **The second fix.** A block that runs the failed query again is the repeat. Any other takes the id as a guess, and its commit notes that in the catalog, with digests of its writes. A guess holds the id only against
-its own repeats. A transaction that begins with another write moves on to a derived id (`LoadIdChain`), through whichever connection. Where it cannot be told, the answer is `55000`:
-for a transaction that begins like the guess and then differs, and for a guess whose tables are already saved under the id.
+its own repeats. A transaction that begins with another write moves on to a derived id (`LoadIdChain`), if it runs the failed query or its session saw the guess succeed.
+Where it cannot be told, the answer is `55000`: for any other that differs from the guess and writes its tables, which may be the guess in other words after a lost reply, and for a guess whose tables are already saved under the id.
 
-**Tests.** `LoadIdScopeTest.aBlockThatFailedBeforeItsFirstWriteKeepsItsIdFromOtherBlocks`, and the two after it.
+**Tests.** `LoadIdScopeTest.aBlockThatFailedBeforeItsFirstWriteKeepsItsIdFromOtherBlocks`, and the three after it.
 
-**Its cost.** Two more look-ups for each write under an id. If the guess was the corrected block, and its reply is lost, its repeat is known only by the same first write:
-in other words it looks just like the block that the id was waiting for.
+**Its cost.** Two more look-ups for each write under an id, and those refusals.

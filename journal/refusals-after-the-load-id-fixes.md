@@ -14,7 +14,7 @@
 2. Before it refuses, the session ends the doubtful commit's upload, so that it cannot be saved later, and looks the id up. If nothing is saved, the other write runs.
 3. It gets `40001`.
 
-**Tests.** `LoadIdScopeTest.aRepeatSucceedsThoughOneOfItsTablesHasBeenDropped` and `aLoneWriteWhoseTableIsMadeAgainIsToldToRepeat`; `LoadIdTest.aWriteInDoubtThatProvesUnsavedHoldsUpNoOther`.
+**Tests.** `LoadIdScopeTest.aRepeatSucceedsThoughOneOfItsTablesHasBeenDropped` and `aLoneWriteWhoseTableIsMadeAgainIsToldToRepeat`; `LoadIdTest.aWriteInDoubtThatProvesUnsavedHoldsUpNoOther`; `WriteTest.aCommitInDoubtIsSettledForGood`.
 
 **What is still refused.** If the write in doubt is saved, another to its tables may be the same rows [in other words](repeat-in-another-form.md). Saving it could double them, and skipping it could lose them.
 So is a repeat refused one of whose tables was dropped and made again, since that is another table.

@@ -5,9 +5,11 @@ package dev.tideline.storage;
  *
  * @param first a digest of its first write
  * @param all a digest of all its writes so far
+ * @param query a digest of its last query before them, or zero. For a guess, that of the block that failed.
+ * @param followsGuess whether its session has seen a guess under this id succeed, and so has no cause to repeat that
  */
-public record LoadWording(long first, long all, Claim claim) {
-    static final LoadWording UNKNOWN = new LoadWording(0, 0, Claim.SURE);
+public record LoadWording(long first, long all, long query, Claim claim, boolean followsGuess) {
+    static final LoadWording UNKNOWN = new LoadWording(0, 0, 0, Claim.SURE, false);
 
     public enum Claim {
         SURE,

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -113,6 +114,29 @@ class WriteTest {
 
         assertThat(load(1, table, "monday")).isZero();
         cluster.awaitSwept();
+        assertThat(cluster.read("t")).isEqualTo(ids(0, 100));
+    }
+
+    @Test
+    void aCommitInDoubtIsSettledForGood() {
+        cluster = new StorageCluster(directory, 5);
+        cluster.create("t", 4);
+        for (boolean arrivesInTime : new boolean[] {false, true}) {
+            var delayed = new AtomicReference<Command>();
+            cluster.catalog.interceptor = (_, command) -> command instanceof Command.CommitTransaction
+                            && !arrivesInTime
+                            && delayed.compareAndSet(null, command)
+                    ? new Outcome.Unknown("it is on its way")
+                    : null;
+            WriteSet changes = cluster.node(0).begin();
+            changes.setLoadId("monday", 0);
+            changes.write(cluster.content("t")).add(rows(0, 100));
+            changes.commit();
+            assertThat(changes.doubt().getAsBoolean()).isEqualTo(arrivesInTime);
+            if (!arrivesInTime) {
+                assertThat(cluster.catalog.apply(delayed.get())).isInstanceOf(Outcome.Refused.class);
+            }
+        }
         assertThat(cluster.read("t")).isEqualTo(ids(0, 100));
     }
 

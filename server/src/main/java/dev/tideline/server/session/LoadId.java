@@ -80,8 +80,8 @@ final class LoadId {
         return awaitedWording != 0 ? awaitedWording == writes.firstWording() : inBlock || !awaitsBlock;
     }
 
-    boolean awaitsQuery(long digest) {
-        return awaitsBlock && awaitedQuery == digest;
+    long awaitedQuery() {
+        return awaitedQuery;
     }
 
     /** A block that does not run the failed query again may be its correction, or may have nothing to do with it. */

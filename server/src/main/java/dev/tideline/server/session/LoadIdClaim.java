@@ -4,6 +4,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.storage.LoadWording;
+import dev.tideline.storage.LoadWording.Claim;
 import java.util.function.BooleanSupplier;
 
 /** One transaction's use of its session's load id. */
@@ -49,7 +50,7 @@ final class LoadIdClaim {
     void beforeQuery(Request request) {
         if (writes.statements() == 0 && !settings.loadId().text().isEmpty() && inBlock.getAsBoolean()) {
             lastQuery = WriteDigest.NONE.plus(request).first();
-            ranAwaitedQuery |= settings.loadId().awaitsQuery(lastQuery);
+            ranAwaitedQuery |= settings.loadId().awaitedQuery() == lastQuery;
         }
     }
 
@@ -88,6 +89,9 @@ final class LoadIdClaim {
 
     /** The id lasts until a transaction under it succeeds, so a client may simply repeat one that failed. */
     void committed() {
+        if (claimed != null && claimed.claim(ranAwaitedQuery) != Claim.SURE) {
+            settings.savedByGuess(claimed);
+        }
         if (claimed != null && claimed.text().equals(settings.loadId().text())) {
             settings.set(Setting.LOAD_ID, "", false);
         }
@@ -128,7 +132,10 @@ final class LoadIdClaim {
             }
         }
         if (claimed != null) {
-            transaction.setWording(new LoadWording(writes.first(), writes.all(), claimed.claim(ranAwaitedQuery)));
+            Claim claim = claimed.claim(ranAwaitedQuery);
+            long query = claim == Claim.SURE ? lastQuery : claimed.awaitedQuery();
+            transaction.setWording(
+                    new LoadWording(writes.first(), writes.all(), query, claim, settings.wasSavedByGuess(claimed)));
         }
     }
 }

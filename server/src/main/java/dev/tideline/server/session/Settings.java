@@ -31,6 +31,9 @@ public final class Settings {
     /** The session's own id while SET LOCAL hides it, with what it knows of the write that it waits for. Else null. */
     private LoadId hiddenLoadId;
 
+    /** The last id under which a block was saved that had only guessed at it. No rollback undoes that. */
+    private String guessedLoadId = "";
+
     Settings(Map<String, String> startup) {
         for (Setting setting : Setting.values()) {
             values.put(setting, setting.initial);
@@ -109,6 +112,14 @@ public final class Settings {
     /** Each SET of the id starts a new one. */
     LoadId loadId() {
         return loadId;
+    }
+
+    void savedByGuess(LoadId id) {
+        guessedLoadId = id.text();
+    }
+
+    boolean wasSavedByGuess(LoadId id) {
+        return guessedLoadId.equals(id.text());
     }
 
     boolean loadIdIsLocal() {

@@ -149,9 +149,23 @@ class LoadIdScopeTest extends SharedCluster {
             failBeforeWriting(first);
             assertThat(first.query(block(other))).endsWith("INSERT 0 1, COMMIT, I");
         }
-        assertThat(second.query(set + block(2))).endsWith("INSERT 0 1, COMMIT, I");
-        assertThat(first.query(set + block(9))).endsWith("INSERT 0 0, COMMIT, I");
+        assertThat(first.query(set + block(2))).endsWith("INSERT 0 1, COMMIT, I");
+        assertThat(second.query(set + block(9))).endsWith("INSERT 0 0, COMMIT, I");
         assertThat(rows()).containsExactly("1", "2", "3");
+    }
+
+    @Test
+    void anotherSessionMustShowThatItHasTheBlockThatFailed() throws IOException, SQLException {
+        failBeforeWriting(first);
+        first.query(block(1));
+        assertThat(second.query(set + block(2)))
+                .as("it may be the first in other words")
+                .endsWith("error 55000, I");
+        second.query("BEGIN");
+        second.bind("", SLOW);
+        second.batch();
+        assertThat(second.query("INSERT INTO id_a VALUES (2); COMMIT")).isEqualTo("INSERT 0 1, COMMIT, I");
+        assertThat(rows()).containsExactly("1", "2");
     }
 
     @Test
