@@ -264,8 +264,10 @@ public sealed interface Plan {
      * @param distinct true for UNION, false for UNION ALL
      * @param best allows dropping a row once one as good has been found for its key. Which rows are
      *     dropped depends on timing, so only each key's best value may be read from the result.
+     * @param countsDepth its last column says in how many steps each row was derived, and a sort by that may be all that ends it
      */
-    record Recursion(int id, Plan seed, Plan step, boolean distinct, List<Column> columns, Optional<Best> best)
+    record Recursion(
+            int id, Plan seed, Plan step, boolean distinct, List<Column> columns, Optional<Best> best, boolean countsDepth)
             implements Plan {
         /**
          * The column whose least, or greatest, value is wanted. All other columns are the key. Arithmetic does not keep
@@ -275,6 +277,10 @@ public sealed interface Plan {
 
         public Recursion(int id, Plan seed, Plan step, boolean distinct, List<Column> columns) {
             this(id, seed, step, distinct, columns, Optional.empty());
+        }
+
+        public Recursion(int id, Plan seed, Plan step, boolean distinct, List<Column> columns, Optional<Best> best) {
+            this(id, seed, step, distinct, columns, best, false);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.sql.bind.NaturalOrders;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
@@ -124,7 +125,7 @@ public final class Planner {
     }
 
     private ViewDescription describeView(Statement.CreateView view, Context context) {
-        Binding binding = binding(context, new Parameters(view.query(), List.of()));
+        Binding binding = binding(context, new Parameters(view.query(), List.of()), NaturalOrders.ignored());
         List<Column> columns = new ArrayList<>(guarded(
                         view.query(),
                         () -> QueryBinder.plan(binding, view.query().tree()))
@@ -149,14 +150,13 @@ public final class Planner {
     private Plan plan(Statement.Query query, Context context, Parameters parameters, boolean marksScales) {
         return guarded(query, () -> {
             settleTypes(parameters, context, rehearsal -> QueryBinder.rehearse(rehearsal, query.tree()));
-            return QueryBinder.plan(
-                    binding(context, parameters::term, parameters.purpose(), marksScales), query.tree());
+            return NaturalOrders.bind(natural -> QueryBinder.plan(
+                    binding(context, parameters::term, parameters.purpose(), marksScales, natural), query.tree()));
         });
     }
 
     private Plan plan(Statement.Insert insert, Context context, Parameters parameters) {
-        Binding binding = binding(context, parameters);
-        Table table = binding.lookups().table(insert.table());
+        Table table = binding(context, parameters, NaturalOrders.ignored()).lookups().table(insert.table());
         boolean listed = !insert.columns().isEmpty();
         List<Integer> targets = listed
                 ? ColumnLists.positions(insert.columns(), table.columns(), table.name())
@@ -167,7 +167,7 @@ public final class Planner {
                     parameters,
                     context,
                     rehearsal -> QueryBinder.rowsFor(rehearsal, source.tree(), table, targets, listed));
-            return QueryBinder.rowsFor(binding, source.tree(), table, targets, listed);
+            return NaturalOrders.bind(natural -> QueryBinder.rowsFor(binding(context, parameters, natural), source.tree(), table, targets, listed));
         });
     }
 
@@ -175,7 +175,7 @@ public final class Planner {
     private void settleTypes(Parameters parameters, Context context, Consumer<Binding> bind) {
         parameters.settleTypes(terms -> {
             try {
-                bind.accept(binding(context, terms, Binding.Purpose.REHEARSAL, false));
+                bind.accept(binding(context, terms, Binding.Purpose.REHEARSAL, false, NaturalOrders.ignored()));
             } catch (SqlException | LocatedError failure) {
                 if (!Binding.mayBeOfTypes(
                         failure instanceof LocatedError located ? located.error() : (SqlException) failure)) {
@@ -185,12 +185,12 @@ public final class Planner {
         });
     }
 
-    private Binding binding(Context context, Parameters parameters) {
-        return binding(context, parameters::term, parameters.purpose(), false);
+    private Binding binding(Context context, Parameters parameters, NaturalOrders natural) {
+        return binding(context, parameters::term, parameters.purpose(), false, natural);
     }
 
     private Binding binding(
-            Context context, IntFunction<TypedExpression> parameters, Binding.Purpose purpose, boolean marksScales) {
+            Context context, IntFunction<TypedExpression> parameters, Binding.Purpose purpose, boolean marksScales, NaturalOrders natural) {
         Lookups lookups = new Lookups(
                 context.tables(),
                 name -> context.views()
@@ -210,6 +210,7 @@ public final class Planner {
                         folder,
                         marksScales),
                 context.seed(),
+                natural,
                 folder);
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import java.util.Optional;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
@@ -74,8 +75,8 @@ final class Execution {
                 id,
                 account.id(),
                 size,
-                () -> running != null && running.isReady(),
-                () -> running != null && running.isStranded());
+                () -> running instanceof RunningQuery query && query.isReady(),
+                () -> running instanceof RunningQuery query && query.isStranded());
         queue.join(slot);
         for (Duration patience = Duration.ZERO; !slot.await(patience); patience = interruption.beforeWaiting()) {
             reports.queued();
@@ -86,6 +87,27 @@ final class Execution {
     /** Once it has been planned, it may have to wait again. */
     CompletableFuture<Void> roomFor(long bytesPerNode) {
         return queue.roomFor(slot, bytesPerNode);
+    }
+
+    /** Waits for a trial run that gives one row. It takes this query's seat, and is cancelled with it. */
+    Batch onlyRow(RunningQuery trial) {
+        running = trial;
+        try (trial) {
+            Batch row = null;
+            while (true) {
+                interruption.check();
+                checkCancelled();
+                if (trial.awaitReady(interruption.beforeWaiting())) {
+                    Optional<Batch> next = trial.next();
+                    if (next.isEmpty()) {
+                        return row;
+                    }
+                    row = next.get();
+                }
+            }
+        } finally {
+            running = null;
+        }
     }
 
     void follow(List<Column> columns, Certificate certificate, RunningQuery query) {
@@ -175,6 +197,7 @@ final class Execution {
     }
 
     private QuerySummary summarize(String state, String error) {
+        RunningQuery running = this.running;
         Counts counts = running == null ? Counts.NONE : running.counts();
         return new QuerySummary(
                 id,

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.plan.rewrite.Horizons;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
@@ -157,18 +158,25 @@ final class Queries {
         Execution execution = new Execution(text, caller, view, log, queue);
         try {
             Plan plan = planning.get();
-            Certified certified = certify(plan, view, caller, measured);
-            Certificate certificate = certified.certificate();
+            Certified whole = certify(plan, view, caller, measured);
             Snapshot snapshot = view.taken();
 
-            execution.awaitTurn(DeepStack.call(() -> QuerySize.of(certificate.plan(), snapshot)));
+            execution.awaitTurn(DeepStack.call(() -> QuerySize.of(whole.certificate().plan(), snapshot)));
+            MemoryAdmission admission =
+                    caller.settings().waitsForMemory() ? execution::roomFor : MemoryAdmission.AT_ONCE;
+            Plan bounded = Horizons.set(plan, steps -> {
+                Certified trial = certify(steps, view, caller, false);
+                QueryOptions plain = options(caller.settings(), false, Optional.empty());
+                return execution.onlyRow(
+                        engine.start(execution.id(), trial.certificate(), snapshot, plain, admission, trial.fallback()));
+            });
+            Certified certified = bounded == plan ? whole : certify(bounded, view, caller, measured);
+            Certificate certificate = certified.certificate();
             QueryOptions options = options(
                     caller.settings(),
                     measured,
                     into.map(table ->
                             new QueryOptions.Target(table, view.changes().openUpload())));
-            MemoryAdmission admission =
-                    caller.settings().waitsForMemory() ? execution::roomFor : MemoryAdmission.AT_ONCE;
             execution.follow(
                     plan.columns(),
                     certificate,

@@ -29,6 +29,7 @@ public final class Binding {
 
     private final Lookups lookups;
     private final RandomDraws draws;
+    private final NaturalOrders naturalOrders;
     private final IntFunction<TypedExpression> parameters;
     private final Purpose purpose;
     private final UnaryOperator<Expression> folder;
@@ -43,9 +44,11 @@ public final class Binding {
             Purpose purpose,
             Library library,
             long seed,
+            NaturalOrders naturalOrders,
             UnaryOperator<Expression> folder) {
         this.lookups = lookups;
         this.draws = new RandomDraws(seed);
+        this.naturalOrders = naturalOrders;
         this.parameters = parameters;
         this.purpose = purpose;
         this.folder = folder;
@@ -58,6 +61,10 @@ public final class Binding {
 
     RandomDraws draws() {
         return draws;
+    }
+
+    NaturalOrders naturalOrders() {
+        return naturalOrders;
     }
 
     TypedExpression parameter(int occurrence) {

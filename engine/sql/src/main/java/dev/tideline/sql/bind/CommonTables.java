@@ -144,7 +144,7 @@ final class CommonTables {
             Plan found = new Plan.WorkTable(id, columns);
             Result step = QueryBinder.bind(scope.withTable(name, () -> Result.of(binding, found)), union.operand(1));
             if (Linearity.reads(step.relation().plan(), id) == 0) {
-                return SetOperations.of(operator, start, step);
+                return operator.isAll() ? OrderedUnion.of(union, start, step) : SetOperations.of(operator, start, step);
             }
             List<Plan> sides = SetOperations.aligned(converted(start, columns), step);
             List<Column> needed = SetOperations.columnsOfAny(sides).stream()
@@ -162,7 +162,9 @@ final class CommonTables {
                                     + " that is no worse. No rule proves that of this recursive term.");
                 }
                 // After an error in the step, its inputs are read again to learn whether the error counts.
-                return Result.of(binding, best.isPresent() ? Repeatable.of(recursion) : recursion);
+                return best.isPresent()
+                        ? Result.of(binding, Repeatable.of(binding, recursion))
+                        : Depths.inOrder(binding, union, recursion);
             }
             columns = needed;
         }

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The order that rows owe to an ORDER BY further in. PostgreSQL passes rows along one at a time, so it keeps that order,
+ * The order that rows owe to an ORDER BY further in, or have {@linkplain NaturalOrders by nature}. PostgreSQL passes rows along one at a time, so it keeps that order,
  * and queries rely on it. Here joins and windows scatter the rows, so a step that depends on the order sorts by these
  * keys again. In a correlated subquery, it is the order of the rows for each outer row.
  */
@@ -29,16 +29,35 @@ record ImpliedOrder(List<WindowStep.Key> keys, Reach reach) {
 
     /** A subquery, an outer join or a LATERAL item keeps the left order. What an inner join keeps is up to PostgreSQL's plan. */
     static ImpliedOrder ofJoin(JoinKind kind, Relation left, Relation right) {
+        boolean lateral = !Decorrelation.variables(right.correlations(), left::has).isEmpty();
+        boolean leftLeads = lateral || kind != JoinKind.INNER && kind != JoinKind.FULL;
+        return ofJoin(kind, beside(left, right, kind, leftLeads), beside(right, left, kind, lateral), lateral);
+    }
+
+    /** A side of a join, with its natural order only if that is worth a sort. */
+    private static Relation beside(Relation side, Relation other, JoinKind kind, boolean leads) {
+        if (side.order().keys.stream().noneMatch(WindowStep.Key::isNatural)) {
+            return side;
+        }
+        // PostgreSQL would look a list up, and go by the order of the other side.
+        boolean counts = leads
+                || Plans.hasAtMostOneRow(other.plan())
+                || side.binding().naturalOrders().hasDepth(side.order().keys);
+        // A sort would wait for the end of a side that only the LIMIT can end.
+        boolean waits = (kind == JoinKind.INNER || kind == JoinKind.SEMI) && Depths.hasNoEndOfItsOwn(other.plan(), side.plan());
+        return counts && !waits ? side : side.withOrder(side.order().asWritten());
+    }
+
+    private static ImpliedOrder ofJoin(JoinKind kind, Relation left, Relation right, boolean lateral) {
         if (!kind.keepsRightColumns() || Plans.hasAtMostOneRow(right.plan())) {
             return left.order();
         }
         if (Plans.hasAtMostOneRow(left.plan())) {
             return right.order();
         }
-        boolean lateral =
-                !Decorrelation.variables(right.correlations(), left::has).isEmpty();
         boolean leftLeads = lateral || kind == JoinKind.LEFT;
-        if (left.order().isEmpty()) {
+        boolean onlyRightIsSorted = left.order().asWritten().isEmpty() && !right.order().asWritten().isEmpty();
+        if (left.order().isEmpty() || onlyRightIsSorted && !leftLeads) {
             return right.order().reaching(leftLeads ? Reach.TIES : Reach.LIMITS);
         }
         return new ImpliedOrder(right.order().breakingTiesOf(left.order().keys), left.order().reach)
@@ -47,6 +66,12 @@ record ImpliedOrder(List<WindowStep.Key> keys, Reach reach) {
 
     boolean isEmpty() {
         return keys.isEmpty();
+    }
+
+    /** Up to the first key that no ORDER BY gave. */
+    ImpliedOrder asWritten() {
+        List<WindowStep.Key> sorted = keys.stream().takeWhile(key -> !key.isNatural()).toList();
+        return sorted.isEmpty() ? NONE : new ImpliedOrder(sorted, reach);
     }
 
     List<WindowStep.Key> keysFor(Reach follower) {

@@ -2,78 +2,148 @@ package dev.tideline.sql.bind;
 
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
-import dev.tideline.plan.Plans;
 import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSetOperator;
 
 /**
- * A UNION ALL of sorted rows and single rows, such as a report and its total line. PostgreSQL gives each branch in turn.
- * Here they run at once, so the branch's number and its keys go along as hidden columns, and are the union's
- * {@link ImpliedOrder}. A branch of many unsorted rows is left to stream.
+ * A chain of UNION ALL, such as a heading, a sorted report and its total line. PostgreSQL gives each branch in turn. Here
+ * they run at once, so if any has an order, the branch's number and its keys go along as hidden columns, and are the
+ * union's {@link ImpliedOrder}. Otherwise the branches are left to stream.
  */
 final class OrderedUnion {
-    /** In a chain of unions, each has the keys of all before it. */
-    private static final int MOST_KEYS = 64;
-
     private OrderedUnion() {}
 
-    static boolean suits(Result left, Result right) {
-        int keys = keys(left).size() + keys(right).size();
-        return keys > 0
-                && keys < MOST_KEYS
-                && left.fields().size() == right.fields().size()
-                && hasOrder(left)
-                && hasOrder(right);
+    static boolean isUnionAll(SqlNode query) {
+        return query.getKind() == SqlKind.UNION && operator(query).isAll();
     }
 
-    static Result of(Result left, Result right) {
-        List<WindowStep.Key> keys = Stream.of(List.of(turn(0)), keys(left), keys(right))
-                .flatMap(List::stream)
-                .toList();
-        Result first = with(left, List.of(turn(0)), keys(left), nulls(keys(right)));
-        Result second = with(right, List.of(turn(1)), nulls(keys(left)), keys(right));
-        Result union =
-                Result.of(left.relation().binding(), SetOperations.unionAll(SetOperations.aligned(first, second)));
+    static Result bind(Scope scope, SqlCall union) {
+        List<Result> branches = new ArrayList<>();
+        bindBranches(scope, union, branches);
+        return combine(union, numbered(branches).iterator());
+    }
+
+    /** For two sides that are bound already. */
+    static Result of(SqlCall union, Result left, Result right) {
+        List<Result> sides = numbered(List.of(left, right));
+        return combine(union, sides.getFirst(), sides.getLast());
+    }
+
+    private static void bindBranches(Scope scope, SqlNode query, List<Result> branches) {
+        if (isUnionAll(query)) {
+            ((SqlCall) query).getOperandList().forEach(side -> bindBranches(scope, side, branches));
+        } else {
+            branches.add(QueryBinder.bind(scope, query));
+        }
+    }
+
+    /** Either every branch gets an order that begins with its number, or none keeps one. */
+    private static List<Result> numbered(List<Result> branches) {
+        List<Result> ordered =
+                branches.stream().filter(branch -> !keys(branch).isEmpty()).toList();
+        // No sort could wait for such a branch, and a LIMIT above may be there to end it.
+        boolean endless = branches.stream()
+                .anyMatch(branch -> keys(branch).isEmpty() && Depths.hasNoEnd(branch.relation().plan()));
+        if (ordered.isEmpty() || endless) {
+            return branches.stream().map(branch -> with(branch, ImpliedOrder.NONE)).toList();
+        }
+        ImpliedOrder.Reach reach = ordered.stream()
+                .map(branch -> branch.relation().order().reach())
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        // The numbers are as natural as the orders that they are there for.
+        Set<Integer> sources = new HashSet<>();
+        if (ordered.stream().allMatch(branch -> keys(branch).getFirst().isNatural())) {
+            ordered.forEach(branch -> sources.addAll(keys(branch).getFirst().sources()));
+        }
+        List<Result> numbered = new ArrayList<>();
+        for (Result branch : branches) {
+            List<WindowStep.Key> keys = new ArrayList<>(keys(branch));
+            keys.addFirst(new WindowStep.Key(Literals.bigint(numbered.size()), false, false, sources));
+            numbered.add(with(branch, new ImpliedOrder(keys, reach)));
+        }
+        return numbered;
+    }
+
+    /** Types are settled two sides at a time, as the text nests them. */
+    private static Result combine(SqlNode query, Iterator<Result> branches) {
+        return query instanceof SqlCall union && isUnionAll(union)
+                ? combine(union, combine(union.operand(0), branches), combine(union.operand(1), branches))
+                : branches.next();
+    }
+
+    private static Result combine(SqlCall union, Result left, Result right) {
         int width = left.fields().size();
-        List<Expression> values = union.values();
-        List<WindowStep.Key> order = IntStream.range(0, keys.size())
-                .mapToObj(index -> keys.get(index).of(values.get(width + index)))
+        if (left.relation().order().isEmpty() || width != right.fields().size()) {
+            return SetOperations.of(operator(union), left, right);
+        }
+        List<WindowStep.Key> first = new ArrayList<>(left.relation().order().keys());
+        List<WindowStep.Key> second = new ArrayList<>();
+        // Rows of two branches differ in their first key, so keys of one kind can share a column.
+        for (WindowStep.Key key : right.relation().order().keys()) {
+            while (second.size() < first.size() && !sortAlike(first.get(second.size()), key)) {
+                second.add(absent(first.get(second.size())));
+            }
+            second.add(key);
+        }
+        second.subList(Math.min(first.size(), second.size()), second.size()).forEach(key -> first.add(absent(key)));
+        first.subList(second.size(), first.size()).forEach(key -> second.add(absent(key)));
+
+        Result both = SetOperations.of(operator(union), showing(left, first), showing(right, second));
+        List<Expression> values = both.values();
+        List<WindowStep.Key> order = IntStream.range(0, first.size())
+                .mapToObj(index -> shared(first.get(index), second.get(index), values.get(width + index)))
                 .toList();
         return new Result(
-                union.relation().withOrder(ImpliedOrder.written(order)),
-                union.fields().subList(0, width));
+                both.relation().withOrder(new ImpliedOrder(order, left.relation().order().reach())),
+                both.fields().subList(0, width));
     }
 
-    private static boolean hasOrder(Result branch) {
-        return keys(branch).isEmpty()
-                ? Plans.hasAtMostOneRow(branch.relation().plan())
-                : keys(branch).stream().map(WindowStep.Key::value).allMatch(branch.relation()::covers);
+    private static boolean sortAlike(WindowStep.Key one, WindowStep.Key other) {
+        return one.value().type().equals(other.value().type())
+                && one.descending() == other.descending()
+                && one.nullsFirst() == other.nullsFirst()
+                && one.isNatural() == other.isNatural();
+    }
+
+    private static WindowStep.Key shared(WindowStep.Key one, WindowStep.Key other, Expression column) {
+        Set<Integer> sources = new HashSet<>(one.sources());
+        sources.addAll(other.sources());
+        return new WindowStep.Key(column, one.descending(), one.nullsFirst(), sources);
+    }
+
+    private static WindowStep.Key absent(WindowStep.Key key) {
+        return key.of(new Literal(null, key.value().type()));
     }
 
     private static List<WindowStep.Key> keys(Result branch) {
-        return branch.relation().order().keysFor(ImpliedOrder.Reach.OUTPUT);
-    }
-
-    private static WindowStep.Key turn(int branch) {
-        return WindowStep.Key.ascending(Literals.bigint(branch));
-    }
-
-    private static List<WindowStep.Key> nulls(List<WindowStep.Key> keys) {
-        return keys.stream()
-                .map(key -> key.of(new Literal(null, key.value().type())))
+        return branch.relation().order().keysFor(ImpliedOrder.Reach.LIMITS).stream()
+                .takeWhile(key -> branch.relation().covers(key.value()))
                 .toList();
     }
 
-    private static Result with(
-            Result branch, List<WindowStep.Key> turn, List<WindowStep.Key> left, List<WindowStep.Key> right) {
-        List<Field> fields = new ArrayList<>(branch.fields());
-        Stream.of(turn, left, right)
-                .flatMap(List::stream)
-                .forEach(key -> fields.add(new Field("order", TypedExpression.of(key.value()))));
-        return new Result(branch.relation(), fields);
+    private static Result with(Result branch, ImpliedOrder order) {
+        return new Result(branch.relation().withOrder(order), branch.fields());
+    }
+
+    private static Result showing(Result branch, List<WindowStep.Key> keys) {
+        Stream<Field> hidden = keys.stream().map(key -> new Field("order", TypedExpression.of(key.value())));
+        return new Result(branch.relation(), Stream.concat(branch.fields().stream(), hidden).toList());
+    }
+
+    private static SqlSetOperator operator(SqlNode query) {
+        return (SqlSetOperator) ((SqlCall) query).getOperator();
     }
 }

@@ -89,23 +89,11 @@ record Ordering(SqlNodeList keys, SqlNode offset, SqlNode limit) {
         return new Result(arranged(rows, order, skipped, kept), result.fields());
     }
 
-    /** Whether this takes the first rows of a recursion, which so far come in the order in which they are derived. */
-    boolean limitsRecursion(Scope scope) {
-        Relation rows = scope.block().relation();
-        return keys.isEmpty()
-                && !rows.isCorrelated()
-                && rows.order().isEmpty()
-                && Repeatable.beneathRowByRow(rows.plan()) instanceof Plan.Recursion
-                && count(scope, limit, "LIMIT", Plan.Sort.ALL) != Plan.Sort.ALL;
-    }
-
-    /** Takes those rows and numbers them, before the joins of the select list's subqueries scatter them. */
-    Relation firstDerived(Scope scope) {
-        Relation first = apply(scope, new Result(scope.block().relation(), List.of()), List.of())
-                .relation();
-        WindowStep numbering = new WindowStep(scope.binding(), List.of(), List.of());
-        Expression number = numbering.position(WindowCall.Position.Kind.ROW_NUMBER);
-        return numbering.over(first).withOrder(ImpliedOrder.written(List.of(WindowStep.Key.ascending(number))));
+    /** One row if there is any, so that EXISTS ends a recursion as a LIMIT would. */
+    static Relation firstOfRecursion(Relation rows) {
+        return rows.isCorrelated() || rows.oneRow() || !Depths.hasRecursion(rows.plan())
+                ? rows
+                : arranged(rows, rows.order().keysFor(ImpliedOrder.Reach.LIMITS), 0, 1);
     }
 
     /** The rows as the client is to get them. */
@@ -115,6 +103,17 @@ record Ordering(SqlNodeList keys, SqlNode offset, SqlNode limit) {
     }
 
     private static Relation arranged(Relation rows, List<WindowStep.Key> order, long skipped, long kept) {
+        NaturalOrders natural = rows.binding().naturalOrders();
+        if (natural.comeAsTheyAre(rows, order)) {
+            return rows.withPlan(new Plan.Limit(rows.plan(), skipped, kept));
+        }
+        natural.need(order);
+        // How deep a recursion must go is found by trial runs, which must all see the same rows.
+        boolean endsRecursion = kept != Plan.Sort.ALL && natural.hasDepth(order);
+        return sorted(endsRecursion ? rows.repeatable() : rows, order, skipped, kept, endsRecursion);
+    }
+
+    private static Relation sorted(Relation rows, List<WindowStep.Key> order, long skipped, long kept, boolean afresh) {
         boolean limited = skipped > 0 || kept != Plan.Sort.ALL;
         if (rows.isCorrelated() || !order.stream().map(WindowStep.Key::value).allMatch(rows::covers)) {
             Relation first =
@@ -128,7 +127,7 @@ record Ordering(SqlNodeList keys, SqlNode offset, SqlNode limit) {
             sortKeys.add(key.at(sortable.relation().position(sortable.values().get(sortKeys.size()))));
         }
         Plan plan = sortable.relation().plan();
-        boolean sorts = !order.isEmpty() && !isSorted(plan, sortKeys);
+        boolean sorts = afresh || !order.isEmpty() && !isSorted(plan, sortKeys);
         if (sorts) {
             plan = new Plan.Sort(plan, sortKeys, rowsNeeded(skipped, kept));
         }

@@ -76,6 +76,7 @@ public final class QueryBinder {
             case SqlCall values
             when values.getKind() == SqlKind.VALUES ->
                 ordering.apply(scope, ValuesBinder.bind(scope, values, List.of()));
+            case SqlCall union when OrderedUnion.isUnionAll(union) -> ordering.apply(scope, OrderedUnion.bind(scope, union));
             case SqlCall call
             when call.getOperator() instanceof SqlSetOperator operator ->
                 ordering.apply(

@@ -244,7 +244,7 @@ record Relation(
 
     /** The same rows, in a form that may be evaluated twice. */
     Relation repeatable() {
-        return new Relation(binding, Repeatable.of(plan), variables, correlations, oneRow, order);
+        return new Relation(binding, Repeatable.of(binding, plan), variables, correlations, oneRow, order);
     }
 
     private Expression simplified(Expression expression) {

@@ -13,12 +13,17 @@ import java.util.List;
 public final class Repeatable {
     private Repeatable() {}
 
+    /** Only a sort by depth ends a recursion, so one that is beneath a LIMIT must come to count its depth. */
+    static Plan of(Binding binding, Plan plan) {
+        binding.naturalOrders().needBeneathLimits(plan);
+        return of(plan);
+    }
+
     public static Plan of(Plan plan) {
         return Plans.transformUp(plan, step -> switch (step) {
             case Plan.Sort sort when sort.limit() != Plan.Sort.ALL -> ordered(sort, sort.limit());
-            case Plan.Window window when !followsSequence(window) -> window.withoutTies();
-            case Plan.Limit limit
-            when !isSequence(limit.input()) ->
+            case Plan.Window window -> window.withoutTies();
+            case Plan.Limit limit ->
                 new Plan.Limit(
                         ordered(limit.input(), Ordering.rowsNeeded(limit.offset(), limit.count())),
                         limit.offset(),
@@ -45,25 +50,5 @@ public final class Repeatable {
             }
             default -> Plans.width(plan) == 0 ? plan : ordered(new Plan.Sort(plan, List.of(), rowsNeeded), rowsNeeded);
         };
-    }
-
-    /**
-     * Whether each row is derived from the one before it and from nothing else, as in counting. They then come in
-     * one order, and the LIMIT may be all that ends them, which it could not do above a sort.
-     */
-    private static boolean isSequence(Plan plan) {
-        return beneathRowByRow(plan) instanceof Plan.Recursion recursion
-                // Any other may move to the workers.
-                && (!recursion.distinct() || recursion.isEndless())
-                && Plans.hasAtMostOneRow(recursion.seed())
-                && beneathRowByRow(recursion.step()) instanceof Plan.WorkTable;
-    }
-
-    private static boolean followsSequence(Plan.Window window) {
-        return window.sortKeys().isEmpty() && window.input() instanceof Plan.Limit limit && isSequence(limit.input());
-    }
-
-    static Plan beneathRowByRow(Plan plan) {
-        return Plans.isRowByRow(plan) ? beneathRowByRow(plan.inputs().getFirst()) : plan;
     }
 }

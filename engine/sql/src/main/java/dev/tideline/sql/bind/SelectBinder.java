@@ -70,12 +70,6 @@ final class SelectBinder {
                 .flatMap(clause -> Syntax.find(clause, node -> node.getKind() == SqlKind.OVER).stream())
                 .toList();
         new WindowBinder(scope, select.getWindowList()).apply(windowCalls);
-        boolean keepsEachRow =
-                !select.isDistinct() && !isDistinctOn(select.getSelectList().getFirst());
-        if (keepsEachRow && Syntax.hasSubquery(select.getSelectList()) && ordering.limitsRecursion(scope)) {
-            scope.block().replace(ordering.firstDerived(scope));
-            return bindOutputs(scope, select, items, Ordering.NONE);
-        }
         return bindOutputs(scope, select, items, ordering);
     }
 
@@ -95,10 +89,11 @@ final class SelectBinder {
                     .map(Coercions::sortable)
                     .toList();
             Relation rows = scope.block().relation();
-            List<WindowStep.Key> order = rows.order().breakingTiesOf(ordering.keys(sortValues));
+            ImpliedOrder implied = rows.order().asWritten();
+            List<WindowStep.Key> order = implied.breakingTiesOf(ordering.keys(sortValues));
             scope.block()
                     .replace(WindowStep.firstRows(rows, partition, order, 0, 1)
-                            .withOrder(rows.order().resorted(partition, List.of())));
+                            .withOrder(implied.resorted(partition, List.of())));
         }
         Result result = new Result(scope.block().relation(), fields);
         return select.isDistinct()

@@ -33,6 +33,9 @@ final class Series {
 
     private static final int LONGEST_LIST = 4096;
 
+    /** A sort reads the whole series, and a longer one may be there to stand for no end. */
+    private static final long LONGEST_ORDERED = 100_000_000;
+
     private Series() {}
 
     static Result bind(Scope outer, SqlCall call) {
@@ -59,7 +62,12 @@ final class Series {
                         && step.value() instanceof Long stride
                 ? counted(binding, start, stop, stride, type)
                 : stepped(bounds.relation().compute(arguments.subList(0, 2)), step);
-        return Result.of(series.relation(), List.of(NAME), series.values()).computed();
+        Result plain = Result.of(series.relation(), List.of(NAME), series.values()).computed();
+        if (series.relation().plan() instanceof Plan.Scan scan && ((SeriesSource) scan.source()).count() > LONGEST_ORDERED) {
+            return plain;
+        }
+        boolean descends = Expressions.isTrue(binding.fold(compareWithZero(Function.LESS, step)));
+        return binding.naturalOrders().of(call, plain, () -> plain, descends);
     }
 
     private static Result arguments(Scope outer, Block block, SqlCall call) {

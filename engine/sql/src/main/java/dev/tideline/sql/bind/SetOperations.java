@@ -19,9 +19,6 @@ final class SetOperations {
     private SetOperations() {}
 
     static Result of(SqlSetOperator operator, Result left, Result right) {
-        if (operator.getKind() == SqlKind.UNION && operator.isAll() && OrderedUnion.suits(left, right)) {
-            return OrderedUnion.of(left, right);
-        }
         List<Plan> sides = aligned(left, right);
         Plan first = sides.getFirst();
         Plan second = sides.getLast();

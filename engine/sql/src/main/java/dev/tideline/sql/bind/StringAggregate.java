@@ -49,7 +49,9 @@ final class StringAggregate {
             // As in PostgreSQL. It also keeps a NULL delimiter distinct from an empty one.
             keys.addAll(List.of(new WindowStep.Key(text, false, false), new WindowStep.Key(delimiter, false, false)));
         } else {
-            keys = scope.block().relation().order().breakingTiesOf(keys);
+            ImpliedOrder implied = scope.block().relation().order();
+            keys = (keys.isEmpty() ? implied : implied.asWritten()).breakingTiesOf(keys);
+            scope.binding().naturalOrders().need(keys);
         }
         if (!text.type().equals(Type.TEXT) || !delimiter.type().equals(Type.TEXT)) {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "string_agg takes texts. An explicit cast may help.");

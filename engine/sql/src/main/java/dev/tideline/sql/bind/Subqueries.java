@@ -132,7 +132,7 @@ final class Subqueries {
             }
             // PostgreSQL too makes a join of this, and draws once for the tables in it.
             Result any = scope.binding().draws().once(() -> QueryBinder.bind(scope, withoutLimit(query)));
-            return new Search(protect(any.relation()), Expression.TRUE, false);
+            return new Search(protect(Ordering.firstOfRecursion(any.relation())), Expression.TRUE, false);
         }
         List<TypedExpression> left = Syntax.members(test.operand(0)).stream()
                 .map(new ExpressionBinder(scope, guard)::term)

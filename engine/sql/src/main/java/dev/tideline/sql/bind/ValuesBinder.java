@@ -1,5 +1,7 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.sql.typing.Literals;
+import java.util.stream.IntStream;
 import dev.tideline.columns.Column;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
@@ -46,7 +48,12 @@ final class ValuesBinder {
                     : Coercions.unify(terms, "VALUES");
             columns.add(column.stream().map(binding::fold).toList());
         }
-        return Result.of(binding, plan(sources, columns));
+        Result plain = Result.of(binding, plan(sources, columns));
+        if (rows.size() == 1 || !targets.isEmpty()) {
+            return plain;
+        }
+        columns.add(IntStream.range(0, rows.size()).<Expression>mapToObj(Literals::bigint).toList());
+        return binding.naturalOrders().of(values, plain, () -> Result.of(binding, plan(sources, columns)), false);
     }
 
     /** Rows of constants are listed together. Any other row is a branch of a union. */

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import java.util.Set;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.AggregateCall;
@@ -22,13 +23,22 @@ import java.util.function.IntUnaryOperator;
 
 /** Collects the calls over one partitioning and order, then adds them to a relation as a single step. */
 final class WindowStep {
-    record Key(Expression value, boolean descending, boolean nullsFirst) {
+    /** @param sources the {@link NaturalOrders} that it stands for, if no ORDER BY gave it */
+    record Key(Expression value, boolean descending, boolean nullsFirst, Set<Integer> sources) {
+        Key(Expression value, boolean descending, boolean nullsFirst) {
+            this(value, descending, nullsFirst, Set.of());
+        }
+
+        boolean isNatural() {
+            return !sources.isEmpty();
+        }
+
         static Key ascending(Expression value) {
             return new Key(value, false, false);
         }
 
         Key of(Expression other) {
-            return new Key(other, descending, nullsFirst);
+            return new Key(other, descending, nullsFirst, sources);
         }
 
         SortKey at(int column) {
@@ -96,10 +106,12 @@ final class WindowStep {
 
     /** Adds a window that the query wrote. It takes peers in the order that they have, and passes that order on. */
     Relation keepingOrder(Relation source) {
-        ImpliedOrder after = source.order().resorted(partition, order);
+        // A sort in PostgreSQL need not leave ties as they came, so nobody can lean on a natural order among them.
+        ImpliedOrder after = hasKeys() ? source.order().asWritten().resorted(partition, order) : source.order();
         if (after.isEmpty() || calls.keySet().stream().noneMatch(WindowCall::tellsPeersApart)) {
             return over(source).withOrder(after);
         }
+        binding.naturalOrders().need(after.keys());
         // Ties that remain are settled here once, so that a LIMIT above takes the rows that were numbered first.
         Expression number = position(WindowCall.Position.Kind.ROW_NUMBER);
         int own = partition.size() + order.size();
