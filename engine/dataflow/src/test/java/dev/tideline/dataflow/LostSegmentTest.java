@@ -1,5 +1,6 @@
 package dev.tideline.dataflow;
 
+import dev.tideline.dataflow.gateway.Tactic;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -104,6 +105,28 @@ class LostSegmentTest {
 
         assertUnreachable(trial, client, 15 * SECOND);
         assertThat(client.rows()).contains(List.of(1L));
+    }
+
+    /** The other partitions would give new rows for ever. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLongRecursionDoesNotPutTheErrorOffForLong(boolean inRounds) {
+        Memory memory = inRounds ? new Memory(1 << 20, 1 << 20, 1 << 20, 1) : Memory.USUAL;
+        Trial trial = new Trial()
+                .table("t", 100, 2)
+                .on(
+                        new Sizes(20, 1000, 1000, 0, 0, 0, 1 << 20, 1 << 20, memory),
+                        7,
+                        segment -> segment.partition() == 0 ? List.of(1, 2, 3) : List.of(4, 5, 6));
+        IntStream.of(4, 5, 6).forEach(node -> trial.cluster.node(node).crash());
+
+        Client client = trial.start("""
+                WITH RECURSIVE r(n, hops) AS (
+                  SELECT CAST(x AS BIGINT), 0 FROM generate_series(0, 9) g(x) UNION SELECT x, hops + 1 FROM r JOIN t ON x = n)
+                SELECT * FROM r""", HEDGING);
+
+        assertUnreachable(trial, client, 10 * SECOND);
+        assertThat(client.tactics()).contains(inRounds ? Tactic.ROUNDS : Tactic.LOOKUP);
     }
 
     @Test

@@ -156,6 +156,34 @@ class RecursionByTimingTest {
         }
     }
 
+    /** Other rows leave while the legs are late, and no second run could leave those out. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"(SELECT -x FROM t LIMIT 2); 2; 100000", "SELECT -x FROM t; 5000; 20000", "SELECT -x FROM t; 5000; 1"})
+    void norCanItOverflowInAQueryThatHasSentRowsForGood(String others, int rows, long gatewayBytes) {
+        long dear = 1L << 62;
+        Dataset data = new Dataset();
+        Table legs = table(2, "legs", Type.BIGINT, "src", "dst", "length");
+        data.addSegment(legs, 1, List.of(List.of(0L, 1L, dear), List.of(1L, 3L, dear)));
+        Table detours = table(3, "detours", Type.BIGINT, "src", "dst", "length");
+        data.addSegment(detours, 1, List.of(List.of(0L, 2L, 0L), List.of(2L, 1L, 0L)));
+        Sizes sizes = new Sizes(20, 1000, 1000, 8192, 20_000, 1000, 20, 1 << 20, new Memory(1 << 20, 1 << 20, 1 << 20, gatewayBytes));
+        Trial trial = new Trial(data, 1)
+                .table("t", 5000, 1)
+                .on(sizes, 4, segment -> List.of(segment.partition() == 0 ? 1 : 2));
+        trial.cluster.node(2).pause(SECOND);
+
+        Client client = trial.run("""
+                WITH RECURSIVE best (place, cost) USING KEY (place, min(cost)) AS (
+                  SELECT 0, 0 UNION SELECT dst, cost + length
+                  FROM best JOIN (SELECT * FROM legs UNION ALL SELECT * FROM detours) l ON src = place)
+                SELECT max(cost) FROM best UNION ALL\s""" + others);
+
+        assertThat(client.error()).isNull();
+        assertThat(client.rows()).hasSize(rows + 1).contains(List.of(dear));
+    }
+
     /** Each once met a limit of 20 million, which told neither from a recursion that never ends. */
     @ParameterizedTest
     @CsvSource(

@@ -94,12 +94,12 @@ class SpreadRecursionTest {
         assertThat(client.rows()).hasSize(500).isSubsetOf(GRAPH.answer(FORWARD).keySet());
     }
 
-    /** While the edges are late, the counting must not run on and pile up rows. */
+    /** While the edges are late, the counting must not run on and pile up rows. DISTINCT leaves no order, and so no horizon. */
     @ParameterizedTest
     @ValueSource(strings = {"NOT EXISTS (SELECT 1 FROM edges WHERE src = n)", "n > (SELECT max(src) FROM edges)"})
     void aLimitEndsCountingAboveAJoinWhoseOtherSideIsLate(String condition) {
         String sql =
-                "WITH RECURSIVE r(n) AS (SELECT CAST(1 AS BIGINT) UNION ALL SELECT n + 1 FROM r) SELECT n FROM r WHERE %s LIMIT 3"
+                "WITH RECURSIVE r(n) AS (SELECT CAST(1 AS BIGINT) UNION ALL SELECT n + 1 FROM r) SELECT n FROM (SELECT DISTINCT n FROM r) q WHERE %s LIMIT 3"
                         .formatted(condition);
         Snapshot snapshot = GRAPH.dataset.place(_ -> List.of(1, 2, 3));
         SimulatedCluster cluster =

@@ -78,6 +78,9 @@ public final class Replanning {
     /** Starts over on a {@link Fallback} that resumes. While there is one, sent rows are remembered. */
     private Optional<Runnable> resumeOnFallback = Optional.empty();
 
+    /** Starts over with {@link DeferStepErrors}, if that would change anything. */
+    private Runnable deferErrors = () -> {};
+
     public Replanning(Query query, Past past, Consumer<Past> runAgain) {
         this.query = query;
         this.past = past;
@@ -200,6 +203,9 @@ public final class Replanning {
                     if (!point.isRepeatable() && !past.hasSentRows() && batch.size() > 0) {
                         giveUpRiskyHopes();
                     }
+                    if (!point.isRepeatable()) {
+                        deferErrorsWhileItCan();
+                    }
                     if (!point.isOrdered()) {
                         keepOrForgetSentRows(remembered, batch);
                     }
@@ -231,16 +237,31 @@ public final class Replanning {
      * with {@link DeferStepErrors}. It does so at once if it may by then have sent too many rows to leave out.
      */
     public void deferErrorsIfNeeded(Plan steps, PhysicalPlan plan, Function<Plan, Consumer<Past>> prepare) {
-        Runnable defer = () -> DeferStepErrors.in(steps)
+        deferErrors = () -> DeferStepErrors.in(steps)
                 .filter(_ -> canStartOver())
                 .map(prepare)
                 .ifPresent(run -> query.startOver(() -> run.accept(past)));
-        query.ifValueFails(defer);
-        if (plan.root().subtree().stream()
-                .anyMatch(node -> node.operation() instanceof Operation.Rounds(var recursion, var _, boolean early)
-                        && early
-                        && recursion.best().isPresent())) {
-            defer.run();
+        query.ifValueFails(deferErrors);
+        if (sendsDuringKeyedRounds(plan.root(), false)) {
+            deferErrors.run();
+        }
+    }
+
+    private static boolean sendsDuringKeyedRounds(PhysicalNode node, boolean besideOtherRows) {
+        boolean beside = besideOtherRows || node.operation() instanceof Operation.Union;
+        return node.operation() instanceof Operation.Rounds(var recursion, var _, boolean early)
+                        && (early || beside)
+                        && recursion.best().isPresent()
+                || node.inputs().stream().anyMatch(input -> sendsDuringKeyedRounds(input, beside));
+    }
+
+    /** The next rows could not be left out of another run, so an error that USING KEY meets after them would stand. */
+    private void deferErrorsWhileItCan() {
+        if (canStartOver()
+                && growing.values().stream()
+                        .anyMatch(node -> node.operation() instanceof Operation.Recursion(var recursion)
+                                && recursion.best().isPresent())) {
+            deferErrors.run();
         }
     }
 
@@ -307,6 +328,7 @@ public final class Replanning {
         }
         boolean mayStartOver = !growing.isEmpty() || resumeOnFallback.isPresent() || keptForWorkers.isUnfinished();
         if (!mayStartOver || !point.isRepeatable() || isTooMuch(bytes)) {
+            deferErrorsWhileItCan();
             past.sent().forget();
             remembered.close();
         } else {

@@ -78,6 +78,7 @@ public final class Lookup implements Sink {
     private final long edgesPerNode;
     private final BitSet busy = new BitSet();
     private SqlException unreachable;
+    private long failsBy;
     private int unheardSites;
     private long newsAt;
     private long waves;
@@ -154,7 +155,8 @@ public final class Lookup implements Sink {
 
     /** Whether the recursion would be quicker in rounds, even though it had to start over. */
     public boolean isBottleneck() {
-        return overloadsGateway() || scansTooMuch();
+        // A fresh run would wait out the deadline again.
+        return unreachable == null && (overloadsGateway() || scansTooMuch());
     }
 
     /**
@@ -284,12 +286,15 @@ public final class Lookup implements Sink {
         onNews.run();
     }
 
-    /** The query is bound to fail now, but first finds all that the reachable partitions prove. */
+    /** The query is bound to fail now, but first has a while to find what the reachable partitions prove. */
     private void failed(SqlException error) {
         if (error.state() != SqlState.UNREACHABLE) {
             throw error;
         }
-        unreachable = unreachable == null ? error : unreachable;
+        if (unreachable == null) {
+            unreachable = error;
+            failsBy = query.nanos() + Query.LONGEST_POSTPONEMENT;
+        }
     }
 
     /** The error waits for the whole query to fall quiet, since another lookup may still be finding rows. */
@@ -298,7 +303,7 @@ public final class Lookup implements Sink {
         long now = query.host().nanos();
         newsAt = query.isCongested() ? now : newsAt;
         long lastWait = Math.min(query.options().partitionDeadline().toNanos() / 2, LONGEST_LAST_WAIT);
-        if (unreachable != null && Math.min(now - newsAt, queryQuietNanos) > lastWait) {
+        if (unreachable != null && (Math.min(now - newsAt, queryQuietNanos) > lastWait || now >= failsBy)) {
             throw unreachable;
         }
         if (now - newsAt > STANDSTILL) {

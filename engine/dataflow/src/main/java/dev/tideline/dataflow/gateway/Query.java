@@ -46,6 +46,9 @@ public final class Query {
     /** Long enough for every stage to lose patience with a late input. */
     private static final long LAST_WAIT = Durations.SECOND;
 
+    /** Once a partition has missed its deadline, a recursion may go on proving rows from the others for only so long. */
+    static final long LONGEST_POSTPONEMENT = 5 * Durations.SECOND;
+
     private final QueryId id;
     private final JobRegistry jobRegistry;
     private final QueryOptions options;
@@ -493,12 +496,16 @@ public final class Query {
 
     /** Fails once the pieces already accepted have given their rows. */
     void fail(SqlException error) {
+        fail(error, nanos() + LONGEST_POSTPONEMENT);
+    }
+
+    private void fail(SqlException error, long latest) {
         if (postponesUnreachable && error.state() == SqlState.UNREACHABLE) {
             if (isCongested()) {
                 progressed();
             }
-            if (quietNanos() < LAST_WAIT) {
-                host().controlAfter(Patience.WATCH_INTERVAL, () -> decide(() -> fail(error)));
+            if (quietNanos() < LAST_WAIT && nanos() < latest) {
+                host().controlAfter(Patience.WATCH_INTERVAL, () -> decide(() -> fail(error, latest)));
                 return;
             }
         }

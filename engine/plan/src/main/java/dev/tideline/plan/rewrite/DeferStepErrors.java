@@ -25,40 +25,40 @@ import java.util.Optional;
  * are no better than those found. It costs a second copy of the recursion, and so is kept for a query that has met an error.
  */
 public final class DeferStepErrors {
-    /** Each level of USING KEY multiplies the copies of those beneath it. */
-    private static final int MOST_LEVELS = 2;
-
     private DeferStepErrors() {}
 
     /** Takes a plan that has been rewritten already, since no column of the last step may be pruned. Empty if nothing changes. */
     public static Optional<Plan> in(Plan plan) {
-        Plan deferring = Plans.transformUp(
-                plan,
-                step -> step instanceof Plan.Recursion recursion && suits(recursion) ? deferring(recursion) : step);
-        return Optional.of(deferring).filter(it -> !it.equals(plan)).map(Plans::unshared);
+        return Optional.of(deferring(plan)).filter(it -> !it.equals(plan)).map(Plans::unshared);
     }
 
     /** Whether its step computes anything. Its inputs are read several times, and so must give the same rows each time. */
     private static boolean suits(Plan.Recursion recursion) {
         return recursion.best().isPresent()
                 && Plans.isRepeatable(recursion)
-                && levels(recursion) <= MOST_LEVELS
                 && !skipping(recursion.step(), recursion).equals(recursion.step());
     }
 
-    /** How deeply USING KEY is nested. */
-    private static int levels(Plan step) {
-        int own = step instanceof Plan.Recursion recursion && recursion.best().isPresent() ? 1 : 0;
-        return own
-                + step.inputs().stream().mapToInt(DeferStepErrors::levels).max().orElse(0);
+    /** One check of a nested recursion is enough, so its other copies have none, or each level would triple the plan. */
+    private static Plan deferring(Plan step) {
+        Plan checkedBeneath = Plans.mapInputs(step, DeferStepErrors::deferring);
+        if (!(step instanceof Plan.Recursion strict && suits(strict))) {
+            return checkedBeneath;
+        }
+        Plan.Recursion unchecked = (Plan.Recursion) Plans.mapInputs(strict, DeferStepErrors::lenientThroughout);
+        Plan best = bestRows(lenient(unchecked), strict);
+        Plan once = Plans.transformUp(unchecked.step(), part -> isFound(part, strict) ? best : part);
+        return new Plan.Union(List.of(lenient((Plan.Recursion) checkedBeneath), once), strict.columns());
     }
 
-    private static Plan deferring(Plan.Recursion strict) {
-        Plan lenient = new Plan.Recursion(
+    private static Plan lenientThroughout(Plan step) {
+        Plan beneath = Plans.mapInputs(step, DeferStepErrors::lenientThroughout);
+        return step instanceof Plan.Recursion strict && suits(strict) ? lenient((Plan.Recursion) beneath) : beneath;
+    }
+
+    private static Plan lenient(Plan.Recursion strict) {
+        return new Plan.Recursion(
                 strict.id(), strict.seed(), skipping(strict.step(), strict), true, strict.columns(), strict.best());
-        Plan best = bestRows(lenient, strict);
-        Plan once = Plans.transformUp(strict.step(), step -> isFound(step, strict) ? best : step);
-        return new Plan.Union(List.of(lenient, once), strict.columns());
     }
 
     private static Plan skipping(Plan step, Plan.Recursion recursion) {

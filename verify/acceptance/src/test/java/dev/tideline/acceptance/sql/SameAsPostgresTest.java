@@ -417,9 +417,13 @@ class SameAsPostgresTest {
     }
 
     @Test
-    @KnownIssue(name = "using-key-overflows-by-timing", failsWith = "22003")
     void norAboveTwo() {
         assertThat(distancesAbove("middle")).isEqualTo("3 2000000000");
+    }
+
+    @Test
+    void norAboveALimitOverCounting() {
+        assertThat(distancesAbove("counted")).isEqualTo("3 2000000000");
     }
 
     /** Place 1 starts at a cost that cannot be added to, and is then reached for nothing. */
@@ -429,6 +433,8 @@ class SameAsPostgresTest {
                   VALUES (0, 0), (1, 2000000000) UNION SELECT place, cost FROM inmost),
                 middle (place, cost) USING KEY (place, min(cost)) AS (
                   SELECT * FROM inmost UNION SELECT place, cost FROM middle),
+                counting (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM counting),
+                counted AS (SELECT n, n * 2000000000 FROM counting LIMIT 2),
                 best (place, cost) USING KEY (place, min(cost)) AS (
                   SELECT * FROM %s UNION SELECT dst, cost + length
                   FROM best JOIN (VALUES (0, 1, 0), (1, 2, 2000000000)) legs (src, dst, length) ON src = place)
