@@ -236,6 +236,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### SQL that was misread
 - [A subquery made LIMIT ignore a sorted view's order](a-subquery-makes-limit-ignore-the-order.md)
 - [A sorted subquery lost its order when it was read twice](sorted-subquery-loses-its-order.md)
+- [A sorted subquery lost its order in UNION ALL](order-is-lost-in-union-all.md)
+- [A LIMIT over a recursion took other rows than the first, or did not end it](limit-over-a-recursion-takes-any-rows.md): so did one over a series or `VALUES`.
 - [string_agg ignored a sorted subquery](string-agg-ignores-a-sorted-subquery.md)
 - [An analyst's aggregate could replace a window function](own-aggregate-replaces-window-function.md)
 - [A parameter changed its type between uses](parameter-changes-type-between-uses.md)
@@ -274,6 +276,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A LIMIT did not end a recursion](limit-does-not-end-a-recursion.md)
 - [A lost segment never failed a query whose replicas were slow to refuse it](lost-segment-hangs-slow-scan.md)
 - [A recursion over several lost segments never failed](lost-segment-hangs-recursion.md)
+- [A long recursion got its 58000 long after the deadline](long-recursion-misses-its-deadline.md)
 - [Broadcast joins on several gateways deadlocked on memory](broadcast-joins-deadlock-on-memory.md)
 - [Workers that were cut off from their peers stalled a shuffle](cut-links-hang-shuffle.md)
 - [A node that missed its job was never polled](a-node-that-missed-its-job-is-never-polled.md)
@@ -306,6 +309,9 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Tables that earlier builds made from a query still round](what-earlier-builds-defined.md)
 - [A LIMIT over a recursion may take other rows than the first, or not end it](limit-over-a-recursion-takes-any-rows.md)
 - [A sorted subquery loses its order in UNION ALL](order-is-lost-in-union-all.md)
+- [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come.
+- [Tables and views that earlier builds defined keep their faults](what-earlier-builds-defined.md)
+- [A portal sees writes that were made after its Bind](portal-sees-writes-after-its-bind.md)
 - [Large queries through one gateway can still fail each other](queries-side-by-side-get-53200.md)
 - [A query fails if its gateway's own disk does](gateway-needs-its-own-disk.md)
 - [A step that spills stops streaming](a-step-that-spills-stops-streaming.md): though EXPLAIN says that it streams.

@@ -18,7 +18,7 @@ How far an order reaches follows what PostgreSQL keeps, since each sort is a wai
 | an inner or a full join, where PostgreSQL's plan decides | LIMIT, DISTINCT ON, windows and `string_agg` |
 | the right of a LEFT JOIN, or a LATERAL item | DISTINCT ON, windows and `string_agg` |
 | a window with keys of its own | as before, after those keys |
-| [a UNION ALL of sorted queries and single rows](order-is-lost-in-union-all.md) | all, and the output |
+| [a UNION ALL with a sorted branch](order-is-lost-in-union-all.md) | all, and the output |
 | a grouping, DISTINCT or any other set operation | nobody |
 
 **Tests.** `sql/orders.sql` and `theRowsOfASortedSubqueryReachTheClientInItsOrder` in `SameAsPostgresTest`; `Idioms` in the query fuzzer.

@@ -1,6 +1,6 @@
 # A LIMIT did not end a recursion
 
-2027-01-05
+2027-01-05. [A later fix](limit-over-a-recursion-takes-any-rows.md) replaces this wherever the rows have an order, and removes its costs.
 
 **How it showed.** "The first number that is not taken", as a recursion with no end, `NOT EXISTS` and `LIMIT 1`, sent its row and ran on until a timeout or 53200.
 So did a LIMIT over a recursion whose rows were needed twice.

@@ -1,19 +1,33 @@
-# A LIMIT over a recursion may take other rows than the first, or not end it (open)
+# A LIMIT over a recursion took other rows than the first, or did not end it
 
-2027-01-05. What [A LIMIT did not end a recursion](limit-does-not-end-a-recursion.md) leaves.
+2027-01-05. Mends what [A LIMIT did not end a recursion](limit-does-not-end-a-recursion.md) left.
 
-**How it shows.** With a join or a subquery in `WHERE` between them, `LIMIT 3` over the numbers from 1 gave 57, 53 and 50, where PostgreSQL gives 1, 2 and 3. So "the first number that is
-not taken" may be a later one. Bounding the recursion and using `min` or `ORDER BY` avoids it. And a recursion that has no end of its own, and branches or joins, runs until a timeout
-or 53200 if the `LIMIT` above it is in a `WITH` query that is read twice.
+**How it showed.** With a join, a subquery or a window between them, `LIMIT 3` over the numbers from 1 gave 57, 53 and 50, where PostgreSQL gives 1, 2 and 3. So "the first number that is
+not taken" could be a later one. An endless recursion ran until a timeout beneath `EXISTS`, or if it branched and its `LIMIT` was read twice. The twins were `generate_series` and `VALUES`,
+and `string_agg` and `OVER ()` in place of the `LIMIT`: `string_agg` over the numbers to 12 gave `1,10,11,12,2`.
 
-**Cause.** A join gives each row once it is certain, matches first. A `LIMIT` that is read twice must choose the same rows both times, so it sorts them all.
+**Cause.** PostgreSQL passes rows along in the order in which they are made. Here a join gives each row once it is certain, matches first.
 
-**What is fixed.** A subquery in the select list keeps each row once, so the `LIMIT` beside it now goes first. The rows that it takes are numbered, and sorted by that number after the
-subquery's join (`Ordering.firstDerived`). Such a query now waits for all its rows. The tests are `sql/sequences.sql` and `OpenDifferencesTest.aLimitAboveAJoinTakesTheFirstRowsOfARecursion`.
+**Fix.** These sources have a *natural order*, which travels like [that of a sorted subquery](a-subquery-makes-limit-ignore-the-order.md). A recursion's is the depth of each row, and then
+the order of its seed; under `UNION` the least depth counts. The columns are added only if a step depends on them, which a first binding of the statement finds out (`NaturalOrders`).
 
-**Why the rest is open.** That cure does not carry over. A written join or a subquery in `WHERE` may drop or repeat rows, so nobody knows beforehand how many to take. Numbering all rows and sorting
-afterwards would wait for the recursion's end, which the `LIMIT` may be there to bring about. The `LIMIT` would have to wait only until no earlier row can come, and joins do not report that. That was not built.
-The rows may also be others if the `LIMIT` is in a query further out than the subquery, or if the recursion branches or joins and the subquery is correlated by more than equalities, which reads the `LIMIT` twice.
-An independent review found the same beside a subquery if the recursion is a bounded `UNION`, or the query has a window, and that `EXISTS` over such a `LIMIT` may not end an endless recursion.
+A sort by depth would wait for the recursion's end. So `Horizons` runs trials with the recursion cut off at ever greater depths, until the `LIMIT` is full or the recursion has ended,
+and the query then runs with the least depth that is enough. If a trial meets an error in a value, the search goes back by halves, so an overflow beyond the last row taken fails nothing.
 
-**Tests.** `OpenDifferencesTest.aLimitAboveAWrittenJoinTakesTheFirstRowsOfARecursion` and `OpenLimitsTest.aLimitThatIsReadTwiceEndsARecursionThatBranches`, both expected to fail.
+| option | why not |
+|---|---|
+| Take the rows before the join, and number them | It was the first fix, for the select list. A `WHERE` or a written join drops and repeats rows, so nobody knows how many to take. |
+| Have joins report that no earlier row can come | Every join, on the gateway and on workers, would need it, and a correlated subquery reads the recursion twice. |
+| Start over with a greater depth when the `LIMIT` is short | Other branches of the query may have sent rows by then. |
+
+**Tests.** `FirstRowsTest`, `sql/sequences.sql`, and `Idioms` in the query fuzzer.
+
+**Cost.** Such a query waits for its sort, and reads its other tables once more for each trial: one if every level gives a row, and about nine to search a million levels. A `LIMIT` over a series
+of more than 4,096 numbers sorts it. A statement with any such source is bound twice. `Plan.Recursion` has another shape on the wire.
+
+**Where PostgreSQL's order is not followed.** No order is promised in these cases, and its own plans differ on most.
+- Rows of one depth, if the step joins; and a list in an inner join.
+- A `LIMIT` directly above a recursion that joins a table, which streams rows as they are derived, and one above a series of over 100 million numbers.
+- Two endless recursions that are joined, where a sort would wait for ever.
+
+Counting for ever in a correlated `EXISTS` or `LIMIT` never ended, and is now refused with `0A000`.

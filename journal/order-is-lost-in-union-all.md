@@ -1,17 +1,17 @@
-# A sorted subquery loses its order in UNION ALL (open)
+# A sorted subquery lost its order in UNION ALL
 
 2027-01-05
 
 **How it showed.** `(SELECT score FROM t ORDER BY score DESC) UNION ALL SELECT 0 LIMIT 3` could give 0 first, and `string_agg` over such a union sorted by its text.
 PostgreSQL's plans without parallel workers give each branch in turn, in its own order. It does not promise that, but reports with a heading and a total line lean on it.
-An `ORDER BY` on the whole union avoids it.
 
 **Cause.** The branches run at once, and [an implied order](a-subquery-makes-limit-ignore-the-order.md) ended at a set operation.
 
-**What is fixed.** If one side is sorted, and the other is sorted or is a single row, `OrderedUnion` carries the branch's number and keys as hidden columns. They are the union's implied order.
-Such a union now waits for a sort by them. The tests are `sql/sequences.sql` and `OpenDifferencesTest.aSortedSubqueryKeepsItsOrderThroughUnionAll`.
+**Fix.** If any branch in a chain of `UNION ALL` has an order, `OrderedUnion` carries each branch's number and keys as hidden columns. They are the union's implied order.
+Branches share the columns for keys of one kind, so a chain may be of any length. A branch that is an endless recursion [gets a horizon](limit-over-a-recursion-takes-any-rows.md).
 
-**Why the rest is open.** The order is still lost beside an unsorted side that may have several rows, which includes two headings in a row, and in a chain with more than about 30 sorted branches.
-The same cure would sort that side too. It may be a whole table, or a recursion that only the `LIMIT` ends, and such queries stream today. So it was left out. Running the branches one after another would be the cure, and was not built.
+A first fix did this only where the other side was sorted too, or a single row, so that whole tables would go on streaming. That left two headings in a row unordered.
 
-**Test.** `OpenDifferencesTest.aSortedSubqueryKeepsItsOrderBesideManyUnsortedRows`, which is expected to fail.
+**Tests.** `sql/sequences.sql`, `FirstRowsTest.aSortedSubqueryKeepsItsOrderBesideManyUnsortedRows`, and `Idioms` in the query fuzzer.
+
+**Cost.** Such a union waits for a sort of all its branches, the unsorted ones too. A union with no order in any branch streams as before.

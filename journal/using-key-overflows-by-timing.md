@@ -24,9 +24,12 @@ since it might send too many to start over, and so runs it twice. Plans have one
 **Inputs that choose their rows.** At first the error stood if the seed or the step held a `LIMIT` with no order, a window with ties or another `USING KEY`, since two copies might
 differ. After an independent review, the binder settles the first two by sorting on all columns, as it does for a `WITH` query that is used twice. One `USING KEY` beneath is
 copied like any input, since its best values are the same each time. `RecursionByTimingTest.norCanAWorseValueOverflowAmongLegsThatAreChosen` shows all three.
-It costs this: such a `LIMIT` reads all its input, and so no longer ends a recursion beneath it that branches or joins; and with the second plan, the inner `USING KEY` runs up to six times.
+It costs this: such a `LIMIT` reads all its input, unless that is a recursion; and with the second plan, the inner `USING KEY` runs several times.
 
-**What remains.** The outcome is the right answer or the error, by timing, in these cases:
-- `USING KEY` three deep, since each level multiplies the copies. `SameAsPostgresTest.norAboveTwo` shows it, and is expected to fail.
-- An input that is a `LIMIT` over plain counting, which is left unsorted so that it ends.
-- A query that cannot start over.
+**Three cases that were left at first.**
+- *Nested three deep.* Each level tripled the copies beneath it, so the second plan was not made. One check of an inner recursion is enough, so its other copies now only skip
+  the rows that fail, and the plan grows with the square of the depth. `SameAsPostgresTest.norAboveTwo`.
+- *A `LIMIT` over plain counting* was left unsorted so that it would end, and so did not count as repeatable. It now [sorts by depth](limit-over-a-recursion-takes-any-rows.md).
+  `SameAsPostgresTest.norAboveALimitOverCounting`.
+- *A query that could not start over*, since it had sent too many rows, or rows from beneath a `LIMIT` with no order. It now takes the second plan just before it sends the rows that
+  would rule that out, if the recursion is still running. Its distances then wait for the fixpoint. `RecursionByTimingTest.norCanItOverflowInAQueryThatHasSentRowsForGood`.

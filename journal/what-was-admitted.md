@@ -26,7 +26,7 @@ An independent review listed every fault, exception and doubt that these pages a
 ## Answers
 | what was admitted | verdict |
 |---|---|
-| `USING KEY` gave its value or an overflow, by timing. | [Fixed](using-key-overflows-by-timing.md), but **open** for the cases that the entry lists. |
+| `USING KEY` gave its value or an overflow, by timing. | [Fixed](using-key-overflows-by-timing.md). |
 | So did a product whose factors cancel. | [Fixed](product-fails-by-timing.md). |
 | A failing row that the answer does not need may or may not be reached. | No broken promise. PostgreSQL leaves that to the plan too, and whatever is called final is right. |
 | A subquery fails on rows that nobody asks for. | [Fixed](subquery-fails-on-rows-nobody-asks-for.md), but **open** in a recursive term: `UnaskedRowsTest`. |
@@ -46,7 +46,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | A huge product that has moved to the workers writes until the disk is full, though its client wants few rows. | [Fixed](a-huge-product-fills-the-disks.md) for small tables, but **open** with a large one: `UnforeseenSizesTest`. |
 | An endless recursion goes on until the disks are nearly full. | No broken promise. It can be cancelled, as in PostgreSQL, and [leaves room for saved data](finite-recursion-gets-53200.md). |
 | A look at a frontier has no budget of time, and a new timer could starve scans. | No broken promise. The first costs time and can be cancelled, and the second is a warning about code that is not yet written. |
-| A long recursion in waves gets its 58000 well after the deadline. | **Open**, not tested. [The hang](lost-segment-hangs-recursion.md) is fixed, but the error still waits for as long as the other partitions give new rows. |
+| A long recursion in waves got its 58000 well after the deadline. | [Fixed](long-recursion-misses-its-deadline.md). |
 | The rows of a burst that ran ahead are not sent before that error. | No broken promise. Rows before an error must be true, and need not be all. |
 | A slow holder of a large result, or a slow gateway, slows the query. One simulated seed is ten times slower than it was. A prompt node may be shunned. | No broken promise. These cost only time. |
 | A node whose disk hangs never came up. | [Fixed](node-with-a-hung-disk-never-starts.md) for reads of files. If even listing a folder hangs, it counts as a node that is down. |
@@ -88,6 +88,6 @@ none of the opposite. Roles had only been read, and attacking them found [two](d
 | Half a microsecond in a time's text was rounded otherwise. | Not seen again: 2,001 such timestamps agreed with PostgreSQL. The review did not keep its example. |
 
 ## What the fixes left
-- [A sorted subquery loses its order in `UNION ALL`](order-is-lost-in-union-all.md).
-- [A `LIMIT` over a recursion may take other rows than the first, or not end it](limit-over-a-recursion-takes-any-rows.md).
+- A sorted subquery lost its order in `UNION ALL`: [since fixed](order-is-lost-in-union-all.md).
+- A `LIMIT` over a recursion took other rows than the first, or did not end it: [since fixed](limit-over-a-recursion-takes-any-rows.md).
 - [Tables that earlier builds made from a query still round](what-earlier-builds-defined.md).

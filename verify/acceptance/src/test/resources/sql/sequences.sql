@@ -35,7 +35,15 @@ WITH RECURSIVE r (n) AS (SELECT 40 UNION SELECT id FROM a JOIN r ON id = n - 3 W
 WITH RECURSIVE r (n) AS (SELECT 40 UNION ALL SELECT id FROM r JOIN a ON id = n - 1 AND k + n > 0) SELECT string_agg(n::text, ',') FROM r
 WITH RECURSIVE r (n, level) AS (SELECT 9, 0 UNION ALL SELECT (n + d) % 5, level + 1 FROM r, (VALUES (1), (2)) v (d)), few AS (SELECT level FROM r LIMIT 7) SELECT count(*), sum(x.level), max(y.level) FROM few x, few y
 WITH RECURSIVE r (n, level) AS (SELECT 9, 0 UNION ALL SELECT (n + d) % 5, level + 1 FROM r, (VALUES (1), (2)) v (d)) SELECT level FROM r WHERE level NOT IN (SELECT id FROM c) LIMIT 4
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n, lead(n, 2) OVER () FROM r WHERE n NOT IN (SELECT id + 3 FROM a) LIMIT 3
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n, random() < 2 FROM r LIMIT 5
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n FROM (SELECT n FROM r LIMIT 2000000000) q WHERE n NOT IN (SELECT id FROM a) LIMIT 2
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n FROM (SELECT n FROM r LIMIT 40 OFFSET 1) q WHERE n NOT IN (SELECT id FROM a) LIMIT 2
+WITH RECURSIVE r (n) AS (SELECT 1 WHERE FALSE UNION ALL SELECT n + 1 FROM r) SELECT n, row_number() OVER () FROM r
+WITH RECURSIVE r (n) AS (VALUES (3), (1), (2) UNION ALL SELECT n + 10 FROM r WHERE n < 30) SELECT string_agg(n::text, ',') FROM r
+WITH RECURSIVE r (n) AS ((SELECT id FROM c ORDER BY k, id DESC) UNION ALL SELECT n + 10 + (SELECT count(*)::int FROM c WHERE id = n) FROM r) SELECT n FROM r WHERE n NOT IN (SELECT id * 2 FROM c) LIMIT 9
 -- A series and VALUES have an order too.
+SELECT * FROM generate_series(1, 1000000) LIMIT 3
 SELECT n FROM generate_series(60, 1, -1) g (n) WHERE n NOT IN (SELECT id + 25 FROM b) LIMIT 12
 SELECT n FROM generate_series(1, 300000) g (n) WHERE n NOT IN (SELECT id FROM a) LIMIT 3
 SELECT string_agg(n::text, ',') FROM generate_series(1, 12) g (n)

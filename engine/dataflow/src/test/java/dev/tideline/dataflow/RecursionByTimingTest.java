@@ -160,7 +160,11 @@ class RecursionByTimingTest {
     @ParameterizedTest
     @CsvSource(
             delimiter = ';',
-            value = {"(SELECT -x FROM t LIMIT 2); 2; 100000", "SELECT -x FROM t; 5000; 20000", "SELECT -x FROM t; 5000; 1"})
+            value = {
+                "(SELECT -x FROM t LIMIT 2); 2; 100000",
+                "SELECT -x FROM t; 5000; 20000",
+                "SELECT -x FROM t; 5000; 1"
+            })
     void norCanItOverflowInAQueryThatHasSentRowsForGood(String others, int rows, long gatewayBytes) {
         long dear = 1L << 62;
         Dataset data = new Dataset();
@@ -168,7 +172,8 @@ class RecursionByTimingTest {
         data.addSegment(legs, 1, List.of(List.of(0L, 1L, dear), List.of(1L, 3L, dear)));
         Table detours = table(3, "detours", Type.BIGINT, "src", "dst", "length");
         data.addSegment(detours, 1, List.of(List.of(0L, 2L, 0L), List.of(2L, 1L, 0L)));
-        Sizes sizes = new Sizes(20, 1000, 1000, 8192, 20_000, 1000, 20, 1 << 20, new Memory(1 << 20, 1 << 20, 1 << 20, gatewayBytes));
+        Sizes sizes = new Sizes(
+                20, 1000, 1000, 8192, 20_000, 1000, 20, 1 << 20, new Memory(1 << 20, 1 << 20, 1 << 20, gatewayBytes));
         Trial trial = new Trial(data, 1)
                 .table("t", 5000, 1)
                 .on(sizes, 4, segment -> List.of(segment.partition() == 0 ? 1 : 2));

@@ -267,7 +267,13 @@ public sealed interface Plan {
      * @param countsDepth its last column says in how many steps each row was derived, and a sort by that may be all that ends it
      */
     record Recursion(
-            int id, Plan seed, Plan step, boolean distinct, List<Column> columns, Optional<Best> best, boolean countsDepth)
+            int id,
+            Plan seed,
+            Plan step,
+            boolean distinct,
+            List<Column> columns,
+            Optional<Best> best,
+            boolean countsDepth)
             implements Plan {
         /**
          * The column whose least, or greatest, value is wanted. All other columns are the key. Arithmetic does not keep
@@ -295,6 +301,26 @@ public sealed interface Plan {
                 source = project.input();
             }
             return source instanceof WorkTable && Plans.hasAtMostOneRow(seed);
+        }
+
+        /** Whether each row is derived from the one before it and from nothing else, as in counting. */
+        public boolean isChain() {
+            Plan source = step;
+            while (Plans.isRowByRow(source)) {
+                source = source.inputs().getFirst();
+            }
+            return source instanceof WorkTable && Plans.hasAtMostOneRow(seed);
+        }
+
+        /** The rows of one that counts depth. Under UNION a row may be derived at several, and the least counts. */
+        public Plan atLeastDepths() {
+            List<Integer> depth = List.of(columns.size() - 1);
+            return distinct
+                    ? new Aggregate(
+                            this,
+                            keys(),
+                            List.of(new AggregateCall(AggregateFunction.BuiltIn.MIN, depth, columns.getLast())))
+                    : this;
         }
 
         /** The columns that tell found rows apart: all but the one whose best value is wanted. */

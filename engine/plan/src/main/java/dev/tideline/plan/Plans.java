@@ -32,7 +32,13 @@ public final class Plans {
             case Plan.SetOperation tally -> new Plan.SetOperation(tally.kind(), inputs.get(0), inputs.get(1));
             case Plan.Recursion loop ->
                 new Plan.Recursion(
-                        loop.id(), inputs.get(0), inputs.get(1), loop.distinct(), loop.columns(), loop.best(), loop.countsDepth());
+                        loop.id(),
+                        inputs.get(0),
+                        inputs.get(1),
+                        loop.distinct(),
+                        loop.columns(),
+                        loop.best(),
+                        loop.countsDepth());
         };
     }
 

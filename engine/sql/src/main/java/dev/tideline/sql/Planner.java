@@ -1,6 +1,5 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.bind.NaturalOrders;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
@@ -15,6 +14,7 @@ import dev.tideline.plan.Plans;
 import dev.tideline.sql.bind.Binding;
 import dev.tideline.sql.bind.LocatedError;
 import dev.tideline.sql.bind.Lookups;
+import dev.tideline.sql.bind.NaturalOrders;
 import dev.tideline.sql.bind.QueryBinder;
 import dev.tideline.sql.typing.DeclaredScales;
 import dev.tideline.sql.typing.Library;
@@ -156,7 +156,8 @@ public final class Planner {
     }
 
     private Plan plan(Statement.Insert insert, Context context, Parameters parameters) {
-        Table table = binding(context, parameters, NaturalOrders.ignored()).lookups().table(insert.table());
+        Table table =
+                binding(context, parameters, NaturalOrders.ignored()).lookups().table(insert.table());
         boolean listed = !insert.columns().isEmpty();
         List<Integer> targets = listed
                 ? ColumnLists.positions(insert.columns(), table.columns(), table.name())
@@ -167,7 +168,8 @@ public final class Planner {
                     parameters,
                     context,
                     rehearsal -> QueryBinder.rowsFor(rehearsal, source.tree(), table, targets, listed));
-            return NaturalOrders.bind(natural -> QueryBinder.rowsFor(binding(context, parameters, natural), source.tree(), table, targets, listed));
+            return NaturalOrders.bind(natural ->
+                    QueryBinder.rowsFor(binding(context, parameters, natural), source.tree(), table, targets, listed));
         });
     }
 
@@ -190,7 +192,11 @@ public final class Planner {
     }
 
     private Binding binding(
-            Context context, IntFunction<TypedExpression> parameters, Binding.Purpose purpose, boolean marksScales, NaturalOrders natural) {
+            Context context,
+            IntFunction<TypedExpression> parameters,
+            Binding.Purpose purpose,
+            boolean marksScales,
+            NaturalOrders natural) {
         Lookups lookups = new Lookups(
                 context.tables(),
                 name -> context.views()

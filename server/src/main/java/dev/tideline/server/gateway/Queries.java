@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.plan.rewrite.Horizons;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
@@ -15,6 +14,7 @@ import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.explain.Explain;
 import dev.tideline.plan.rewrite.CarefulSubqueries;
+import dev.tideline.plan.rewrite.Horizons;
 import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.queue.QuerySize;

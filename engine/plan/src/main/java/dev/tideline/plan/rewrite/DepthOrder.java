@@ -1,7 +1,9 @@
 package dev.tideline.plan.rewrite;
 
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Frame;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -18,10 +20,16 @@ import java.util.function.UnaryOperator;
  *
  * @param rows the sort's input, without the branches of a UNION ALL that come after the recursion's
  * @param key which of the sort's keys is the depth. Those before it are constants, or the number of a branch.
+ * @param limits the LIMITs between. Once one of them is full, deeper rows add nothing.
+ * @param looksAhead a window needs rows after those that the sort takes. {@code rows} has only those that have them.
  */
-record DepthOrder(Plan.Recursion recursion, Plan rows, int key) {
+record DepthOrder(Plan.Recursion recursion, Plan rows, int key, List<Plan.Sort> limits, boolean looksAhead) {
     /** Stands for a key that is the same in all rows. */
     private static final int CONSTANT = -1;
+
+    private DepthOrder(Plan.Recursion recursion, Plan rows, int key) {
+        this(recursion, rows, key, List.of(), false);
+    }
 
     /** The first such recursion. */
     static Optional<DepthOrder> of(Plan.Sort sort) {
@@ -44,10 +52,15 @@ record DepthOrder(Plan.Recursion recursion, Plan rows, int key) {
             case Plan.Project project -> through(step, 0, sources(project, keys));
             case Plan.Filter _ -> through(step, 0, keys);
             case Plan.Sort sort when sort.limit() == Plan.Sort.ALL -> through(step, 0, keys);
-            case Plan.Limit offset when offset.count() == Plan.Sort.ALL -> through(step, 0, keys);
+            case Plan.Sort limit -> through(step, 0, keys).map(found -> found.beneath(limit));
+            case Plan.Limit _ when Plans.isSorted(step) -> through(step, 0, keys);
+            // A window without keys takes its rows in the order that they have.
             case Plan.Window window
-            when looksOnlyBack(window) -> through(step, 0, within(keys, 0, Plans.width(window.input())));
-            case Plan.Join join when join.kind() != JoinKind.FULL -> {
+            when window.partition().isEmpty() && window.order().isEmpty() && rowsAhead(window) < Long.MAX_VALUE ->
+                through(step, 0, within(keys, 0, Plans.width(window.input())))
+                        .map(found -> found.withRowsAhead(rowsAhead(window), keys.get(key)));
+            case Plan.Join join
+            when join.kind() != JoinKind.FULL -> {
                 int width = Plans.width(join.left());
                 yield keys.get(key) < width
                         ? through(step, 0, within(keys, 0, width))
@@ -61,10 +74,11 @@ record DepthOrder(Plan.Recursion recursion, Plan rows, int key) {
 
     private static Optional<DepthOrder> through(Plan step, int input, List<Integer> keys) {
         List<Plan> inputs = new ArrayList<>(step.inputs());
-        return trace(inputs.get(input), keys).map(found -> found.under(rows -> {
-            inputs.set(input, rows);
-            return Plans.withInputs(step, inputs);
-        }));
+        return trace(inputs.get(input), keys)
+                .map(found -> found.under(rows -> {
+                    inputs.set(input, rows);
+                    return Plans.withInputs(step, inputs);
+                }));
     }
 
     private static Optional<DepthOrder> firstBranch(Plan.Union union, List<Integer> keys) {
@@ -80,7 +94,30 @@ record DepthOrder(Plan.Recursion recursion, Plan rows, int key) {
     }
 
     private DepthOrder under(UnaryOperator<Plan> step) {
-        return new DepthOrder(recursion, step.apply(rows), key);
+        return new DepthOrder(recursion, step.apply(rows), key, limits, looksAhead);
+    }
+
+    private DepthOrder beneath(Plan.Sort limit) {
+        List<Plan.Sort> all = new ArrayList<>(limits);
+        all.add(limit);
+        return new DepthOrder(recursion, rows, key, all, looksAhead);
+    }
+
+    /** Keeps the rows of a window that have so many after them, as a column that is never NULL shows. */
+    private DepthOrder withRowsAhead(long count, int column) {
+        if (count == 0) {
+            return this;
+        }
+        Plan.Window window = (Plan.Window) rows;
+        Frame.Edge edge = new Frame.Edge.Rows(count);
+        List<WindowCall> calls = new ArrayList<>(window.calls());
+        calls.add(new WindowCall.Pick(
+                column, 0, new Frame(edge, edge), window.columns().get(column).orNull()));
+        Plan probing = new Plan.Window(window.input(), List.of(), List.of(), window.tieBreakers(), calls);
+        Expression isThere = Expressions.test(
+                Function.IS_NOT_NULL, Expressions.references(probing.columns()).getLast());
+        Plan complete = Plans.select(new Plan.Filter(probing, isThere), Plans.positions(0, Plans.width(window)));
+        return new DepthOrder(recursion, complete, key, limits, true);
     }
 
     /** The keys as columns of the input, up to the first that is computed. */
@@ -106,18 +143,17 @@ record DepthOrder(Plan.Recursion recursion, Plan rows, int key) {
                 .toList();
     }
 
-    /** A window without keys takes its rows in the order that they have. */
-    private static boolean looksOnlyBack(Plan.Window window) {
-        return window.partition().isEmpty()
-                && window.order().isEmpty()
-                && window.calls().stream().allMatch(call -> switch (call) {
-                    case WindowCall.Position _ -> true;
-                    case WindowCall.Pick pick -> endsByOwnRow(pick.frame());
-                    case WindowCall.Total total -> endsByOwnRow(total.frame());
-                });
+    private static long rowsAhead(Plan.Window window) {
+        return window.calls().stream()
+                .mapToLong(call -> switch (call) {
+                    case WindowCall.Position _ -> 0;
+                    case WindowCall.Pick pick -> rowsAhead(pick.frame());
+                    case WindowCall.Total total -> rowsAhead(total.frame());
+                })
+                .reduce(0, Math::max);
     }
 
-    private static boolean endsByOwnRow(Frame frame) {
-        return frame.end() instanceof Frame.Edge.Rows(long offset) && offset <= 0;
+    private static long rowsAhead(Frame frame) {
+        return frame.end() instanceof Frame.Edge.Rows(long offset) ? offset : Long.MAX_VALUE;
     }
 }

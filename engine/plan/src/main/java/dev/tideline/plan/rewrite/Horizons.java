@@ -12,6 +12,7 @@ import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -42,7 +43,7 @@ public final class Horizons {
     /** Takes a plan that has not been rewritten. Returns the very same one if no LIMIT in it sorts by depth. */
     public static Plan set(Plan original, Trials trials) {
         Plan plan = original;
-        for (Optional<Search> next; (next = innermost(plan)).isPresent(); ) {
+        for (Optional<Search> next; (next = next(plan)).isPresent(); ) {
             Search search = next.get();
             long horizon = find(search, trials);
             Plan before = plan;
@@ -61,43 +62,46 @@ public final class Horizons {
         return bounded;
     }
 
-    private static Optional<Search> innermost(Plan plan) {
-        return DeepStack.call(() -> search(plan));
+    /** Inner LIMITs go first, since a trial must end. But one that an outer LIMIT may never fill is settled with that. */
+    private static Optional<Search> next(Plan plan) {
+        List<Search> all = DeepStack.call(() -> searches(plan));
+        return all.stream()
+                .filter(inner -> all.stream()
+                        .flatMap(outer -> outer.order.limits().stream())
+                        .noneMatch(limit -> limit == inner.sort))
+                .findFirst();
     }
 
-    private static Optional<Search> search(Plan step) {
+    private static List<Search> searches(Plan step) {
+        List<Search> found = new ArrayList<>();
         for (Plan input : step.inputs()) {
-            Optional<Search> inner = search(input);
-            if (inner.isPresent()) {
-                return inner;
-            }
+            found.addAll(searches(input));
         }
-        return step instanceof Plan.Sort sort && sort.limit() != Plan.Sort.ALL
-                ? DepthOrder.of(sort).map(order -> new Search(sort, order))
-                : Optional.empty();
+        if (step instanceof Plan.Sort sort && sort.limit() != Plan.Sort.ALL) {
+            DepthOrder.of(sort).ifPresent(order -> found.add(new Search(sort, order)));
+        }
+        return found;
     }
 
     /** An error in a value counts only if the LIMIT is not full before the level that raises it. */
     private static long find(Search search, Trials trials) {
         long wanted = search.sort.limit();
         Plan.Recursion recursion = search.order.recursion();
-        Plan first = new Plan.Sort(search.order.rows(), search.sort.keys(), wanted);
-        int depthColumn = search.sort.keys().get(search.order.key()).column();
-        Plan found = recursion.distinct() ? leastDepths(recursion) : recursion;
+        Plan found = recursion.atLeastDepths();
 
         Extent tooFew = new Extent(1, -1);
         long failsAt = Long.MAX_VALUE;
         // A chain has one row at each depth, so no less will do. Any other may grow by any factor.
-        long horizon = isChain(recursion) ? wanted - 1 : Math.min(wanted - 1, 1);
+        long horizon = recursion.isChain() ? wanted - 1 : Math.min(wanted - 1, 1);
         while (wanted > 0) {
             try {
-                Extent taken = extent(first, depthColumn, horizon, recursion, trials);
+                Extent taken = taken(search, horizon, trials);
                 if (taken.rows == wanted) {
                     // Earlier branches of a union may have keys of their own in the same column.
-                    return Math.clamp(taken.depth, 0, horizon);
+                    return search.order.looksAhead() ? horizon : Math.clamp(taken.depth, 0, horizon);
                 }
                 Extent all = extent(found, Plans.width(found) - 1, horizon, recursion, trials);
-                if (all.depth < horizon) {
+                if (all.depth < horizon || anyIsFull(search.order.limits(), horizon, trials)) {
                     return horizon;
                 }
                 horizon += stride(tooFew, all);
@@ -111,6 +115,18 @@ public final class Horizons {
             horizon = horizon < failsAt ? horizon : tooFew.depth + Math.ceilDiv(failsAt - tooFew.depth, 2);
         }
         return 0;
+    }
+
+    private static boolean anyIsFull(List<Plan.Sort> limits, long horizon, Trials trials) {
+        return limits.stream()
+                .flatMap(sort -> DepthOrder.of(sort).map(order -> new Search(sort, order)).stream())
+                .anyMatch(inner -> taken(inner, horizon, trials).rows == inner.sort.limit());
+    }
+
+    private static Extent taken(Search search, long horizon, Trials trials) {
+        Plan first = new Plan.Sort(search.order.rows(), search.sort.keys(), search.sort.limit());
+        return extent(
+                first, search.sort.keys().get(search.order.key()).column(), horizon, search.order.recursion(), trials);
     }
 
     /** So many more levels as should give a few times the rows, so that all trials together cost little more than the last. */
@@ -134,39 +150,32 @@ public final class Horizons {
     /** Bounds every copy of the recursion. The others only tell correlated subqueries which values its rows have. */
     private static Plan upTo(long horizon, Plan plan, Plan.Recursion recursion) {
         return Plans.transformUp(plan, step -> switch (step) {
-            case Plan.WorkTable found when found.id() == recursion.id() ->
+            case Plan.WorkTable found
+            when found.id() == recursion.id() ->
                 new Plan.Filter(
                         found,
                         Expressions.test(
                                 Function.LESS,
                                 Expressions.references(found.columns()).getLast(),
                                 new Expression.Literal(horizon, Type.BIGINT)));
-            case Plan.Recursion copy when copy.id() == recursion.id() ->
+            case Plan.Recursion copy
+            when copy.id() == recursion.id() ->
                 new Plan.Recursion(copy.id(), copy.seed(), copy.step(), copy.distinct(), copy.columns(), copy.best());
             default -> step;
         });
     }
 
-    private static Plan leastDepths(Plan.Recursion recursion) {
-        int depth = recursion.columns().size() - 1;
-        return new Plan.Aggregate(
-                recursion,
-                recursion.keys(),
-                List.of(new AggregateCall(BuiltIn.MIN, List.of(depth), recursion.columns().getLast())));
-    }
-
-    private static boolean isChain(Plan.Recursion recursion) {
-        Plan source = recursion.step();
-        while (Plans.isRowByRow(source)) {
-            source = source.inputs().getFirst();
-        }
-        return source instanceof Plan.WorkTable && Plans.hasAtMostOneRow(recursion.seed());
+    private static boolean hasARow(Plan seed) {
+        return seed instanceof Plan.Project project
+                ? hasARow(project.input())
+                : seed instanceof Plan.Rows rows && !rows.rows().isEmpty();
     }
 
     private static boolean neverEnds(Plan step) {
         return switch (step) {
             case Plan.Limit limit when !Plans.isSorted(limit) -> false;
-            case Plan.Recursion recursion when recursion.countsDepth() && !recursion.distinct() && recursion.isEndless() -> true;
+            case Plan.Recursion recursion
+            when recursion.countsDepth() && !recursion.distinct() && recursion.isEndless() -> hasARow(recursion.seed());
             default -> step.inputs().stream().anyMatch(Horizons::neverEnds);
         };
     }

@@ -164,7 +164,7 @@ final class CommonTables {
                 // After an error in the step, its inputs are read again to learn whether the error counts.
                 return best.isPresent()
                         ? Result.of(binding, Repeatable.of(binding, recursion))
-                        : Depths.inOrder(binding, union, recursion);
+                        : Depths.inOrder(union, recursion, converted(start, columns));
             }
             columns = needed;
         }

@@ -1,22 +1,21 @@
 package dev.tideline.sql.bind;
 
-import java.util.stream.Stream;
-import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
-import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
-import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
-import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.typing.Literals;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlNode;
 
 /**
@@ -28,12 +27,18 @@ final class Depths {
 
     private Depths() {}
 
-    static Result inOrder(Binding binding, SqlNode text, Plan.Recursion recursion) {
+    /** @param seed the recursion's, with its order */
+    static Result inOrder(SqlNode text, Plan.Recursion recursion, Result seed) {
+        Binding binding = seed.relation().binding();
         Result plain = Result.of(binding, recursion);
-        // Its first level would have no end.
-        return hasNoEnd(recursion.seed())
-                ? plain
-                : binding.naturalOrders().of(text, plain, () -> Result.of(binding, counted(recursion)), false);
+        if (hasNoEnd(recursion.seed())) {
+            // Nor has its first level.
+            return plain;
+        }
+        // Under UNION a row may descend from several of the seed's.
+        List<WindowStep.Key> seedOrder =
+                recursion.distinct() ? List.of() : seed.relation().order().keysFor(ImpliedOrder.Reach.LIMITS);
+        return binding.naturalOrders().ofRecursion(text, plain, () -> counted(recursion, seed, seedOrder), seedOrder);
     }
 
     static boolean hasRecursion(Plan plan) {
@@ -66,65 +71,73 @@ final class Depths {
                         || step.inputs().stream().anyMatch(Depths::hasCondition));
     }
 
-    /** Under UNION a row may be derived at several depths, and the least counts. */
-    private static Plan counted(Plan.Recursion plain) {
-        int depth = plain.columns().size();
-        Plan step = carrying(plain.step(), plain.id());
+    /** Each row carries the keys of the seed's row that it descends from, and then its depth. */
+    private static Result counted(Plan.Recursion plain, Result seed, List<WindowStep.Key> seedOrder) {
+        List<Expression> first = new ArrayList<>(seed.values());
+        seedOrder.forEach(key -> first.add(key.value()));
+        first.add(Literals.bigint(0));
+        List<Column> carried = new ArrayList<>();
+        seedOrder.forEach(key -> carried.add(new Column("order", key.value().type(), true)));
+        carried.add(DEPTH);
+        List<Column> columns = with(plain.columns(), carried);
+        int depth = columns.size() - 1;
+
+        Plan step = carrying(plain.step(), plain.id(), carried);
         List<Expression> deeper = Expressions.references(step.columns());
         deeper.add(new Call(Function.ADD, List.of(deeper.removeLast(), Literals.bigint(1)), Type.BIGINT));
-        Plan all = new Plan.Recursion(
+        Plan.Recursion all = new Plan.Recursion(
                 plain.id(),
-                atDepthZero(plain.seed()),
+                seed.relation()
+                        .project(first, columns.stream().map(Column::name).toList(), "a recursion"),
                 new Plan.Project(step, deeper, step.columns()),
                 plain.distinct(),
-                withDepth(plain.columns()),
+                columns,
                 plain.distinct() ? Optional.of(new Plan.Recursion.Best(depth, true)) : Optional.empty(),
                 true);
-        return plain.distinct()
-                ? new Plan.Aggregate(
-                        all, Plans.positions(0, depth), List.of(new AggregateCall(BuiltIn.MIN, List.of(depth), DEPTH)))
-                : all;
+        Result rows = Result.of(seed.relation().binding(), all.atLeastDepths());
+        List<WindowStep.Key> ties = IntStream.range(0, seedOrder.size())
+                .mapToObj(key ->
+                        seedOrder.get(key).of(rows.values().get(plain.columns().size() + key)))
+                .toList();
+        return new Result(rows.relation().withOrder(ImpliedOrder.written(ties)), rows.fields());
     }
 
-    /** The same rows, each followed by the depth of the found row that it comes from. {@link Linearity} allows no other steps. */
-    private static Plan carrying(Plan step, int id) {
+    /** The same rows, each followed by what the found row that it comes from carries. {@link Linearity} allows no other steps. */
+    private static Plan carrying(Plan step, int id, List<Column> carried) {
+        UnaryOperator<Plan> input = rows -> carrying(rows, id, carried);
         if (Linearity.reads(step, id) == 0) {
-            return atDepthZero(step);
+            // A branch that adds rows of its own. Only a UNION has one, and that carries nothing but the depth.
+            List<Expression> values = with(Expressions.references(step.columns()), List.of(Literals.bigint(0)));
+            return new Plan.Project(step, values, with(step.columns(), carried));
         }
         return switch (step) {
-            case Plan.WorkTable found -> new Plan.WorkTable(id, withDepth(found.columns()));
-            case Plan.Filter _ -> Plans.mapInputs(step, input -> carrying(input, id));
+            case Plan.WorkTable found -> new Plan.WorkTable(id, with(found.columns(), carried));
+            case Plan.Filter _ -> Plans.mapInputs(step, input);
             case Plan.Project project -> {
-                List<Expression> values = new ArrayList<>(project.expressions());
-                values.add(new Reference(Plans.width(project.input()), Type.BIGINT));
-                yield new Plan.Project(carrying(project.input(), id), values, withDepth(project.columns()));
+                Plan rows = input.apply(project.input());
+                List<Expression> copies =
+                        Expressions.references(rows.columns()).subList(Plans.width(project.input()), Plans.width(rows));
+                yield new Plan.Project(rows, with(project.expressions(), copies), with(project.columns(), carried));
             }
             case Plan.Union union ->
-                new Plan.Union(
-                        union.inputs().stream().map(input -> carrying(input, id)).toList(), withDepth(union.columns()));
-            case Plan.Join join when Linearity.reads(join.left(), id) == 0 ->
-                new Plan.Join(JoinKind.INNER, join.left(), carrying(join.right(), id), join.keys(), join.residual());
+                new Plan.Union(union.inputs().stream().map(input).toList(), with(union.columns(), carried));
+            case Plan.Join join
+            when Linearity.reads(join.left(), id) == 0 ->
+                Plans.withInputs(join, List.of(join.left(), input.apply(join.right())));
             case Plan.Join join -> {
-                int depth = Plans.width(join.left());
-                Expression residual = Expressions.remap(join.residual(), column -> column < depth ? column : column + 1);
-                Plan joined = new Plan.Join(join.kind(), carrying(join.left(), id), join.right(), join.keys(), residual);
-                List<Integer> depthLast = Plans.positions(0, Plans.width(joined));
-                depthLast.add(depthLast.remove(depth));
-                yield Plans.select(joined, depthLast);
+                int from = Plans.width(join.left());
+                Expression residual =
+                        Expressions.remap(join.residual(), column -> column < from ? column : column + carried.size());
+                Plan joined = new Plan.Join(join.kind(), input.apply(join.left()), join.right(), join.keys(), residual);
+                List<Integer> carriedLast = Plans.positions(0, Plans.width(joined));
+                Collections.rotate(carriedLast.subList(from, carriedLast.size()), -carried.size());
+                yield Plans.select(joined, carriedLast);
             }
             default -> throw new IllegalArgumentException("Not a linear step: " + step);
         };
     }
 
-    private static Plan atDepthZero(Plan rows) {
-        List<Expression> values = Expressions.references(rows.columns());
-        values.add(Literals.bigint(0));
-        return new Plan.Project(rows, values, withDepth(rows.columns()));
-    }
-
-    private static List<Column> withDepth(List<Column> columns) {
-        List<Column> all = new ArrayList<>(columns);
-        all.add(DEPTH);
-        return all;
+    private static <T> List<T> with(List<T> first, List<T> more) {
+        return Stream.concat(first.stream(), more.stream()).toList();
     }
 }

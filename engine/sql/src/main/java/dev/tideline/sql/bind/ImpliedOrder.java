@@ -29,9 +29,12 @@ record ImpliedOrder(List<WindowStep.Key> keys, Reach reach) {
 
     /** A subquery, an outer join or a LATERAL item keeps the left order. What an inner join keeps is up to PostgreSQL's plan. */
     static ImpliedOrder ofJoin(JoinKind kind, Relation left, Relation right) {
-        boolean lateral = !Decorrelation.variables(right.correlations(), left::has).isEmpty();
+        boolean lateral =
+                !Decorrelation.variables(right.correlations(), left::has).isEmpty();
         boolean leftLeads = lateral || kind != JoinKind.INNER && kind != JoinKind.FULL;
-        return ofJoin(kind, beside(left, right, kind, leftLeads), beside(right, left, kind, lateral), lateral);
+        Relation first = beside(left, right, kind, leftLeads);
+        return ofJoin(
+                kind, first, beside(right, left, kind, lateral || !first.order().isEmpty()), lateral);
     }
 
     /** A side of a join, with its natural order only if that is worth a sort. */
@@ -44,7 +47,8 @@ record ImpliedOrder(List<WindowStep.Key> keys, Reach reach) {
                 || Plans.hasAtMostOneRow(other.plan())
                 || side.binding().naturalOrders().hasDepth(side.order().keys);
         // A sort would wait for the end of a side that only the LIMIT can end.
-        boolean waits = (kind == JoinKind.INNER || kind == JoinKind.SEMI) && Depths.hasNoEndOfItsOwn(other.plan(), side.plan());
+        boolean waits =
+                (kind == JoinKind.INNER || kind == JoinKind.SEMI) && Depths.hasNoEndOfItsOwn(other.plan(), side.plan());
         return counts && !waits ? side : side.withOrder(side.order().asWritten());
     }
 
@@ -56,7 +60,8 @@ record ImpliedOrder(List<WindowStep.Key> keys, Reach reach) {
             return right.order();
         }
         boolean leftLeads = lateral || kind == JoinKind.LEFT;
-        boolean onlyRightIsSorted = left.order().asWritten().isEmpty() && !right.order().asWritten().isEmpty();
+        boolean onlyRightIsSorted =
+                left.order().asWritten().isEmpty() && !right.order().asWritten().isEmpty();
         if (left.order().isEmpty() || onlyRightIsSorted && !leftLeads) {
             return right.order().reaching(leftLeads ? Reach.TIES : Reach.LIMITS);
         }
@@ -70,7 +75,8 @@ record ImpliedOrder(List<WindowStep.Key> keys, Reach reach) {
 
     /** Up to the first key that no ORDER BY gave. */
     ImpliedOrder asWritten() {
-        List<WindowStep.Key> sorted = keys.stream().takeWhile(key -> !key.isNatural()).toList();
+        List<WindowStep.Key> sorted =
+                keys.stream().takeWhile(key -> !key.isNatural()).toList();
         return sorted.isEmpty() ? NONE : new ImpliedOrder(sorted, reach);
     }
 

@@ -1,10 +1,10 @@
 package dev.tideline.sql.bind;
 
-import org.apache.calcite.sql.SqlKind;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.typing.Literals;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -25,7 +25,7 @@ public final class NaturalOrders {
     /** Sources are numbered as they are met. All uses of a WITH query are one source, and so have the same columns. */
     private final Map<SqlNode, Integer> sources = new IdentityHashMap<>();
 
-    private final Set<Integer> recursions = new HashSet<>();
+    private final Map<Integer, Set<Integer>> seedsOfRecursion = new HashMap<>();
 
     /** The survey's LIMITs that {@link #comeAsTheyAre}, by what they read. */
     private final Map<Plan, Set<Integer>> limited = new IdentityHashMap<>();
@@ -51,13 +51,11 @@ public final class NaturalOrders {
     /**
      * The rows of a source, with their order if that is needed.
      *
-     * @param numbered the same outputs. The last, which may be one more, is what they ascend or descend by
+     * @param numbered the same outputs. The last, which may be one more, is what they ascend or descend by.
+     *     Any order that it has settles their ties.
      */
     Result of(SqlNode text, Result plain, Supplier<Result> numbered, boolean descending) {
         int source = sources.computeIfAbsent(text, _ -> sources.size());
-        if (text.getKind() == SqlKind.UNION) {
-            recursions.add(source);
-        }
         if (surveying) {
             Relation.With standIn = plain.relation().compute(List.of(Literals.bigint(0)));
             return new Result(ordered(standIn.relation(), standIn.values().getFirst(), false, source), plain.fields());
@@ -71,20 +69,34 @@ public final class NaturalOrders {
                 rows.fields().subList(0, plain.fields().size()));
     }
 
-    private static Relation ordered(Relation rows, Expression key, boolean descending, int source) {
-        return rows.withOrder(new ImpliedOrder(
-                List.of(new WindowStep.Key(key, descending, false, Set.of(source))), ImpliedOrder.Reach.LIMITS));
+    /** Likewise for a recursion, whose ties go by these keys of its seed. */
+    Result ofRecursion(SqlNode text, Result plain, Supplier<Result> numbered, List<WindowStep.Key> seedOrder) {
+        Result rows = of(text, plain, numbered, false);
+        Set<Integer> beneath = seedsOfRecursion.computeIfAbsent(sources.get(text), _ -> new HashSet<>());
+        seedOrder.forEach(key -> beneath.addAll(key.sources()));
+        return rows;
+    }
+
+    private static Relation ordered(Relation rows, Expression value, boolean descending, int source) {
+        WindowStep.Key key = new WindowStep.Key(value, descending, false, Set.of(source));
+        return rows.withOrder(new ImpliedOrder(rows.order().breakingTiesOf(List.of(key)), ImpliedOrder.Reach.LIMITS));
     }
 
     /** Says that a step depends on these keys. */
     void need(List<WindowStep.Key> keys) {
         if (surveying) {
-            keys.forEach(key -> needed.addAll(key.sources()));
+            keys.forEach(key -> key.sources().forEach(this::need));
+        }
+    }
+
+    private void need(int source) {
+        if (needed.add(source)) {
+            seedsOfRecursion.getOrDefault(source, Set.of()).forEach(this::need);
         }
     }
 
     boolean hasDepth(List<WindowStep.Key> keys) {
-        return keys.stream().flatMap(key -> key.sources().stream()).anyMatch(recursions::contains);
+        return keys.stream().flatMap(key -> key.sources().stream()).anyMatch(seedsOfRecursion::containsKey);
     }
 
     /** Whether a LIMIT needs no sort, since nothing has scattered the source's rows. It then streams. */
@@ -93,7 +105,7 @@ public final class NaturalOrders {
                 && !rows.isCorrelated()
                 && order.size() == 1
                 && order.getFirst().isNatural()
-                && (source(rows.plan()) instanceof Plan.Recursion || source(rows.plan()) instanceof Plan.Leaf);
+                && (source(rows.plan()) instanceof Plan.Recursion || source(rows.plan()) instanceof Plan.Rows);
         if (direct) {
             limited.put(rows.plan(), order.getFirst().sources());
         }
@@ -103,12 +115,14 @@ public final class NaturalOrders {
     /** A LIMIT that is read twice must sort after all. */
     void needBeneathLimits(Plan plan) {
         if (!limited.isEmpty()) {
-            needed.addAll(limited.getOrDefault(plan, Set.of()));
+            limited.getOrDefault(plan, Set.of()).forEach(this::need);
             plan.inputs().forEach(this::needBeneathLimits);
         }
     }
 
     private static Plan source(Plan plan) {
-        return Plans.isRowByRow(plan) || plan instanceof Plan.Limit ? source(plan.inputs().getFirst()) : plan;
+        return Plans.isRowByRow(plan) || plan instanceof Plan.Limit
+                ? source(plan.inputs().getFirst())
+                : plan;
     }
 }

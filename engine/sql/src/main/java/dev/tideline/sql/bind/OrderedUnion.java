@@ -55,9 +55,12 @@ final class OrderedUnion {
                 branches.stream().filter(branch -> !keys(branch).isEmpty()).toList();
         // No sort could wait for such a branch, and a LIMIT above may be there to end it.
         boolean endless = branches.stream()
-                .anyMatch(branch -> keys(branch).isEmpty() && Depths.hasNoEnd(branch.relation().plan()));
+                .anyMatch(branch -> keys(branch).isEmpty()
+                        && Depths.hasNoEnd(branch.relation().plan()));
         if (ordered.isEmpty() || endless) {
-            return branches.stream().map(branch -> with(branch, ImpliedOrder.NONE)).toList();
+            return branches.stream()
+                    .map(branch -> with(branch, ImpliedOrder.NONE))
+                    .toList();
         }
         ImpliedOrder.Reach reach = ordered.stream()
                 .map(branch -> branch.relation().order().reach())
@@ -107,7 +110,9 @@ final class OrderedUnion {
                 .mapToObj(index -> shared(first.get(index), second.get(index), values.get(width + index)))
                 .toList();
         return new Result(
-                both.relation().withOrder(new ImpliedOrder(order, left.relation().order().reach())),
+                both.relation()
+                        .withOrder(
+                                new ImpliedOrder(order, left.relation().order().reach())),
                 both.fields().subList(0, width));
     }
 
@@ -140,7 +145,9 @@ final class OrderedUnion {
 
     private static Result showing(Result branch, List<WindowStep.Key> keys) {
         Stream<Field> hidden = keys.stream().map(key -> new Field("order", TypedExpression.of(key.value())));
-        return new Result(branch.relation(), Stream.concat(branch.fields().stream(), hidden).toList());
+        return new Result(
+                branch.relation(),
+                Stream.concat(branch.fields().stream(), hidden).toList());
     }
 
     private static SqlSetOperator operator(SqlNode query) {

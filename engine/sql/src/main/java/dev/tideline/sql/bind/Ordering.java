@@ -9,7 +9,6 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.SortKey;
-import dev.tideline.plan.WindowCall;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
@@ -91,9 +90,14 @@ record Ordering(SqlNodeList keys, SqlNode offset, SqlNode limit) {
 
     /** One row if there is any, so that EXISTS ends a recursion as a LIMIT would. */
     static Relation firstOfRecursion(Relation rows) {
+        List<WindowStep.Key> order = rows.order().keysFor(ImpliedOrder.Reach.LIMITS);
+        if (rows.isCorrelated() && Depths.hasNoEnd(rows.plan())) {
+            // It is then refused, unless a LIMIT further out ends it.
+            rows.binding().naturalOrders().need(order);
+        }
         return rows.isCorrelated() || rows.oneRow() || !Depths.hasRecursion(rows.plan())
                 ? rows
-                : arranged(rows, rows.order().keysFor(ImpliedOrder.Reach.LIMITS), 0, 1);
+                : arranged(rows, order, 0, 1);
     }
 
     /** The rows as the client is to get them. */

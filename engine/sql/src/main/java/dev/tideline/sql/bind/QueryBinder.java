@@ -76,7 +76,8 @@ public final class QueryBinder {
             case SqlCall values
             when values.getKind() == SqlKind.VALUES ->
                 ordering.apply(scope, ValuesBinder.bind(scope, values, List.of()));
-            case SqlCall union when OrderedUnion.isUnionAll(union) -> ordering.apply(scope, OrderedUnion.bind(scope, union));
+            case SqlCall union
+            when OrderedUnion.isUnionAll(union) -> ordering.apply(scope, OrderedUnion.bind(scope, union));
             case SqlCall call
             when call.getOperator() instanceof SqlSetOperator operator ->
                 ordering.apply(

@@ -132,6 +132,8 @@ final class RandomDraws {
             case Plan.Aggregate groups ->
                 Optional.of(all.subList(0, groups.keys().size()));
             case Plan.Recursion recursion when recursion.distinct() -> Optional.of(all);
+            case Plan.Recursion chain
+            when chain.countsDepth() && chain.isChain() -> Optional.of(List.of(all.getLast()));
             case Plan.Project project ->
                 key(project.input())
                         .map(key -> key.stream()

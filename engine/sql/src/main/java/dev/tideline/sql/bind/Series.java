@@ -62,8 +62,10 @@ final class Series {
                         && step.value() instanceof Long stride
                 ? counted(binding, start, stop, stride, type)
                 : stepped(bounds.relation().compute(arguments.subList(0, 2)), step);
-        Result plain = Result.of(series.relation(), List.of(NAME), series.values()).computed();
-        if (series.relation().plan() instanceof Plan.Scan scan && ((SeriesSource) scan.source()).count() > LONGEST_ORDERED) {
+        Result plain =
+                Result.of(series.relation(), List.of(NAME), series.values()).computed();
+        if (series.relation().plan() instanceof Plan.Scan scan
+                && ((SeriesSource) scan.source()).count() > LONGEST_ORDERED) {
             return plain;
         }
         boolean descends = Expressions.isTrue(binding.fold(compareWithZero(Function.LESS, step)));

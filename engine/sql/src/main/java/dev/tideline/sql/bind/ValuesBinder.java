@@ -1,16 +1,16 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.typing.Literals;
-import java.util.stream.IntStream;
 import dev.tideline.columns.Column;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
 
@@ -52,7 +52,9 @@ final class ValuesBinder {
         if (rows.size() == 1 || !targets.isEmpty()) {
             return plain;
         }
-        columns.add(IntStream.range(0, rows.size()).<Expression>mapToObj(Literals::bigint).toList());
+        columns.add(IntStream.range(0, rows.size())
+                .<Expression>mapToObj(Literals::bigint)
+                .toList());
         return binding.naturalOrders().of(values, plain, () -> Result.of(binding, plan(sources, columns)), false);
     }
 

@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import java.util.Set;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.AggregateCall;
@@ -19,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 
 /** Collects the calls over one partitioning and order, then adds them to a relation as a single step. */

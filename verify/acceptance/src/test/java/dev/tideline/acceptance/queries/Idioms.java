@@ -37,6 +37,9 @@ record Idioms(Dice dice, Selects selects, Scalars scalars, Sources sources) {
                         id.sql(),
                         scalars.direction());
         Relation rows = sources.aliased(Relation.query(sorted, kinds(shown), table.rows()));
+        if (!correlated && !byGroup && dice.oneIn(2)) {
+            rows = sources.aliased(Relation.query(inTurn(rows), rows.kinds(), 3 * rows.rows()));
+        }
         for (int layers = dice.below(3); layers > 0; layers--) {
             rows = sources.aliased(Relation.query(
                     "(SELECT * FROM " + rows.sql() + filter(rows, correlated) + ")", rows.kinds(), rows.rows()));
@@ -53,6 +56,20 @@ record Idioms(Dice dice, Selects selects, Scalars scalars, Sources sources) {
                 ? query.spelled("WITH twice AS (" + query.sql() + ") SELECT * FROM twice UNION ALL SELECT * FROM twice")
                         .wrapped()
                 : query;
+    }
+
+    /** The sorted rows beside unsorted ones, which are all alike, or as the seed of a recursion. */
+    private String inTurn(Relation rows) {
+        String sorted = "SELECT * FROM " + rows.sql();
+        String blanks =
+                "SELECT NULL, NULL, NULL, NULL FROM " + sources.table(25).sql();
+        return switch (dice.below(3)) {
+            case 0 -> "(" + sorted + " UNION ALL " + blanks + ")";
+            case 1 -> "(" + blanks + " UNION ALL " + sorted + ")";
+            default ->
+                "(WITH RECURSIVE again (w, x, y, z, turn) AS (SELECT *, 0 FROM " + rows.sql()
+                        + " UNION ALL SELECT w, x, y, z, turn + 1 FROM again WHERE turn < 2) SELECT w, x, y, z FROM again)";
+        };
     }
 
     /** PostgreSQL runs a subquery beneath OR for each row in turn, and so keeps their order under any plan. */

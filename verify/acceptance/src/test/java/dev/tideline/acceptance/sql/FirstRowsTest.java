@@ -41,8 +41,7 @@ class FirstRowsTest extends SharedCluster {
         for (int tries = 0; tries < 50; tries++) {
             assertThat(CLUSTER.query(tries % 5, """
                     WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 100)
-                    SELECT n, score FROM r LEFT JOIN first_scores ON k = n - 20 LIMIT 3"""))
-                    .containsExactly("1|NULL", "2|NULL", "3|NULL");
+                    SELECT n, score FROM r LEFT JOIN first_scores ON k = n - 20 LIMIT 3""")).containsExactly("1|NULL", "2|NULL", "3|NULL");
         }
     }
 
@@ -51,8 +50,7 @@ class FirstRowsTest extends SharedCluster {
         for (int tries = 0; tries < 50; tries++) {
             assertThat(CLUSTER.query(tries % 5, """
                     WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 100)
-                    SELECT n, (SELECT max(score) FROM first_scores WHERE k = n - 20) FROM r LIMIT 3"""))
-                    .containsExactly("1|NULL", "2|NULL", "3|NULL");
+                    SELECT n, (SELECT max(score) FROM first_scores WHERE k = n - 20) FROM r LIMIT 3""")).containsExactly("1|NULL", "2|NULL", "3|NULL");
         }
     }
 
@@ -69,7 +67,8 @@ class FirstRowsTest extends SharedCluster {
         String query = COUNTING + "SELECT n FROM first_scores JOIN r ON k = n - 5000 LIMIT 2";
         CLUSTER.execute(0, "CREATE TABLE first_stored AS " + query);
         CLUSTER.execute(0, "INSERT INTO first_stored " + query + " OFFSET 10");
-        assertThat(CLUSTER.query(0, "SELECT n FROM first_stored ORDER BY n")).containsExactly("5001", "5002", "5011", "5012");
+        assertThat(CLUSTER.query(0, "SELECT n FROM first_stored ORDER BY n"))
+                .containsExactly("5001", "5002", "5011", "5012");
     }
 
     @Test
@@ -80,18 +79,26 @@ class FirstRowsTest extends SharedCluster {
 
     @Test
     void anErrorCountsOnlyIfItComesBeforeTheLimitIsFull() throws SQLException {
-        String query = COUNTING + "SELECT n FROM r WHERE n NOT IN (SELECT k FROM first_scores) AND 1 / (n - 50) < 1 LIMIT ";
+        String query =
+                COUNTING + "SELECT n FROM r WHERE n NOT IN (SELECT k FROM first_scores) AND 1 / (n - 50) < 1 LIMIT ";
         assertThat(CLUSTER.query(0, query + 9)).hasSize(9).endsWith("49");
         assertFails("22012", () -> CLUSTER.query(0, query + 10));
     }
 
     @Test
     void aSearchThatNeverFillsItsLimitMeetsItsTimeout() {
-        assertFails("57014", () -> CLUSTER.execute(0, "SET statement_timeout = '300ms'; " + COUNTING + "SELECT n FROM r JOIN first_scores ON k = -n LIMIT 1"));
+        assertFails(
+                "57014",
+                () -> CLUSTER.execute(
+                        0,
+                        "SET statement_timeout = '300ms'; " + COUNTING
+                                + "SELECT n FROM r JOIN first_scores ON k = -n LIMIT 1"));
     }
 
     @Test
     void whatCouldNeverEndIsRefused() {
-        assertFails("0A000", () -> CLUSTER.query(0, COUNTING + "SELECT (SELECT n FROM r WHERE n > k LIMIT 1) FROM first_scores"));
+        assertFails(
+                "0A000",
+                () -> CLUSTER.query(0, COUNTING + "SELECT (SELECT n FROM r WHERE n > k LIMIT 1) FROM first_scores"));
     }
 }
