@@ -29,6 +29,7 @@ public final class MemoryBudget implements AutoCloseable {
     private final Terms terms;
 
     private final boolean isTask;
+    private final DiskShare diskShare;
 
     private volatile boolean closed;
     private volatile boolean hasSpilled;
@@ -57,6 +58,8 @@ public final class MemoryBudget implements AutoCloseable {
         this.parent = parent;
         this.terms = terms;
         this.isTask = isTask;
+        boolean ofSameQuery = parent != null && parent.terms.query == terms.query;
+        this.diskShare = ofSameQuery ? parent.diskShare : new DiskShare(pool.limitBytes());
     }
 
     /** A share whose reservations count here too, until it is closed. */
@@ -159,6 +162,11 @@ public final class MemoryBudget implements AutoCloseable {
         return file;
     }
 
+    /** That of its whole query. */
+    public DiskShare diskShare() {
+        return diskShare;
+    }
+
     /** Whether anything beneath it has gone to disk, so that {@link #usedBytes} does not tell its size. */
     public boolean hasSpilled() {
         return hasSpilled;
@@ -228,6 +236,7 @@ public final class MemoryBudget implements AutoCloseable {
 
     private void delete(SpillFile file) {
         forget(file);
+        diskShare.deleted(file);
         file.delete();
     }
 

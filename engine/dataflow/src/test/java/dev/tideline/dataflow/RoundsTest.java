@@ -206,6 +206,57 @@ class RoundsTest {
         assertThat(client.error().state()).isEqualTo(SqlState.RESOURCE_LIMIT);
     }
 
+    /** Rows have left by the time it outgrows the gateway, so each LIMIT must take the same rows again. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT * FROM r", "SELECT * FROM (SELECT * FROM r LIMIT 1000000) some_rows WHERE hops >= 0"})
+    void aRecursionMovesThoughItsRowsWereChosenByALimit(String query) {
+        for (int late = 1; late <= 5; late++) {
+            Trial trial = new Trial().table("t", 1000, 10).on(sizes(2000, 20_000));
+            trial.cluster.node(late).pause(SECOND);
+            Client client = inRounds(trial.run("""
+                    WITH RECURSIVE r(origin, hops) AS (
+                      (SELECT x, 0 FROM t LIMIT 150 OFFSET 7) UNION SELECT origin, hops + 1 FROM r WHERE hops < 39)
+                    """ + query));
+
+            assertThat(client.error()).isNull();
+            assertThat(Scenario.bag(client.rows())).hasSize(6000).allSatisfy((_, copies) -> assertThat(copies).isOne());
+            assertThat(client.rows().stream().map(List::getFirst).distinct()).hasSize(150);
+        }
+    }
+
+    /** Each round once kept a list of all rounds before it. */
+    @Test
+    void whatTheGatewayKeepsGrowsNoFasterThanTheRounds() {
+        Trial trial = new Trial().table("t", 1000, 1).on(sizes(0, 2000), 4, 20 << 20, _ -> List.of(1, 2, 3));
+        Client client = trial.start("""
+                WITH RECURSIVE r(n, d) AS (
+                  SELECT x, x FROM t UNION SELECT n, d + (SELECT x * 0 + 1 FROM t LIMIT 1) FROM r WHERE n = 0 AND d < 1700)
+                SELECT count(*) FROM r""", QueryOptions.DEFAULT);
+
+        assertThat(trial.cluster.runUntil(client::isOver, 600 * SECOND)).isTrue();
+        assertThat(inRounds(client).error()).isNull();
+        assertThat(client.rows()).containsExactly(List.of(2700L));
+    }
+
+    /** The first piles its rows up on the gateway, and the second on the workers. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 0", "SELECT x FROM t"})
+    void anEndlessRecursionLeavesOthersRoomToSpill(String seed) {
+        long room = 24 << 20;
+        Sizes sizes = new Sizes(200, 1000, 1000, 0, 0, 1000, 50, 2000, new Memory(1 << 16, 1 << 16, 1 << 16, 1 << 16));
+        Trial trial = new Trial().table("t", 500, 1).on(sizes, 4, 8 << 20, _ -> List.of(1, 2, 3));
+        trial.cluster.nodes().forEach(node -> node.spills().limitTo(room));
+
+        Client client = trial.run("""
+                WITH RECURSIVE r(n, note) AS (
+                  SELECT *, '' FROM (%s) s UNION ALL SELECT n + 1000, repeat(md5(n::text), 30) FROM r)
+                SELECT * FROM r ORDER BY note""".formatted(seed));
+
+        assertThat(client.error().state()).isEqualTo(SqlState.RESOURCE_LIMIT);
+        assertThat(trial.cluster.nodes().stream().mapToLong(node -> node.spills().mostUsedBytes()).max().orElseThrow())
+                .isBetween(room / 2, room * 9 / 10);
+    }
+
     /** Sorts settle their ties, so the gateway's copy of such a LIMIT takes the rows that the workers' took. */
     @ParameterizedTest
     @CsvSource(

@@ -95,8 +95,10 @@ public final class Spill implements AutoCloseable {
     }
 
     private synchronized long append(byte[] bytes) throws IOException {
+        budget.diskShare().checkRoom();
         try {
             long position = file().append(bytes);
+            budget.diskShare().wrote(file, bytes.length);
             budget.diskRefused(null);
             return position;
         } catch (IOException failure) {

@@ -57,7 +57,9 @@ final class RecursionLoops {
         loops.put(node.id(), loop);
         gateway.connect(node.input(), Downstream.to(loop.watch(loop.fixpoint.seed())));
         within(loop, node.inputs().getLast(), loop.fixpoint.derived());
+        query.budget().diskShare().recursionRuns(loop);
         loop.turnUntilSettled(() -> {
+            query.budget().diskShare().recursionEnded(loop);
             if (loop.isStopped()) {
                 rows.finish();
             } else {

@@ -56,6 +56,7 @@ public final class Pass {
     private static final long BYTES_PER_PASS = 4096;
 
     private static final long BYTES_PER_SPLIT = 384;
+    private static final long BYTES_PER_OUTPUT_PIECE = 384;
     private static final long BYTES_PER_INPUT_PIECE = 8;
 
     private final Query query;
@@ -63,7 +64,10 @@ public final class Pass {
     private final JobMeter meter;
     private final Map<Integer, OutputSpec> madeAs = new TreeMap<>();
     private final Map<Integer, List<MapOutput>> shuffled = new TreeMap<>();
-    private final Set<Integer> inPlace = new HashSet<>();
+
+    /** The inputs that are kept in place. Each lists the pieces of all earlier rounds, so an old pass asks for its list again. */
+    private final Map<Integer, Supplier<List<MapOutput>>> inPlace = new HashMap<>();
+
     private final ArrayDeque<Runnable> waitingRedos = new ArrayDeque<>();
     private final Map<Integer, Integer> redosBySplit = new HashMap<>();
     private final IntUnaryOperator lotOf;
@@ -79,6 +83,7 @@ public final class Pass {
             redo.accept(Arrays.stream(numbers).mapToObj(splits::get).toList(), () -> {});
 
     private long freeRedos;
+    private int outputPieces;
     private int stripes = 1;
     private int beingCombined;
     private long shuffledBytes;
@@ -244,7 +249,7 @@ public final class Pass {
 
     private void combineIfWide(int input, Runnable whenDone) {
         List<MapOutput> holdings = shuffled.get(input);
-        Optional<Combiners> combiners = inPlace.contains(input)
+        Optional<Combiners> combiners = inPlace.containsKey(input)
                 ? Optional.empty()
                 : Combiners.of(query, holdings, madeAs.get(input).form())
                         .or(() -> sharded.flatMap(cut -> Combiners.atHomes(query, holdings, cut.work())));
@@ -274,6 +279,7 @@ public final class Pass {
         downloads = new Downloads(query, this, given, (_, _) -> {});
         BiConsumer<TaskOutput, int[]> onPiece = (piece, counted) -> {
             meter.accepted(piece.readings());
+            outputPieces += piece.content().bytes() > 0 ? 1 : 0;
             if (job.output().route() instanceof OutputSpec.Route.Send) {
                 gatheredBytes += piece.content().bytes();
                 downloads.accept(piece, counted);
@@ -300,8 +306,24 @@ public final class Pass {
     /** A recursion may have any number of rounds, and any may have to be done again. So each keeps little, and is charged for it. */
     private void keepForRedos() {
         main = null;
-        long pieces = shuffled.values().stream().mapToLong(List::size).sum();
-        query.budget().reserve(BYTES_PER_PASS + BYTES_PER_SPLIT * splits.size() + BYTES_PER_INPUT_PIECE * pieces);
+        downloads = null;
+        definition = null;
+        inPlace.keySet().forEach(shuffled::remove);
+        long bytes = BYTES_PER_PASS
+                + BYTES_PER_OUTPUT_PIECE * outputPieces
+                + BYTES_PER_INPUT_PIECE * shuffled.values().stream().mapToLong(List::size).sum();
+        if (sharded.isPresent() && splits != null) {
+            splits = null;
+            recall = (numbers, redo) ->
+                    redo.accept(Arrays.stream(numbers).mapToObj(chooseSplits.get()::get).toList(), () -> {});
+        }
+        query.budget().reserve(bytes + (splits == null ? 0 : BYTES_PER_SPLIT * splits.size()));
+    }
+
+    private Map<Integer, List<MapOutput>> inputs() {
+        Map<Integer, List<MapOutput>> all = new TreeMap<>(shuffled);
+        inPlace.forEach((input, listing) -> all.computeIfAbsent(input, _ -> listing.get()));
+        return all;
     }
 
     /** A node's share of a shuffle is sent once and received once. Results this large double that for the gateway. */
@@ -336,7 +358,7 @@ public final class Pass {
                 shuffled.put(input, shuffle.holdings(from, to));
                 madeAs.put(input, shuffle.output());
                 if (shuffle.isInPlace()) {
-                    inPlace.add(input);
+                    inPlace.put(input, () -> shuffle.holdings(from, to));
                     isOfRound = true;
                 }
             }
@@ -344,7 +366,7 @@ public final class Pass {
     }
 
     private Stream<MapOutput> holdings() {
-        return shuffled.values().stream().flatMap(List::stream).flatMap(MapOutput::current);
+        return inputs().values().stream().flatMap(List::stream).flatMap(MapOutput::current);
     }
 
     /** One job over some of the pass's splits. */
@@ -505,7 +527,7 @@ public final class Pass {
         @Override
         public ShuffleInputs shuffled() {
             Map<Integer, List<TaskOutput.Location>> located = new TreeMap<>();
-            shuffled.forEach((input, holdings) -> located.put(input, MapOutput.locate(holdings, lotOf)));
+            inputs().forEach((input, holdings) -> located.put(input, MapOutput.locate(holdings, lotOf)));
             Map<Integer, List<Integer>> keys = new TreeMap<>();
             madeAs.forEach((input, output) -> keys.put(input, ((OutputSpec.Route.Hold) output.route()).keys()));
             return new ShuffleInputs(located, keys, sharded.map(Sharding.Cut::indexed));

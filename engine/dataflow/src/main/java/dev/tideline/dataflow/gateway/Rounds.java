@@ -45,6 +45,7 @@ public final class Rounds {
             advance();
         });
         query.postponeUnreachable();
+        query.budget().diskShare().recursionRuns(this);
     }
 
     public Shuffle found() {
@@ -112,6 +113,7 @@ public final class Rounds {
             advanceSoon();
         } else if (fed) {
             dropIndexes();
+            query.budget().diskShare().recursionEnded(this);
             found.finish();
         } else {
             impatient = false;

@@ -5,7 +5,6 @@ import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PlanFragment;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +15,15 @@ import java.util.Optional;
  * workers can keep an index of each. There are more as the rows grow, in a few large steps, since each costs the indexes.
  */
 final class Sharding {
-    /** The splits of one pass. */
-    record Cut(Indexed indexed, List<Buckets> work) {}
+    /** The splits of one pass: some of so many shards. It is kept for every round, and so holds no list of them. */
+    record Cut(Indexed indexed, int count, BitSet shards, long weight) {
+        List<Buckets> work() {
+            int width = width(count);
+            return shards.stream()
+                    .mapToObj(shard -> new Buckets(shard * width, (shard + 1) * width, SplitData.Share.WHOLE, weight, 2))
+                    .toList();
+        }
+    }
 
     // A large recursion has enough shards for a lost node's to be shared evenly, which takes more on a small cluster.
     // It has no more, since each costs a fetch from every node in every round.
@@ -54,7 +60,7 @@ final class Sharding {
             return Optional.empty();
         }
         return Optional.of(new Cut(
-                new Indexed(indexed.id(), round, inputs.get(indexed.id()).size()), ranges(streamed)));
+                new Indexed(indexed.id(), round, inputs.get(indexed.id()).size()), count, shards(streamed), Reducers.WEIGHT_PER_ROW * rowsOf(streamed) / count));
     }
 
     /** While a partition is late, passes cover only some of the edges. */
@@ -91,22 +97,20 @@ final class Sharding {
         return Integer.highestOneBit(2 * least - 1);
     }
 
+    private static int width(int count) {
+        return (1 << Buckets.POSITION_BITS) / count;
+    }
+
     /** Only those that these pieces may have rows for. */
-    private List<Buckets> ranges(List<MapOutput> streamed) {
+    private BitSet shards(List<MapOutput> streamed) {
         BitSet occupied = new BitSet();
         streamed.forEach(
                 piece -> occupied.set(piece.held().fromBucket(), piece.held().toBucket()));
-        long rows = rowsOf(streamed);
-        int width = (1 << Buckets.POSITION_BITS) / count;
-        List<Buckets> ranges = new ArrayList<>();
+        BitSet shards = new BitSet();
         for (int shard = 0; shard < count; shard++) {
-            int start = shard * width;
-            if (!occupied.get(start / Buckets.WIDTH, Math.ceilDiv(start + width, Buckets.WIDTH))
-                    .isEmpty()) {
-                ranges.add(new Buckets(
-                        start, start + width, SplitData.Share.WHOLE, Reducers.WEIGHT_PER_ROW * rows / count, 2));
-            }
+            int start = shard * width(count);
+            shards.set(shard, !occupied.get(start / Buckets.WIDTH, Math.ceilDiv(start + width(count), Buckets.WIDTH)).isEmpty());
         }
-        return ranges;
+        return shards;
     }
 }

@@ -18,6 +18,9 @@ import java.util.stream.Stream;
 
 /** A job's fragment, with its broadcast sides built once and shared by all splits. */
 final class Fragment {
+    /** A worker does not tell one recursion's rounds from another's. */
+    static final String ROUNDS = "rounds";
+
     private final Job job;
     private final boolean joins;
     private final boolean hashesRows;
@@ -46,6 +49,9 @@ final class Fragment {
             default -> false;
         });
         for (PlanFragment node : job.fragment().subtree()) {
+            if (node.operation() instanceof Operation.FoundRows) {
+                budget.diskShare().recursionRuns(ROUNDS);
+            }
             if (node.operation() instanceof Operation.Join(var join, var _)
                     && job.broadcasts().get(inputId(node.inputs().getLast())) instanceof List<Batch> rows) {
                 JoinTable table =

@@ -105,6 +105,7 @@ public final class Worker {
             case Message.DropIndexes(var query, var inputs) -> {
                 if (visits.get(query) instanceof Visit visit) {
                     inputs.forEach(input -> visit.indexesOf(input).clear());
+                    visit.budget.diskShare().recursionEnded(Fragment.ROUNDS);
                 }
             }
             case Message.Fetch fetch -> {

@@ -20,6 +20,18 @@ public final class SimulatedDisk {
     private long readBytes;
     private long damagedReads;
     private boolean full;
+    private long capacity = Long.MAX_VALUE;
+    private long usedBytes;
+    private long mostUsedBytes;
+
+    /** From now on it refuses what does not fit, and says how much room it has. */
+    public void limitTo(long bytes) {
+        capacity = bytes;
+    }
+
+    public long mostUsedBytes() {
+        return mostUsedBytes;
+    }
 
     public long writtenBytes() {
         return writtenBytes;
@@ -54,6 +66,7 @@ public final class SimulatedDisk {
 
     void reboot() {
         files.clear();
+        usedBytes = 0;
     }
 
     public SpillFile newFile() {
@@ -64,12 +77,14 @@ public final class SimulatedDisk {
 
             @Override
             public long append(byte[] bytes) throws IOException {
-                if (full) {
+                if (full || bytes.length > capacity - usedBytes) {
                     throw new IOException("the disk is full");
                 }
                 writes.put(size, bytes);
                 size += bytes.length;
                 writtenBytes += bytes.length;
+                usedBytes += bytes.length;
+                mostUsedBytes = Math.max(mostUsedBytes, usedBytes);
                 return size - bytes.length;
             }
 
@@ -94,7 +109,13 @@ public final class SimulatedDisk {
             }
 
             @Override
+            public long roomBytes() {
+                return capacity == Long.MAX_VALUE ? 0 : capacity - usedBytes;
+            }
+
+            @Override
             public void delete() {
+                usedBytes -= writes.values().stream().mapToLong(bytes -> bytes.length).sum();
                 writes.clear();
             }
         };

@@ -62,13 +62,13 @@ record Idioms(Dice dice, Selects selects, Scalars scalars, Sources sources) {
     private String inTurn(Relation rows) {
         String sorted = "SELECT * FROM " + rows.sql();
         String blanks =
-                "SELECT NULL, NULL, NULL, NULL FROM " + sources.table(25).sql();
+                "SELECT NULL AS c1, NULL AS c2, NULL AS c3, NULL AS c4 FROM " + sources.table(25).sql();
         return switch (dice.below(3)) {
             case 0 -> "(" + sorted + " UNION ALL " + blanks + ")";
             case 1 -> "(" + blanks + " UNION ALL " + sorted + ")";
             default ->
-                "(WITH RECURSIVE again (w, x, y, z, turn) AS (SELECT *, 0 FROM " + rows.sql()
-                        + " UNION ALL SELECT w, x, y, z, turn + 1 FROM again WHERE turn < 2) SELECT w, x, y, z FROM again)";
+                "(WITH RECURSIVE again (c1, c2, c3, c4, turn) AS (SELECT *, 0 FROM " + rows.sql()
+                        + " UNION ALL SELECT c1, c2, c3, c4, turn + 1 FROM again WHERE turn < 2) SELECT c1, c2, c3, c4 FROM again)";
         };
     }
 
