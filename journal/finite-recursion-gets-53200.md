@@ -17,7 +17,20 @@ passes. Workers now keep only the latest 128 idle jobs of a query. The gateway k
 
 **Cost.** A `UNION ALL` over a cycle, or a cycle of negative cost, no longer fails by itself within seconds.
 
-**What remains.** A finite recursion with thousands of rounds that cannot run ahead gets 53200 on a small gateway. On five nodes of 512 MB, with two million rows found, 2,500 rounds were answered,
-and 30,000 failed after as long as those had taken. Any round may have to be done again, so the gateway cannot forget one. The cure is to fold old rounds into a checkpoint, and was not tried.
-`endlessRoundsRunOutOfTheirBudgetAndNotOfTheHeap` shows the limit in the simulation. No test on real nodes does, since timing decides when a recursion moves to rounds. A larger gateway
-helps, and so does an `ORDER BY` for a `LIMIT` in the step.
+## Three things that this left
+**An endless recursion took all the room to spill**, and the queries beside it failed with it. While a recursion runs, its query may now take three quarters of the room on each node's disk,
+or as much as the node's memory if that is more (`DiskShare`). It then fails, and frees it all. A finite recursion that needs the last quarter fails too, since nothing tells the two apart.
+Test: `RoundsTest.anEndlessRecursionLeavesOthersRoomToSpill`.
+
+**A recursion could not leave the gateway** once rows had been sent that a nested `LIMIT` with no order had chosen, as in a seed of `SELECT ... LIMIT 200`. Another run might choose others.
+The gateway now remembers what each such `LIMIT` took, and gives it those rows first in the next run (`ChosenRows`). That costs up to 64 MB for each.
+Test: `RoundsTest.aRecursionMovesThoughItsRowsWereChosenByALimit`.
+
+**Thousands of rounds filled a small gateway.** Each round kept the list of all earlier rounds' pieces, and its own splits, in case it had to be done again. It now works both out when it must,
+so the memory grows with the rounds and not with their square. On nodes of 512 MB, that raises the limit from about 4,000 rounds to about 10,000, and it now grows in proportion to the memory.
+Test: `RoundsTest.whatTheGatewayKeepsGrowsNoFasterThanTheRounds`.
+
+## What remains
+Beyond that a finite recursion that cannot run ahead still gets 53200. A heap dump shows 8 KB for each round, in its two passes and the pieces that they made. Any round may have to be done again,
+so the gateway cannot forget one. The cure is to fold old rounds into a checkpoint with copies on several nodes, and was not built. A larger gateway helps, and so does an `ORDER BY`
+for a `LIMIT` in the step. `ManyRoundsTest`, which is a long test, shows it and is expected to fail.

@@ -44,7 +44,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | A heap that fills where no check is reached halts its node, and the wrong query may be blamed. Relays do not charge the pieces that they gather. | **Open**, not tested. The known ways are fixed, such as [long texts](text-aggregates-halt-a-node.md) and [large messages](large-copy-messages-halt-a-node.md), and [a halt should no longer spread](a-query-halts-replicas-in-turn.md). Memory that no budget counts remains. |
 | The causes of one node's long silence, and of one failure each of `IdleCursorsTest` and `ManyMembersTest`, were only inferred. | They still are. No broken promise is known. |
 | A huge product that has moved to the workers writes until the disk is full, though its client wants few rows. | [Fixed](a-huge-product-fills-the-disks.md) for small tables, but **open** with a large one: `UnforeseenSizesTest`. |
-| An endless recursion goes on until the disks are nearly full. | No broken promise. It can be cancelled, as in PostgreSQL, and [leaves room for saved data](finite-recursion-gets-53200.md). |
+| An endless recursion goes on until the disks are nearly full. | Fixed. It can be cancelled, as in PostgreSQL, and [leaves room for saved data and for other queries](finite-recursion-gets-53200.md). |
 | A look at a frontier has no budget of time, and a new timer could starve scans. | No broken promise. The first costs time and can be cancelled, and the second is a warning about code that is not yet written. |
 | A long recursion in waves got its 58000 well after the deadline. | [Fixed](long-recursion-misses-its-deadline.md). |
 | The rows of a burst that ran ahead are not sent before that error. | No broken promise. Rows before an error must be true, and need not be all. |
@@ -60,7 +60,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | One group's `string_agg` must fit in memory, and so must one over a frame. | **[Open](one-string-agg-must-fit.md)**: `OneLargeGroupTest`, for the group. |
 | Rows that the gateway keeps to broadcast or scatter cannot spill, and fail a query that cannot start over. | [Fixed](a-broadcast-that-cannot-start-over.md), but **open** for long texts: `UnforeseenSizesTest`. |
 | A query that others crowd out after it has sent 64 MB gets 53200. | Fixed for [scans](streaming-scan-is-crowded-out.md) and [broadcasts](broadcast-joins-deadlock-on-memory.md). **Open**, not tested, for one that holds memory itself and stays crowded out. |
-| Recursions were limited in rows and rounds, and in the rows that they ran ahead. | Fixed: [the counts](finite-recursion-gets-53200.md), [wide waves](wide-wave-fails-recursion.md) and [long chains](long-series-gets-53200.md). **Open**, not tested, for thousands of rounds on a small gateway, and for a recursion that must stay there beneath an unordered `LIMIT`. |
+| Recursions were limited in rows and rounds, and in the rows that they ran ahead. | Fixed: [the counts](finite-recursion-gets-53200.md), [wide waves](wide-wave-fails-recursion.md) and [long chains](long-series-gets-53200.md). So is one that had to stay on the gateway because of an unordered `LIMIT`. **Open** for over ten thousand rounds on a small gateway: `ManyRoundsTest`. |
 | An idle cursor's unread rows were limited to 16 times the memory. | [Fixed](paused-cursor-gets-53200.md), but **open** for the two cases that the entry lists. |
 | A large allocation gets 53200 if no room can be made, and a full heap can fail bystanders. | **[Open](queries-side-by-side-get-53200.md)**. Seen twice in two tries, and has no test. |
 | A join's hot key fills one node's disk, while the others have room. | [Fixed](gateway-needs-its-own-disk.md). Its reducer goes on on the other nodes' disks. |

@@ -1,10 +1,10 @@
 package dev.tideline.columns;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What one query has spilled on a node. Nobody can tell whether a recursion will end, so while one runs, its query

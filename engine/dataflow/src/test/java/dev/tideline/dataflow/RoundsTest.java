@@ -208,10 +208,13 @@ class RoundsTest {
 
     /** Rows have left by the time it outgrows the gateway, so each LIMIT must take the same rows again. */
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT * FROM r", "SELECT * FROM (SELECT * FROM r LIMIT 1000000) some_rows WHERE hops >= 0"})
+    @ValueSource(
+            strings = {"SELECT * FROM r", "SELECT * FROM (SELECT * FROM r LIMIT 1000000) some_rows WHERE hops >= 0"})
     void aRecursionMovesThoughItsRowsWereChosenByALimit(String query) {
+        Sizes sizes =
+                new Sizes(200, 1000, 1000, 8, 2000, 10, 20_000, 20_000, new Memory(1 << 20, 1 << 20, 1 << 20, 60_000));
         for (int late = 1; late <= 5; late++) {
-            Trial trial = new Trial().table("t", 1000, 10).on(sizes(2000, 20_000));
+            Trial trial = new Trial().table("t", 1000, 10).on(sizes);
             trial.cluster.node(late).pause(SECOND);
             Client client = inRounds(trial.run("""
                     WITH RECURSIVE r(origin, hops) AS (
@@ -219,7 +222,9 @@ class RoundsTest {
                     """ + query));
 
             assertThat(client.error()).isNull();
-            assertThat(Scenario.bag(client.rows())).hasSize(6000).allSatisfy((_, copies) -> assertThat(copies).isOne());
+            assertThat(Scenario.bag(client.rows()))
+                    .hasSize(6000)
+                    .allSatisfy((_, copies) -> assertThat(copies).isOne());
             assertThat(client.rows().stream().map(List::getFirst).distinct()).hasSize(150);
         }
     }
@@ -253,7 +258,10 @@ class RoundsTest {
                 SELECT * FROM r ORDER BY note""".formatted(seed));
 
         assertThat(client.error().state()).isEqualTo(SqlState.RESOURCE_LIMIT);
-        assertThat(trial.cluster.nodes().stream().mapToLong(node -> node.spills().mostUsedBytes()).max().orElseThrow())
+        assertThat(trial.cluster.nodes().stream()
+                        .mapToLong(node -> node.spills().mostUsedBytes())
+                        .max()
+                        .orElseThrow())
                 .isBetween(room / 2, room * 9 / 10);
     }
 

@@ -133,7 +133,8 @@ public final class GatewayOperators {
                 List<Runnable> stoppers = new ArrayList<>(List.of(() -> recursions.stopBeneath(node)));
                 Sink limiter =
                         new Limiter(replanning.rest(node, limit), () -> stoppers.forEach(Runnable::run), out.sink());
-                source.reads(connect(node.input(), new Downstream(limiter, stoppers)));
+                source.reads(
+                        connect(node.input(), new Downstream(replanning.choosingAsBefore(node, limiter), stoppers)));
             }
             case Operation.Recursion _ -> recursions.connect(node, out);
             case Operation.WorkTable _ -> recursions.connectWorkTable(out.sink());

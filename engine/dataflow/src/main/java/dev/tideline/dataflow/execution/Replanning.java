@@ -31,25 +31,25 @@ import java.util.stream.Stream;
  */
 public final class Replanning {
     /** What the earlier runs of a query have learnt, and sent. */
-    public record Past(LargeSteps large, SentRows sent, int lostSpills, int crowdings) {
+    public record Past(LargeSteps large, SentRows sent, ChosenRows chosen, int lostSpills, int crowdings) {
         public boolean hasSentRows() {
             return sent.count() > 0;
         }
 
         public static Past none() {
-            return new Past(LargeSteps.NONE, new SentRows(), 0, 0);
+            return new Past(LargeSteps.NONE, new SentRows(), new ChosenRows(), 0, 0);
         }
 
         public Past knowing(LargeSteps more) {
-            return new Past(more, sent, lostSpills, crowdings);
+            return new Past(hasSentRows() ? more.resuming(chosen.limits()) : more, sent, chosen, lostSpills, crowdings);
         }
 
         Past afterLostSpill() {
-            return new Past(large, sent, lostSpills + 1, crowdings);
+            return new Past(large, sent, chosen, lostSpills + 1, crowdings);
         }
 
         Past afterCrowding() {
-            return new Past(large, sent, lostSpills, crowdings + 1);
+            return new Past(large, sent, chosen, lostSpills, crowdings + 1);
         }
     }
 
@@ -89,6 +89,10 @@ public final class Replanning {
 
     void follow(PhysicalPlan plan) {
         point = ResumePoint.of(plan, past.sent().kind());
+        if (!past.hasSentRows()) {
+            past.chosen().reset(point.node().subtree());
+        }
+        point = point.repeating(past.chosen());
         bounds = new SizeBounds(plan);
         keptForWorkers = new KeptForWorkers(plan);
         hasRounds = plan.root().subtree().stream().anyMatch(node -> node.operation() instanceof Operation.Rounds);
@@ -203,7 +207,7 @@ public final class Replanning {
                     if (!point.isRepeatable() && !past.hasSentRows() && batch.size() > 0) {
                         giveUpRiskyHopes();
                     }
-                    if (!point.isRepeatable()) {
+                    if (!point.isRepeatable() || !past.chosen().isEmpty()) {
                         deferErrorsWhileItCan();
                     }
                     if (!point.isOrdered()) {
@@ -215,6 +219,16 @@ public final class Replanning {
         return point.isOrdered()
                 ? past.sent().skipInOrder(recording)
                 : past.sent().subtract(node.columns(), query.budget(), recording);
+    }
+
+    /** A LIMIT's input, which begins with the rows that it took in earlier runs. */
+    Sink choosingAsBefore(PhysicalNode limit, Sink limiter) {
+        Runnable moveWhileItCan = () -> {
+            if (past.hasSentRows()) {
+                startOverIfNews(growing.values().stream());
+            }
+        };
+        return past.chosen().covers(limit) ? past.chosen().feeding(limit, limiter, query, moveWhileItCan) : limiter;
     }
 
     /** What is left of a LIMIT, once the rows that earlier runs gave it are taken into account. */
@@ -238,7 +252,7 @@ public final class Replanning {
      */
     public void deferErrorsIfNeeded(Plan steps, PhysicalPlan plan, Function<Plan, Consumer<Past>> prepare) {
         deferErrors = () -> DeferStepErrors.in(steps)
-                .filter(_ -> canStartOver())
+                .filter(_ -> canDeferErrors())
                 .map(prepare)
                 .ifPresent(run -> query.startOver(() -> run.accept(past)));
         query.ifValueFails(deferErrors);
@@ -257,7 +271,7 @@ public final class Replanning {
 
     /** The next rows could not be left out of another run, so an error that USING KEY meets after them would stand. */
     private void deferErrorsWhileItCan() {
-        if (canStartOver()
+        if (canDeferErrors()
                 && growing.values().stream()
                         .anyMatch(node -> node.operation() instanceof Operation.Recursion(var recursion)
                                 && recursion.best().isPresent())) {
@@ -356,7 +370,15 @@ public final class Replanning {
         query.startOver(() -> runAgain.accept(more));
     }
 
+    /** That plan has other steps, which would not know what the LIMITs chose. */
+    private boolean canDeferErrors() {
+        return canStartOver() && (!past.hasSentRows() || past.chosen().isEmpty());
+    }
+
     private boolean canStartOver() {
-        return past.sent().count() == 0 || point.isRepeatable() && past.sent().canBeLeftOut();
+        return past.sent().count() == 0
+                || point.isRepeatable()
+                        && past.chosen().areRemembered()
+                        && past.sent().canBeLeftOut();
     }
 }

@@ -5,15 +5,17 @@ import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
+import java.util.List;
 import java.util.Optional;
 
 /**
  * The node of a plan at which a query that starts over drops the rows that it has sent already: its root, or the input
  * of its last LIMIT, if that has no order and so may choose other rows each time.
  *
- * @param isRepeatable every run gives it the same rows
+ * @param fitsPlan the plan has a point of this kind
+ * @param givesSameRows every run gives it the same rows
  */
-record ResumePoint(PhysicalNode node, Kind kind, boolean isRepeatable) {
+record ResumePoint(PhysicalNode node, Kind kind, boolean fitsPlan, boolean givesSameRows) {
     enum Kind {
         /** The root's rows come in one total order, so those that were sent are the first so many. */
         IN_ORDER,
@@ -37,7 +39,19 @@ record ResumePoint(PhysicalNode node, Kind kind, boolean isRepeatable) {
             case BENEATH_LIMIT -> endsInLimit;
         };
         PhysicalNode node = kind == Kind.BENEATH_LIMIT && fitsPlan ? top.input() : plan.root();
-        return new ResumePoint(node, kind, fitsPlan && node.subtree().stream().allMatch(ResumePoint::isRepeatable));
+        return new ResumePoint(node, kind, fitsPlan, node.subtree().stream().allMatch(ResumePoint::isRepeatable));
+    }
+
+    /** The same point, given that some LIMITs choose as they did before. */
+    ResumePoint repeating(ChosenRows chosen) {
+        List<PhysicalNode> nodes = node.subtree();
+        boolean alike =
+                chosen.fits(nodes) && nodes.stream().allMatch(each -> isRepeatable(each) || chosen.covers(each));
+        return new ResumePoint(node, kind, fitsPlan, alike);
+    }
+
+    boolean isRepeatable() {
+        return fitsPlan && givesSameRows;
     }
 
     boolean isOrdered() {

@@ -69,6 +69,11 @@ public final class SentRows {
         batches = null;
     }
 
+    /** Gives the rows again, in their order. */
+    void replay(Sink out) {
+        List.copyOf(batches).forEach(out::accept);
+    }
+
     /** Passes on all but one copy of each row that has been sent. Those are few, and spilling them would hold up the rest. */
     Sink subtract(List<Column> columns, MemoryBudget budget, Sink out) {
         if (count == 0) {

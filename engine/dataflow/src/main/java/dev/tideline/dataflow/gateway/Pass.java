@@ -311,11 +311,12 @@ public final class Pass {
         inPlace.keySet().forEach(shuffled::remove);
         long bytes = BYTES_PER_PASS
                 + BYTES_PER_OUTPUT_PIECE * outputPieces
-                + BYTES_PER_INPUT_PIECE * shuffled.values().stream().mapToLong(List::size).sum();
+                + BYTES_PER_INPUT_PIECE
+                        * shuffled.values().stream().mapToLong(List::size).sum();
         if (sharded.isPresent() && splits != null) {
             splits = null;
-            recall = (numbers, redo) ->
-                    redo.accept(Arrays.stream(numbers).mapToObj(chooseSplits.get()::get).toList(), () -> {});
+            recall = (numbers, redo) -> redo.accept(
+                    Arrays.stream(numbers).mapToObj(chooseSplits.get()::get).toList(), () -> {});
         }
         query.budget().reserve(bytes + (splits == null ? 0 : BYTES_PER_SPLIT * splits.size()));
     }

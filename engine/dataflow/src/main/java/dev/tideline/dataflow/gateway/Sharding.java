@@ -20,7 +20,8 @@ final class Sharding {
         List<Buckets> work() {
             int width = width(count);
             return shards.stream()
-                    .mapToObj(shard -> new Buckets(shard * width, (shard + 1) * width, SplitData.Share.WHOLE, weight, 2))
+                    .mapToObj(
+                            shard -> new Buckets(shard * width, (shard + 1) * width, SplitData.Share.WHOLE, weight, 2))
                     .toList();
         }
     }
@@ -60,7 +61,10 @@ final class Sharding {
             return Optional.empty();
         }
         return Optional.of(new Cut(
-                new Indexed(indexed.id(), round, inputs.get(indexed.id()).size()), count, shards(streamed), Reducers.WEIGHT_PER_ROW * rowsOf(streamed) / count));
+                new Indexed(indexed.id(), round, inputs.get(indexed.id()).size()),
+                count,
+                shards(streamed),
+                Reducers.WEIGHT_PER_ROW * rowsOf(streamed) / count));
     }
 
     /** While a partition is late, passes cover only some of the edges. */
@@ -109,7 +113,10 @@ final class Sharding {
         BitSet shards = new BitSet();
         for (int shard = 0; shard < count; shard++) {
             int start = shard * width(count);
-            shards.set(shard, !occupied.get(start / Buckets.WIDTH, Math.ceilDiv(start + width(count), Buckets.WIDTH)).isEmpty());
+            shards.set(
+                    shard,
+                    !occupied.get(start / Buckets.WIDTH, Math.ceilDiv(start + width(count), Buckets.WIDTH))
+                            .isEmpty());
         }
         return shards;
     }

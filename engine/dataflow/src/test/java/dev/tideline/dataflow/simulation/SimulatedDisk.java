@@ -115,7 +115,9 @@ public final class SimulatedDisk {
 
             @Override
             public void delete() {
-                usedBytes -= writes.values().stream().mapToLong(bytes -> bytes.length).sum();
+                usedBytes -= writes.values().stream()
+                        .mapToLong(bytes -> bytes.length)
+                        .sum();
                 writes.clear();
             }
         };

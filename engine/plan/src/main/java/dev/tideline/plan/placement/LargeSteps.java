@@ -19,6 +19,9 @@ public final class LargeSteps {
     /** Windows and percentiles with one key that has too many of their rows for a shuffle by hash. */
     private final Set<Plan> skewed = Collections.newSetFromMap(new IdentityHashMap<>());
 
+    /** LIMITs that must go on from the rows that they took on the gateway. */
+    private final Set<Plan> resumed = Collections.newSetFromMap(new IdentityHashMap<>());
+
     private final boolean overflowedGateway;
 
     private LargeSteps(boolean overflowedGateway) {
@@ -37,6 +40,7 @@ public final class LargeSteps {
         LargeSteps all = new LargeSteps(true);
         all.steps.addAll(steps);
         all.skewed.addAll(skewed);
+        all.resumed.addAll(resumed);
         return all;
     }
 
@@ -44,6 +48,7 @@ public final class LargeSteps {
         LargeSteps all = new LargeSteps(overflowedGateway);
         all.steps.addAll(steps);
         all.skewed.addAll(skewed);
+        all.resumed.addAll(resumed);
         more.forEach(step -> all.steps.add(beneathRowByRow(step)));
         return all;
     }
@@ -52,6 +57,16 @@ public final class LargeSteps {
         LargeSteps all = plus(List.of(window));
         all.skewed.add(window);
         return all;
+    }
+
+    public LargeSteps resuming(Set<Plan> limits) {
+        LargeSteps all = plus(List.of());
+        all.resumed.addAll(limits);
+        return all;
+    }
+
+    boolean isResumed(Plan limit) {
+        return resumed.contains(limit);
     }
 
     public boolean isSkewed(Plan window) {

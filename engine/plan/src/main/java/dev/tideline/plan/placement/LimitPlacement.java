@@ -42,6 +42,7 @@ final class LimitPlacement {
         if (step.early()
                 || endsRecursion
                 || planner.resumed.orElse(null) == step.plan()
+                || planner.large.isResumed(step.plan())
                 || input.isSorted()
                 || !planner.isWorthRanges(Math.min(needed, input.origin().rows()))) {
             return node(limit, planner.nodes.gather(input, new OutputForm.Rows(needed), true));

@@ -61,8 +61,8 @@ record Idioms(Dice dice, Selects selects, Scalars scalars, Sources sources) {
     /** The sorted rows beside unsorted ones, which are all alike, or as the seed of a recursion. */
     private String inTurn(Relation rows) {
         String sorted = "SELECT * FROM " + rows.sql();
-        String blanks =
-                "SELECT NULL AS c1, NULL AS c2, NULL AS c3, NULL AS c4 FROM " + sources.table(25).sql();
+        String blanks = "SELECT NULL AS c1, NULL AS c2, NULL AS c3, NULL AS c4 FROM "
+                + sources.table(25).sql();
         return switch (dice.below(3)) {
             case 0 -> "(" + sorted + " UNION ALL " + blanks + ")";
             case 1 -> "(" + blanks + " UNION ALL " + sorted + ")";

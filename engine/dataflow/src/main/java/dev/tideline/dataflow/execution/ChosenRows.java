@@ -1,0 +1,98 @@
+package dev.tideline.dataflow.execution;
+
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.Sink;
+import dev.tideline.dataflow.gateway.Query;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.PhysicalNode;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The rows that the nested LIMITs with no order have taken, over all runs of a query. A run that starts over gives each
+ * those rows first, so that it chooses as before. They are kept only for a recursion, which cannot spill and so must be able to move.
+ */
+public final class ChosenRows {
+    /** By the LIMIT's step, which is the same object in every run. */
+    private final Map<Plan, SentRows> taken = new IdentityHashMap<>();
+
+    /** Call for a run that is free to choose afresh. */
+    void reset(List<PhysicalNode> nodes) {
+        taken.clear();
+        if (nodes.stream().anyMatch(ChosenRows::mayMove)) {
+            nodes.stream().filter(ChosenRows::chooses).forEach(limit -> taken.put(stepOf(limit), new SentRows()));
+        }
+        if (!fits(nodes)) {
+            taken.clear();
+        }
+    }
+
+    /** Whether each of those LIMITs is still on the gateway, and only once. */
+    boolean fits(List<PhysicalNode> nodes) {
+        return nodes.stream().filter(this::covers).count() == taken.size();
+    }
+
+    boolean covers(PhysicalNode node) {
+        return chooses(node) && taken.containsKey(stepOf(node));
+    }
+
+    Set<Plan> limits() {
+        return taken.keySet();
+    }
+
+    boolean isEmpty() {
+        return taken.isEmpty();
+    }
+
+    boolean areRemembered() {
+        return taken.values().stream().allMatch(SentRows::areRemembered);
+    }
+
+    /**
+     * The input of a LIMIT that this covers. Call while wiring, before the input is connected.
+     *
+     * @param whenTooMany may start the query over. If it returns, the rows are forgotten.
+     */
+    Sink feeding(PhysicalNode node, Sink limiter, Query query, Runnable whenTooMany) {
+        Plan.Limit limit = ((Operation.Limit) node.operation()).step();
+        SentRows rows = taken.get(stepOf(node));
+        MemoryBudget remembered = query.budget().child();
+        query.later(() -> rows.replay(limiter));
+        Sink recording = Sink.of(
+                batch -> {
+                    if (rows.bytes() > query.sizes().memory().mostGatewayBytes() && rows.areRemembered()) {
+                        whenTooMany.run();
+                        rows.forget();
+                        remembered.close();
+                    }
+                    if (rows.areRemembered() && rows.count() - limit.offset() < limit.count()) {
+                        rows.send(batch, ResumePoint.Kind.BENEATH_LIMIT, limiter);
+                        remembered.reserve(rows.bytes() - remembered.usedBytes());
+                    } else {
+                        limiter.accept(batch);
+                    }
+                },
+                limiter::finish);
+        return rows.subtract(node.columns(), query.budget(), recording);
+    }
+
+    private static boolean mayMove(PhysicalNode node) {
+        return node.operation() instanceof Operation.Recursion
+                && !node.origin().thoughtSmall().isEmpty();
+    }
+
+    private static boolean chooses(PhysicalNode node) {
+        return node.operation() instanceof Operation.Limit
+                && node.isOnGateway()
+                && !node.isSorted()
+                && !node.columns().isEmpty()
+                && node.origin().step().isPresent();
+    }
+
+    private static Plan stepOf(PhysicalNode limit) {
+        return limit.origin().step().orElseThrow();
+    }
+}
