@@ -27,7 +27,7 @@ of more than 4,096 numbers sorts it. A statement with any such source is bound t
 
 **Where PostgreSQL's order is not followed.** No order is promised in these cases, and its own plans differ on most.
 - Rows of one depth, if the step joins; and a list in an inner join.
-- A `LIMIT` directly above a recursion that joins a table, which streams rows as they are derived, and one above a series of over 100 million numbers.
+- A `LIMIT` directly above a recursion that reads a table and whose seed has no order, which streams rows as they are derived, and one above a series of over 100 million numbers.
 - Two endless recursions that are joined, where a sort would wait for ever.
 
 Counting for ever in a correlated `EXISTS` or `LIMIT` never ended, and is now refused with `0A000`.

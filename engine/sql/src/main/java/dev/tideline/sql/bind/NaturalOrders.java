@@ -4,6 +4,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.typing.Literals;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -29,6 +30,9 @@ public final class NaturalOrders {
 
     /** The survey's LIMITs that {@link #comeAsTheyAre}, by what they read. */
     private final Map<Plan, Set<Integer>> limited = new IdentityHashMap<>();
+
+    /** The recursions whose seeds have an order, which they do not keep by themselves. */
+    private final Set<Integer> withOrderedSeeds = new HashSet<>();
 
     private final Set<Integer> needed;
 
@@ -73,6 +77,9 @@ public final class NaturalOrders {
     Result ofRecursion(SqlNode text, Result plain, Supplier<Result> numbered, List<WindowStep.Key> seedOrder) {
         Result rows = of(text, plain, numbered, false);
         Set<Integer> beneath = seedsOfRecursion.computeIfAbsent(sources.get(text), _ -> new HashSet<>());
+        if (!seedOrder.isEmpty()) {
+            withOrderedSeeds.add(sources.get(text));
+        }
         seedOrder.forEach(key -> beneath.addAll(key.sources()));
         return rows;
     }
@@ -105,6 +112,7 @@ public final class NaturalOrders {
                 && !rows.isCorrelated()
                 && order.size() == 1
                 && order.getFirst().isNatural()
+                && Collections.disjoint(order.getFirst().sources(), withOrderedSeeds)
                 && (source(rows.plan()) instanceof Plan.Recursion || source(rows.plan()) instanceof Plan.Rows);
         if (direct) {
             limited.put(rows.plan(), order.getFirst().sources());
