@@ -161,14 +161,15 @@ final class Queries {
             Certified whole = certify(plan, view, caller, measured);
             Snapshot snapshot = view.taken();
 
-            execution.awaitTurn(DeepStack.call(() -> QuerySize.of(whole.certificate().plan(), snapshot)));
+            execution.awaitTurn(
+                    DeepStack.call(() -> QuerySize.of(whole.certificate().plan(), snapshot)));
             MemoryAdmission admission =
                     caller.settings().waitsForMemory() ? execution::roomFor : MemoryAdmission.AT_ONCE;
             Plan bounded = Horizons.set(plan, steps -> {
                 Certified trial = certify(steps, view, caller, false);
                 QueryOptions plain = options(caller.settings(), false, Optional.empty());
-                return execution.onlyRow(
-                        engine.start(execution.id(), trial.certificate(), snapshot, plain, admission, trial.fallback()));
+                return execution.onlyRow(engine.start(
+                        execution.id(), trial.certificate(), snapshot, plain, admission, trial.fallback()));
             });
             Certified certified = bounded == plan ? whole : certify(bounded, view, caller, measured);
             Certificate certificate = certified.certificate();
