@@ -65,7 +65,9 @@ class MonotonicTest {
                 } else {
                     OF_EXACT_NUMBERS.forEach(sql -> check(sql, type, values));
                 }
-                OF_NUMBERS.forEach(sql -> check(sql, type, values));
+                OF_NUMBERS.stream()
+                        .filter(sql -> !type.isNumeric() || !sql.contains("/"))
+                        .forEach(sql -> check(sql, type, values));
             } else if (type.equals(Type.TIMESTAMP)) {
                 // Every seventh hour, across a new year and a leap day.
                 long start = (Long) ValueText.parse(type, "1999-12-20 00:30");
@@ -101,6 +103,16 @@ class MonotonicTest {
             })
     void norTheseThatOfTimes(String sql) {
         assertThat(isInTable(RangesTest.bind(sql, Type.TIMESTAMP))).isFalse();
+    }
+
+    @Test
+    void aGreaterNumericCanHaveALesserQuotient() {
+        Type type = Type.numeric(0);
+        Expression third = RangesTest.bind("a / 3", type);
+        Object ofLesser = apply(third, type, ValueText.parse(type, "9.9999999999999999999998"));
+        Object ofGreater = apply(third, type, ValueText.parse(type, "10"));
+        assertThat(Values.compare(ofGreater, ofLesser)).isNegative();
+        assertThat(isInTable(third)).isFalse();
     }
 
     private static boolean isInTable(Expression function) {

@@ -30,8 +30,9 @@ import org.junit.jupiter.api.Test;
 public class RangesTest {
     private static final Type MONEY = Type.decimal(5, 2);
     private static final Type WIDE = Type.decimal(38, 2);
-    public static final List<Type> TYPES =
-            List.of(Type.SMALLINT, Type.BIGINT, MONEY, WIDE, Type.DOUBLE, Type.DATE, Type.TIMESTAMP, Type.TEXT);
+    private static final Type VARYING = Type.numeric(1);
+    public static final List<Type> TYPES = List.of(
+            Type.SMALLINT, Type.BIGINT, MONEY, WIDE, VARYING, Type.DOUBLE, Type.DATE, Type.TIMESTAMP, Type.TEXT);
     public static final Map<Type, List<String>> VALUES = Map.of(
             Type.SMALLINT,
             List.of("-32768", "-3", "0", "1", "200", "32767"),
@@ -41,6 +42,8 @@ public class RangesTest {
             List.of("-999.99", "-0.50", "0", "0.01", "2.5", "999.99"),
             WIDE,
             List.of("-1e35", "-1.5", "0", "7", "9e35"),
+            VARYING,
+            List.of("-9.99e999", "-2.55", "-1e-400", "0", "0.04", "0.3333333333333333333333", "7", "1e400"),
             Type.DOUBLE,
             List.of("-Infinity", "-1e308", "-2.5", "-0", "5e-324", "0.25", "3", "1e308", "NaN"),
             Type.DATE,
