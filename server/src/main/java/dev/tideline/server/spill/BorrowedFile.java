@@ -1,34 +1,45 @@
 package dev.tideline.server.spill;
 
 import dev.tideline.columns.SpillFile;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
-/** A spill file on another node's disk. Once an append has failed there must be no other, but what it took can still be read. */
+/**
+ * A spill file on another node's disk. Writes go behind the writer's back, one request at a time, and stay in memory until
+ * the lender has them. So once a request has failed it takes no more, but all that it took can still be read.
+ */
 final class BorrowedFile implements SpillFile {
-    /** The way to the {@link DiskLender}. */
+    /** The way to the {@link DiskLender}. No method blocks, and every request ends in a reply or a failure. */
     interface Line {
-        byte[] ask(LoanRequest request) throws IOException;
+        CompletableFuture<byte[]> ask(LoanRequest request);
 
-        /** Never blocks. */
         void hangUp(LoanRequest.Delete last);
     }
 
-    /** Small blocks are sent together, since each request waits for its reply. They may be this part of the file. */
-    private static final int UNSENT_SHARE = 64;
+    /** Beyond this the writer waits. It is enough for one request to be under way, and the next to be gathered. */
+    private static final int MOST_UNSAVED_BYTES = 2 * LoanRequest.MOST_BYTES;
 
-    private static final int LEAST_SENT_AT_ONCE = 32 << 10;
+    private record Block(long position, byte[] bytes) {
+        long end() {
+            return position + bytes.length;
+        }
+    }
 
     private final long number;
     private final Line lender;
-
-    /** The end of the file. Its lock also guards {@link #sentBytes}, and is never held during a request. */
-    private final ByteArrayOutputStream unsent = new ByteArrayOutputStream();
-
-    private long sentBytes;
     private volatile long roomBytes;
+
+    // Guarded by this, which is never held while waiting.
+    private final ArrayDeque<Block> unsaved = new ArrayDeque<>();
+    private long size;
+    private long savedBytes;
+    private IOException failure;
+
+    /** Completes when the request that is under way has been dealt with. Null if there is none. */
+    private CompletableFuture<Void> writing;
 
     BorrowedFile(long number, Line lender) {
         this.number = number;
@@ -37,35 +48,40 @@ final class BorrowedFile implements SpillFile {
 
     @Override
     public long append(byte[] bytes) throws IOException {
-        long position = sentBytes + unsent.size();
-        int mostUnsent = Math.clamp(sentBytes / UNSENT_SHARE, LEAST_SENT_AT_ONCE, LoanRequest.MOST_BYTES);
-        if (unsent.size() + (long) bytes.length > mostUnsent) {
-            send(unsent.toByteArray());
+        Block block = add(bytes);
+        writeMore();
+        try {
+            // The first bytes are awaited, so that a lender without room is not taken for one that has it.
+            long mustBeSaved = block.position() == 0 ? block.end() : block.end() - MOST_UNSAVED_BYTES;
+            for (CompletableFuture<Void> awaited; (awaited = awaitedFor(mustBeSaved)) != null; writeMore()) {
+                awaited.join();
+            }
+        } catch (IOException refused) {
+            synchronized (this) {
+                unsaved.removeLastOccurrence(block);
+            }
+            throw refused;
         }
-        // The first bytes go at once, so that a lender without room is not taken for one that has it.
-        if (position == 0 || bytes.length > mostUnsent) {
-            send(bytes);
-        } else {
-            unsent.writeBytes(bytes);
-        }
-        return position;
+        return block.position();
     }
 
     @Override
     public byte[] read(long position, int length) throws IOException {
         byte[] bytes = new byte[length];
-        int sent;
-        synchronized (unsent) {
-            sent = Math.clamp(sentBytes - position, 0, length);
-            if (sent < length) {
-                int from = (int) (position + sent - sentBytes);
-                System.arraycopy(unsent.toByteArray(), from, bytes, sent, length - sent);
-            }
+        int saved;
+        synchronized (this) {
+            saved = Math.clamp(savedBytes - position, 0, length);
+            copyUnsaved(position, bytes);
         }
-        for (int at = 0, count; at < sent; at += count) {
-            count = Math.min(sent - at, LoanRequest.MOST_BYTES);
-            byte[] part = lender.ask(new LoanRequest.Read(number, position + at, count));
-            System.arraycopy(part, 0, bytes, at, Math.min(count, part.length));
+        for (int at = 0, count; at < saved; at += count) {
+            count = Math.min(saved - at, LoanRequest.MOST_BYTES);
+            try {
+                byte[] part = lender.ask(new LoanRequest.Read(number, position + at, count))
+                        .join();
+                System.arraycopy(part, 0, bytes, at, Math.min(count, part.length));
+            } catch (CompletionException lost) {
+                throw new IOException(lost.getCause().getMessage(), lost.getCause());
+            }
         }
         return bytes;
     }
@@ -77,20 +93,77 @@ final class BorrowedFile implements SpillFile {
 
     @Override
     public void delete() {
+        synchronized (this) {
+            failure = new IOException("the query has ended");
+            unsaved.clear();
+        }
         lender.hangUp(new LoanRequest.Delete(number));
     }
 
-    /** These are either the unsent bytes, or come when there are none. */
-    private void send(byte[] bytes) throws IOException {
-        for (int at = 0, count; at < bytes.length; at += count) {
-            count = Math.min(bytes.length - at, LoanRequest.MOST_BYTES);
-            byte[] part = Arrays.copyOfRange(bytes, at, at + count);
-            roomBytes = ByteBuffer.wrap(lender.ask(new LoanRequest.Append(number, sentBytes + at, part)))
-                    .getLong();
+    private synchronized Block add(byte[] bytes) throws IOException {
+        if (failure != null) {
+            throw failure;
         }
-        synchronized (unsent) {
-            sentBytes += bytes.length;
-            unsent.reset();
+        unsaved.add(new Block(size, bytes));
+        size += bytes.length;
+        return unsaved.getLast();
+    }
+
+    /** Null once the lender has so many bytes. */
+    private synchronized CompletableFuture<Void> awaitedFor(long bytes) throws IOException {
+        if (savedBytes >= bytes) {
+            return null;
+        }
+        if (failure != null) {
+            throw failure;
+        }
+        return writing == null ? CompletableFuture.completedFuture(null) : writing;
+    }
+
+    private void writeMore() {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        LoanRequest.Append request;
+        synchronized (this) {
+            if (writing != null || failure != null || savedBytes == size) {
+                return;
+            }
+            byte[] bytes = new byte[(int) Math.min(size - savedBytes, LoanRequest.MOST_BYTES)];
+            copyUnsaved(savedBytes, bytes);
+            request = new LoanRequest.Append(number, savedBytes, bytes);
+            writing = done;
+        }
+        // Whatever asking throws must end the request too, or the writer would wait for ever.
+        CompletableFuture.completedFuture(request).thenCompose(lender::ask).whenComplete((reply, refusal) -> {
+            try {
+                wrote(request.bytes().length, reply, refusal);
+            } finally {
+                done.complete(null);
+            }
+            writeMore();
+        });
+    }
+
+    private synchronized void wrote(int bytes, byte[] reply, Throwable refusal) {
+        writing = null;
+        if (refusal != null) {
+            Throwable cause = refusal instanceof CompletionException ? refusal.getCause() : refusal;
+            failure = new IOException(cause.getMessage(), cause);
+            return;
+        }
+        savedBytes += bytes;
+        unsaved.removeIf(block -> block.end() <= savedBytes);
+        roomBytes = ByteBuffer.wrap(reply).getLong();
+    }
+
+    /** Fills in those of the bytes from this position on that are still in memory. */
+    private void copyUnsaved(long position, byte[] target) {
+        for (Block block : unsaved) {
+            long from = Math.max(position, block.position());
+            long to = Math.min(position + target.length, block.end());
+            if (from < to) {
+                System.arraycopy(block.bytes(), (int) (from - block.position()), target, (int) (from - position), (int)
+                        (to - from));
+            }
         }
     }
 }

@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -34,7 +33,6 @@ public final class ClusterDisks implements SpreadFile.Disks {
     private static final long SHUNNED_NANOS = TimeUnit.MINUTES.toNanos(1);
 
     private final Catalog catalog;
-    private final Transport transport;
     private final SpillSpace own;
     private final DiskLender lender;
     private final Calls calls;
@@ -43,7 +41,6 @@ public final class ClusterDisks implements SpreadFile.Disks {
 
     public ClusterDisks(Catalog catalog, Transport transport, Path folder) {
         this.catalog = catalog;
-        this.transport = transport;
         this.own = () -> new TemporaryFile(folder);
         this.lender = new DiskLender(own);
         this.calls = new Calls(
@@ -86,15 +83,8 @@ public final class ClusterDisks implements SpreadFile.Disks {
         lenderOfFile.put(number, node);
         return new BorrowedFile(number, new BorrowedFile.Line() {
             @Override
-            public byte[] ask(LoanRequest request) throws IOException {
-                if (transport.inLoop()) {
-                    throw new IllegalStateException("The network's thread would wait for itself.");
-                }
-                try {
-                    return call(node, request).join();
-                } catch (CompletionException failure) {
-                    throw new IOException(failure.getCause().getMessage(), failure.getCause());
-                }
+            public CompletableFuture<byte[]> ask(LoanRequest request) {
+                return call(node, request);
             }
 
             @Override

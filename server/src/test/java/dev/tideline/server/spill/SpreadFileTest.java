@@ -11,13 +11,16 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 0 spills, and three others lend it their disks. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SpreadFileTest implements SpreadFile.Disks {
     private static final int MEGABYTE = 1 << 20;
 
@@ -28,6 +31,9 @@ class SpreadFileTest implements SpreadFile.Disks {
     private final List<byte[]> written = new ArrayList<>();
     private final List<Spill.Block> blocks = new ArrayList<>();
     private long files;
+
+    /** If not null, every write to a lender but a file's first waits for this. */
+    private CompletableFuture<Void> late;
 
     @Test
     void aFileMayBeLargerThanAnyDisk() throws IOException {
@@ -69,6 +75,22 @@ class SpreadFileTest implements SpreadFile.Disks {
         assertThatThrownBy(() -> spill.readAll(blocks)).hasMessage("a block is damaged");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatALenderHasYetToTakeCanBeReadWhateverItSays(boolean takesIt) throws IOException {
+        disks.getFirst().capacity = 0;
+        late = new CompletableFuture<>();
+        Spill spill = spill(1);
+        write(spill, MEGABYTE);
+        assertAllIsRead(spill);
+
+        disks.get(1).capacity = takesIt ? 8 * MEGABYTE : 0;
+        late.complete(null);
+        write(spill, MEGABYTE);
+
+        assertAllIsRead(spill);
+    }
+
     @Test
     void aMirrorIsNotNeeded() throws IOException {
         disks.subList(1, 4).forEach(disk -> disk.capacity = 0);
@@ -103,17 +125,15 @@ class SpreadFileTest implements SpreadFile.Disks {
                 ? disks.getFirst().newFile()
                 : new BorrowedFile(files++, new BorrowedFile.Line() {
                     @Override
-                    public byte[] ask(LoanRequest request) throws IOException {
-                        return lenders.get(node).serve(0, LoanRequest.CODEC.decode(LoanRequest.CODEC.encode(request)));
+                    public CompletableFuture<byte[]> ask(LoanRequest request) {
+                        return request instanceof LoanRequest.Append append && append.position() > 0 && late != null
+                                ? late.thenCompose(_ -> serve(node, request))
+                                : serve(node, request);
                     }
 
                     @Override
                     public void hangUp(LoanRequest.Delete last) {
-                        try {
-                            ask(last);
-                        } catch (IOException failure) {
-                            throw new AssertionError(failure);
-                        }
+                        serve(node, last);
                     }
                 });
     }
@@ -124,6 +144,15 @@ class SpreadFileTest implements SpreadFile.Disks {
     @Override
     public long nanos() {
         return 0;
+    }
+
+    private CompletableFuture<byte[]> serve(int node, LoanRequest request) {
+        try {
+            return CompletableFuture.completedFuture(
+                    lenders.get(node).serve(0, LoanRequest.CODEC.decode(LoanRequest.CODEC.encode(request))));
+        } catch (IOException failure) {
+            return CompletableFuture.failedFuture(failure);
+        }
     }
 
     private Spill spill(int copies) {
