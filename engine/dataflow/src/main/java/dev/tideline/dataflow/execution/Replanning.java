@@ -204,7 +204,7 @@ public final class Replanning {
         MemoryBudget remembered = query.budget().child();
         Sink recording = Sink.of(
                 batch -> {
-                    if (!point.isRepeatable() && !past.hasSentRows() && batch.size() > 0) {
+                    if (!isRepeatable() && !past.hasSentRows() && batch.size() > 0) {
                         giveUpRiskyHopes();
                     }
                     if (!point.isRepeatable() || !past.chosen().isEmpty()) {
@@ -226,6 +226,7 @@ public final class Replanning {
         Runnable moveWhileItCan = () -> {
             if (past.hasSentRows()) {
                 startOverIfNews(growing.values().stream());
+                giveUpRiskyHopes();
             }
         };
         return past.chosen().covers(limit) ? past.chosen().feeding(limit, limiter, query, moveWhileItCan) : limiter;
@@ -332,7 +333,7 @@ public final class Replanning {
             return;
         }
         long bytes = past.sent().bytes() + Batches.bytes(next);
-        if (isTooMuch(bytes) || !point.isRepeatable()) {
+        if (isTooMuch(bytes) || !isRepeatable()) {
             // An error would come too late from here on, and timing must not decide whether there is one.
             resumeOnFallback.ifPresent(Runnable::run);
         }
@@ -341,7 +342,7 @@ public final class Replanning {
             giveUpRiskyHopes();
         }
         boolean mayStartOver = !growing.isEmpty() || resumeOnFallback.isPresent() || keptForWorkers.isUnfinished();
-        if (!mayStartOver || !point.isRepeatable() || isTooMuch(bytes)) {
+        if (!mayStartOver || !isRepeatable() || isTooMuch(bytes)) {
             deferErrorsWhileItCan();
             past.sent().forget();
             remembered.close();
@@ -375,10 +376,11 @@ public final class Replanning {
         return canStartOver() && (!past.hasSentRows() || past.chosen().isEmpty());
     }
 
+    private boolean isRepeatable() {
+        return point.isRepeatable() && past.chosen().areRemembered();
+    }
+
     private boolean canStartOver() {
-        return past.sent().count() == 0
-                || point.isRepeatable()
-                        && past.chosen().areRemembered()
-                        && past.sent().canBeLeftOut();
+        return past.sent().count() == 0 || isRepeatable() && past.sent().canBeLeftOut();
     }
 }
