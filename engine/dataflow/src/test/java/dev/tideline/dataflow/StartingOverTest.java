@@ -90,13 +90,14 @@ class StartingOverTest {
         assertThat(client.rows()).containsExactly(List.of(12_001L, 960L));
     }
 
+    /** DISTINCT leaves the rows no order, which the LIMIT would wait for. */
     @ParameterizedTest
     @ValueSource(strings = {"LIMIT 9000", "OFFSET 10", "LIMIT 9000 OFFSET 100"})
     void aStoredLimitGoesOnFromTheRowsThatTheGatewayHas(String clause) {
         String all = """
                 WITH RECURSIVE r(origin, n) AS (
                   SELECT src, dst FROM edges WHERE src < 40 UNION SELECT origin, dst FROM r JOIN edges ON src = n)
-                SELECT origin, n FROM r UNION ALL SELECT -1, -1\s""";
+                SELECT DISTINCT origin, n FROM r UNION ALL SELECT -1, -1\s""";
         Table target = new Table(99, "stored", columns("origin", "n"), List.of(), 3);
         Snapshot snapshot = GRAPH.place(1, 8);
         SimulatedCluster cluster =
