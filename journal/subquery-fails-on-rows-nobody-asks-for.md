@@ -1,6 +1,6 @@
 # A subquery failed on rows that nobody asks for
 
-2027-01-05. Fixed, except in a recursive term.
+2027-01-05. Fixed, but for some forms in a recursion.
 
 **How it showed.** These failed with 22012 if some `x` was 0, though PostgreSQL never meets that row:
 
@@ -18,6 +18,8 @@ So did a subquery with several rows that no outer row reached, with 21000.
 `CASE`, `COALESCE`, `AND` and `OR`, and `Askers` puts a semi join with those rows beneath each step of the subquery that the statistics do not clear. Under `ORDER BY` and `LIMIT` only the rows that are kept ask.
 An error that is asked for comes again in the second run.
 
+A recursion's rows cannot be read twice. There the subquery skips its rows that fail, and an anti join raises the error if an outer row would have met one (`FailingRowsApart`).
+
 Timing must not decide whether the second run is possible. So if rows can leave before the subquery is done, the gateway remembers them, and changes plans before they get too many. If two plans could
 give different rows (a `LIMIT`, ties), the careful plan is used from the start, and `EXPLAIN` shows it.
 
@@ -31,5 +33,6 @@ give different rows (a `LIMIT`, ties), the careful plan is used from the start, 
 **Cost.** A query that does fail in a value runs twice, if it has a subquery or a joined view that could fail. One that streams a large result beside such a subquery starts over once, and one with a `LIMIT` or a sealed sort
 may read its outer rows twice. A plan whose subqueries the statistics clear is as it was.
 
-**What stays open.** The outer rows cannot be read twice if they are a recursive term's own, or come from a recursion that has a `LIMIT` or `USING KEY`. A subquery of those still meets all its rows
-(`UnaskedRowsTest.aSubqueryInARecursiveTermMeetsOnlyTheRowsThatAreAskedFor`, which is expected to fail). So do the later ones of about seven that can fail and that each depend on the one before, since each doubles the careful plan.
+**What stays open.** `FailingRowsApart` reaches a subquery's conditions and values, but not a total that overflows, or what lies beneath a join or another subquery in it
+(`UnaskedRowsTest.aNestedSubqueryInARecursiveTermMeetsOnlyTheRowsThatAreAskedFor`, which is expected to fail). Nothing is done inside a recursion with `USING KEY`, where timing decides which rows ask.
+Nor for the later ones of about seven subqueries that can fail and that each depend on the one before, since each doubles the careful plan.

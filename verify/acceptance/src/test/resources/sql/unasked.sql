@@ -36,6 +36,12 @@ SELECT id, (SELECT max(10 / b.k) FROM b WHERE b.k = o.k) FROM a o ORDER BY k DES
 SELECT id FROM c o WHERE EXISTS (SELECT 1 FROM b WHERE b.k = o.id AND 10 / b.k > 2 OFFSET 0)
 SELECT id FROM c o WHERE id NOT IN (SELECT 4 / b.k FROM b WHERE b.k = o.id)
 SELECT 1 FROM c o WHERE id IN (SELECT b.k FROM b WHERE b.k = o.id AND 10 / b.k > 0) LIMIT 2
+SELECT * FROM (SELECT id, k, (SELECT max(10 / b.k) FROM b WHERE b.k = o.k) FROM a o) v JOIN (VALUES (1), (2)) w (x) ON v.k = x
+SELECT * FROM (SELECT id, k, (SELECT max(10 / b.k) FROM b WHERE b.k = o.k) FROM a o) v WHERE k IN (SELECT id FROM c)
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < (SELECT max(10 / b.k) FROM b WHERE b.k = n)) SELECT * FROM r
+WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r WHERE EXISTS (SELECT 1 FROM a WHERE a.k = n AND 10 / a.k > 2 OFFSET 0)) SELECT * FROM r
+WITH RECURSIVE r (n, v) AS (SELECT 1, 0 UNION ALL SELECT n + 1, CASE WHEN n > 9 THEN (SELECT max(1 / k) FROM a) END FROM r WHERE n < 4) SELECT * FROM r
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n, (SELECT max(10 / b.k) FROM b WHERE b.k = n) FROM r LIMIT 7
 -- Nor does it have too many rows for them.
 SELECT (SELECT id FROM c) FROM nothing
 SELECT id FROM c WHERE k > 50 AND id = (SELECT id FROM a)
@@ -48,3 +54,5 @@ SELECT id, (SELECT count(*) FROM a WHERE a.k >= o.k AND 10 / a.k > 1) FROM a o
 SELECT CASE WHEN 10 / k > 50 THEN (SELECT max(1 / k) FROM a) END FROM a
 SELECT (SELECT max(10 / b.id) FROM b WHERE b.t::int = a.k) FROM a
 SELECT (SELECT id FROM c) FROM a
+WITH RECURSIVE r (n) AS (SELECT 2 UNION ALL SELECT n - 1 FROM r WHERE n > -2 AND (SELECT count(*) FROM a WHERE a.k = n AND 10 / a.k > 0) >= 0) SELECT * FROM r
+WITH RECURSIVE r (n, v) AS (SELECT 1, 0 UNION ALL SELECT n + 1, CASE WHEN n > 2 THEN (SELECT max(1 / k) FROM a) END FROM r WHERE n < 4) SELECT * FROM r

@@ -4,7 +4,6 @@ import dev.tideline.columns.Column;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
-import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -17,54 +16,40 @@ import java.util.function.UnaryOperator;
 /**
  * The rows on one side of a join, which ask for rows of the other side. It puts a semi join with them beneath each step
  * there that may fail, so that the step meets only rows that are asked for.
- *
- * <p>Its conditions are over a row of the askers, followed by a row of whichever step is being restricted.
  */
 final class Askers {
     private final FailingSteps failures;
     private final UnaryOperator<Plan> repeatable;
     private final Plan rows;
     private final int width;
+    private final Correlations correlations;
 
     private Askers(FailingSteps failures, UnaryOperator<Plan> repeatable, Plan rows) {
         this.repeatable = repeatable;
         this.failures = failures;
         this.rows = failures.excuse(rows);
         this.width = Plans.width(rows);
+        this.correlations = new Correlations(width);
     }
 
     /** A right input with which the join gives the same rows. The left input is then read again, perhaps several times. */
     static Plan restrictRight(Plan.Join join, FailingSteps failures, UnaryOperator<Plan> repeatable) {
         int width = Plans.width(join.left());
-        Plan pairs = new Plan.Join(JoinKind.INNER, join.left(), join.right(), List.of(), Expression.TRUE);
-        List<Expression> references = Expressions.references(pairs.columns());
-        List<Expression> conditions = Lists.map(
-                join.hashableKeys(),
-                key -> Expressions.test(
-                        key.nullsMatch() ? Function.NOT_DISTINCT : Function.EQUAL,
-                        references.get(key.left()),
-                        references.get(width + key.right())));
         List<Expression> own = new ArrayList<>();
-        for (Expression conjunct : Expressions.conjuncts(join.residual())) {
-            Expression harmless = failures.of(pairs, conjunct) ? orFails(conjunct) : conjunct;
-            (Expressions.readsOnly(conjunct, 0, width) ? own : conditions).add(harmless);
+        List<Expression> conditions = new ArrayList<>();
+        for (Expression condition : Correlations.of(join, failures)) {
+            (Expressions.readsOnly(condition, 0, width) ? own : conditions).add(condition);
         }
         BitSet used = Expressions.columnsUsed(Expressions.and(conditions)).get(0, width);
         Plan rows = withoutUnusedJoins(Plans.filter(join.left(), own), used);
         // A step of its own, since the join's own input is not excused.
-        Plan copy = new Plan.Project(rows, references.subList(0, width), rows.columns());
+        Plan copy = new Plan.Project(rows, Expressions.references(rows.columns()), rows.columns());
         return new Askers(failures, repeatable, copy).restrict(join.right(), conditions, false);
     }
 
     /** A second copy of one might never end. */
     static boolean hasRecursion(Plan plan) {
         return plan instanceof Plan.Recursion || plan.inputs().stream().anyMatch(Askers::hasRecursion);
-    }
-
-    /** A pair on which the condition fails is kept for the join, which will raise the error if it is one. */
-    private static Expression orFails(Expression condition) {
-        Expression succeeds = Expressions.test(Function.SUCCEEDS, condition);
-        return Expressions.test(Function.CASE, succeeds, condition, Expression.TRUE);
     }
 
     /** The same values in these columns. With all earlier subqueries in it, each one would double the plan. */
@@ -112,17 +97,17 @@ final class Askers {
             case Plan.Grouped grouped -> {
                 List<Expression> inputs = Expressions.references(grouped.input().columns());
                 List<Expression> onKeys =
-                        onGroups(conditions, Plans.positions(0, grouped.keys().size()));
+                        correlations.onGroups(conditions, Plans.positions(0, grouped.keys().size()));
                 Plan restricted =
-                        through(step, conditions, over(onKeys, Lists.map(grouped.keys(), inputs::get)), exactly);
+                        through(step, conditions, correlations.over(onKeys, Lists.map(grouped.keys(), inputs::get)), exactly);
                 // Without keys there is a row even if no input passes.
                 yield exactly && grouped.keys().isEmpty() && conditions.isEmpty()
                         ? asked(restricted, conditions)
                         : restricted;
             }
-            case Plan.Window window -> through(step, conditions, onGroups(conditions, window.partition()), exactly);
+            case Plan.Window window -> through(step, conditions, correlations.onGroups(conditions, window.partition()), exactly);
             case Plan.SetOperation _ ->
-                through(step, conditions, onGroups(conditions, Plans.positions(0, Plans.width(step))), exactly);
+                through(step, conditions, correlations.onGroups(conditions, Plans.positions(0, Plans.width(step))), exactly);
             // Any row may bear on any other, so it only matters whether anyone asks at all.
             case Plan.Sort _, Plan.Limit _, Plan.Recursion _, Plan.Leaf _ ->
                 through(step, conditions, List.of(), exactly);
@@ -142,8 +127,8 @@ final class Askers {
         Plan input = project.input();
         List<Expression> values = project.expressions();
         Predicate<Integer> mayFail = column -> failures.of(input, values.get(column));
-        List<Expression> passing = over(reading(conditions, mayFail.negate()), values);
-        List<Integer> read = columnsRead(Expressions.and(conditions));
+        List<Expression> passing = correlations.over(correlations.reading(conditions, mayFail.negate()), values);
+        List<Integer> read = correlations.columnsRead(Expressions.and(conditions));
         if (passing.size() == conditions.size()
                 || read.containsAll(Plans.positions(0, values.size()).stream()
                         .filter(mayFail)
@@ -155,7 +140,7 @@ final class Askers {
         read.forEach(column -> rest.set(
                 column,
                 new Reference(first.add(values.get(column)), values.get(column).type())));
-        return new Plan.Project(restrict(first.build(), over(conditions, rest), true), rest, project.columns());
+        return new Plan.Project(restrict(first.build(), correlations.over(conditions, rest), true), rest, project.columns());
     }
 
     /** What the join's own left rows ask of its right input is left for later, once they are as few as they can be. */
@@ -164,13 +149,13 @@ final class Askers {
             return through(join, conditions, List.of(), exactly);
         }
         int leftWidth = Plans.width(join.left());
-        List<Expression> onLeft = reading(conditions, column -> column < leftWidth);
+        List<Expression> onLeft = correlations.reading(conditions, column -> column < leftWidth);
         boolean allOnLeft = onLeft.size() == conditions.size();
         boolean risky = failures.at(join) || failures.within(join.right());
         Plan left = restrict(join.left(), onLeft, risky || exactly && allOnLeft);
         Plan right = join.right();
         List<Expression> onRight = Lists.map(
-                reading(conditions, column -> column >= leftWidth),
+                correlations.reading(conditions, column -> column >= leftWidth),
                 it -> Expressions.remap(it, column -> column < width ? column : column - leftWidth));
         if (join.kind() == JoinKind.INNER && !onRight.isEmpty()) {
             // This is how a correlation that is no equality reaches a table: through a join with the outer values.
@@ -192,37 +177,5 @@ final class Askers {
         }
         return Plans.turnedRound(
                 JoinKind.SEMI, new Plan.Join(JoinKind.INNER, rows, step, List.of(), Expressions.and(conditions)));
-    }
-
-    /** The conditions that keep or drop whole groups of rows with these keys. */
-    private List<Expression> onGroups(List<Expression> conditions, List<Integer> keys) {
-        return reading(conditions, keys::contains).stream()
-                .filter(condition -> !Regrouping.splitsGroups(condition))
-                .toList();
-    }
-
-    private List<Expression> reading(List<Expression> conditions, Predicate<Integer> allowed) {
-        return conditions.stream()
-                .filter(condition -> columnsRead(condition).stream().allMatch(allowed))
-                .toList();
-    }
-
-    /** Of the step that is being restricted. */
-    private List<Integer> columnsRead(Expression condition) {
-        return Expressions.columnsUsed(condition).stream()
-                .filter(column -> column >= width)
-                .mapToObj(column -> column - width)
-                .toList();
-    }
-
-    /** Puts in the definitions of the step's columns, which moves the conditions to its input. */
-    private List<Expression> over(List<Expression> conditions, List<Expression> definitions) {
-        return Lists.map(
-                conditions,
-                condition -> Expressions.replace(
-                        condition,
-                        read -> read.column() < width
-                                ? read
-                                : Expressions.remap(definitions.get(read.column() - width), column -> column + width)));
     }
 }

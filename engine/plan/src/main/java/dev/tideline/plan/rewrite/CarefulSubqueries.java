@@ -56,7 +56,7 @@ public final class CarefulSubqueries {
         if (!PlanSize.fits(guarded)) {
             return Optional.empty();
         }
-        Plan pushed = Plans.transformUp(new PushFilters(new Bounds(snapshot)).apply(guarded), MergeProjections::apply);
+        Plan pushed = Plans.transformUp(PruneColumns.apply(new PushFilters(new Bounds(snapshot)).apply(guarded)), MergeProjections::apply);
         return Optional.of(restricted(pushed, false))
                 .filter(careful -> careful != pushed && PlanSize.fits(careful))
                 .map(careful -> Rewriter.named(Rewriter.rewrite(careful, snapshot), original.columns()))
@@ -102,13 +102,13 @@ public final class CarefulSubqueries {
         return false;
     }
 
-    /** A recursion that is joined as a table is worked out in full, as in PostgreSQL. */
+    /** A recursion, and a table that it is joined to, are worked out in full, as in PostgreSQL. */
     private boolean suits(Plan.Join join) {
         boolean isSubquery = !join.kind().keepsRightColumns() || isGrouped(join.right());
         return join.kind() != JoinKind.FULL
                 && failures.within(join.right())
-                && (isSubquery || !Askers.hasRecursion(join.right()))
-                && !Plans.readsFound(join);
+                && (isSubquery || !Askers.hasRecursion(join) && !Plans.readsFound(join))
+                && !Plans.readsFound(join.right());
     }
 
     private static boolean isGrouped(Plan plan) {
@@ -121,26 +121,57 @@ public final class CarefulSubqueries {
 
     /** @param isLimited whether a LIMIT above may be all that ends a recursion, so that nothing may wait for its rows */
     private Plan restricted(Plan step, boolean isLimited) {
-        if (!failures.within(step)) {
+        // Under USING KEY, timing decides which rows ask.
+        if (!failures.within(step)
+                || step instanceof Plan.Recursion recursion && recursion.best().isPresent()) {
             return step;
         }
-        if (!(step instanceof Plan.Join join
-                && suits(join)
-                && (!Askers.hasRecursion(join.left()) || !isLimited && Plans.hasOneAnswer(join.left())))) {
+        if (!(step instanceof Plan.Join written)) {
             return Plans.mapInputs(step, input -> restricted(input, isLimited || step instanceof Plan.Limit));
         }
+        Plan.Join join = dropsRowsOfASubquery(written) ? withLeftRestricted(written) : written;
+        if (!suits(join)) {
+            return Plans.mapInputs(join, input -> restricted(input, isLimited));
+        }
+        if (Plans.readsFound(join.left())
+                || Askers.hasRecursion(join.left()) && (isLimited || !Plans.hasOneAnswer(join.left()))) {
+            return FailingRowsApart.apply(with(join, restricted(join.left(), isLimited), join.right()), failures);
+        }
         Plan left = restricted(repeatable.apply(join.left()), isLimited);
-        Plan right = join.right();
+        return with(join, left, restricted(asked(with(join, left, join.right())), isLimited));
+    }
+
+    /** As where a view with a subquery among its outputs is joined to a table. */
+    private boolean dropsRowsOfASubquery(Plan.Join join) {
+        return (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI)
+                && !failures.within(join.right())
+                && !Askers.hasRecursion(join)
+                && !Plans.readsFound(join)
+                && isNeededIn(join.left());
+    }
+
+    private Plan.Join withLeftRestricted(Plan.Join join) {
+        Plan right = repeatable.apply(join.right());
+        return with(join, asked(Plans.turnedRound(JoinKind.INNER, with(join, join.left(), right))), right);
+    }
+
+    /** The join's right input, restricted if the plan has room for that. */
+    private Plan asked(Plan.Join join) {
         if (readsAdded < MOST_READS) {
-            Plan asked = Askers.restrictRight(
-                    (Plan.Join) Plans.withInputs(join, List.of(left, right)), failures, repeatable);
-            long added = PlanSize.fits(asked) ? reads(asked) - reads(right) : Long.MAX_VALUE;
+            Plan asked = Askers.restrictRight(join, failures, repeatable);
+            long added = PlanSize.fits(asked) ? reads(asked) - reads(join.right()) : Long.MAX_VALUE;
             if (added <= MOST_READS_COPIED) {
                 readsAdded += added;
-                right = asked;
+                return asked;
             }
         }
-        return Plans.withInputs(join, List.of(left, restricted(right, isLimited)));
+        return join.right();
+    }
+
+    private static Plan.Join with(Plan.Join join, Plan left, Plan right) {
+        return left == join.left() && right == join.right()
+                ? join
+                : new Plan.Join(join.kind(), left, right, join.keys(), join.residual());
     }
 
     private static long reads(Plan plan) {

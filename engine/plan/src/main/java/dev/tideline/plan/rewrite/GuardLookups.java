@@ -27,7 +27,8 @@ record GuardLookups(FailingSteps failures) {
     }
 
     private Plan apply(Plan plan, List<Demand> wanted) {
-        if (!failures.within(plan)) {
+        if (!failures.within(plan)
+                || plan instanceof Plan.Recursion recursion && recursion.best().isPresent()) {
             return plan;
         }
         return switch (plan) {
@@ -94,7 +95,7 @@ record GuardLookups(FailingSteps failures) {
         int leftWidth = Plans.width(join.left());
         int width = leftWidth + Plans.width(join.right());
         List<Demand> read = Lists.join(wanted, Collections.nCopies(width - wanted.size(), Demand.NEVER));
-        boolean isLookup = isLookup(join) && !Plans.readsFound(join);
+        boolean isLookup = isLookup(join) && !Plans.readsFound(join.right());
         Demand asking = isLookup
                 ? read.subList(leftWidth, width).stream()
                         .map(demand -> demand.restated(it -> Expressions.readsOnly(it, 0, leftWidth), it -> it))

@@ -55,10 +55,11 @@ class UnaskedRowsTest extends SharedCluster {
 
     @Test
     @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
-    void aSubqueryInARecursiveTermMeetsOnlyTheRowsThatAreAskedFor() throws SQLException {
+    void aNestedSubqueryInARecursiveTermMeetsOnlyTheRowsThatAreAskedFor() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 WITH RECURSIVE r (n) AS (
-                  SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < (SELECT max(10 / x) FROM asked WHERE k = n))
+                  SELECT 1 UNION ALL SELECT n + 1 FROM r
+                  WHERE n < (SELECT max((SELECT max(10 / x) FROM asked i WHERE i.k = o.k)) FROM asked o WHERE k = n))
                 SELECT max(n) FROM r""")).containsExactly("10");
     }
 }
