@@ -56,3 +56,6 @@ SELECT (SELECT max(10 / b.id) FROM b WHERE b.t::int = a.k) FROM a
 SELECT (SELECT id FROM c) FROM a
 WITH RECURSIVE r (n) AS (SELECT 2 UNION ALL SELECT n - 1 FROM r WHERE n > -2 AND (SELECT count(*) FROM a WHERE a.k = n AND 10 / a.k > 0) >= 0) SELECT * FROM r
 WITH RECURSIVE r (n, v) AS (SELECT 1, 0 UNION ALL SELECT n + 1, CASE WHEN n > 2 THEN (SELECT max(1 / k) FROM a) END FROM r WHERE n < 4) SELECT * FROM r
+-- A LIMIT still ends a recursion beside a subquery that could fail.
+SELECT id FROM a WHERE id IN (WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n * 2 FROM r LIMIT 5)
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n > 0) SELECT n FROM r WHERE n > (SELECT max(10 / b.k) FROM b WHERE b.k = n) LIMIT 1

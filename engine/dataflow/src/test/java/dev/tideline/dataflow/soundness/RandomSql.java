@@ -265,7 +265,7 @@ final class RandomSql {
                         "s - INTERVAL '36 hours'",
                         "CAST(CAST(s AS DATE) + d AS TIMESTAMP)");
             case "i" -> oneOf("-i", "s - TIMESTAMP '2025-12-30 00:00:00'");
-            default -> oneOf("NOT b", "d > 1", "x IS NULL", "b AND n > 0", "d IN (1, 2)");
+            default -> oneOf("NOT b", "(d > 1)", "x IS NULL", "b AND (n > 0)", "d IN (1, 2)");
         };
     }
 

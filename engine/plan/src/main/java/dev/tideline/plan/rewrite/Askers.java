@@ -47,6 +47,10 @@ final class Askers {
         return new Askers(failures, repeatable, copy).restrict(join.right(), conditions, false);
     }
 
+    static boolean isLimit(Plan step) {
+        return step instanceof Plan.Limit || step instanceof Plan.Sort sort && sort.limit() != Plan.Sort.ALL;
+    }
+
     /** A second copy of one might never end. */
     static boolean hasRecursion(Plan plan) {
         return plan instanceof Plan.Recursion || plan.inputs().stream().anyMatch(Askers::hasRecursion);
@@ -86,7 +90,8 @@ final class Askers {
 
     /** @param exactly whether rows that nobody asks for must go. Otherwise they may, and some may be wrong. */
     private Plan restrict(Plan step, List<Expression> conditions, boolean exactly) {
-        if (!failures.within(step)) {
+        // What ends a recursion is left as it is.
+        if (!failures.within(step) || isLimit(step) && hasRecursion(step)) {
             return exactly ? asked(step, conditions) : step;
         }
         return switch (step) {
@@ -96,18 +101,23 @@ final class Askers {
             case Plan.Sort sort when sort.limit() == Plan.Sort.ALL -> through(step, conditions, conditions, exactly);
             case Plan.Grouped grouped -> {
                 List<Expression> inputs = Expressions.references(grouped.input().columns());
-                List<Expression> onKeys =
-                        correlations.onGroups(conditions, Plans.positions(0, grouped.keys().size()));
-                Plan restricted =
-                        through(step, conditions, correlations.over(onKeys, Lists.map(grouped.keys(), inputs::get)), exactly);
+                List<Expression> onKeys = correlations.onGroups(
+                        conditions, Plans.positions(0, grouped.keys().size()));
+                Plan restricted = through(
+                        step, conditions, correlations.over(onKeys, Lists.map(grouped.keys(), inputs::get)), exactly);
                 // Without keys there is a row even if no input passes.
                 yield exactly && grouped.keys().isEmpty() && conditions.isEmpty()
                         ? asked(restricted, conditions)
                         : restricted;
             }
-            case Plan.Window window -> through(step, conditions, correlations.onGroups(conditions, window.partition()), exactly);
+            case Plan.Window window ->
+                through(step, conditions, correlations.onGroups(conditions, window.partition()), exactly);
             case Plan.SetOperation _ ->
-                through(step, conditions, correlations.onGroups(conditions, Plans.positions(0, Plans.width(step))), exactly);
+                through(
+                        step,
+                        conditions,
+                        correlations.onGroups(conditions, Plans.positions(0, Plans.width(step))),
+                        exactly);
             // Any row may bear on any other, so it only matters whether anyone asks at all.
             case Plan.Sort _, Plan.Limit _, Plan.Recursion _, Plan.Leaf _ ->
                 through(step, conditions, List.of(), exactly);
@@ -140,7 +150,8 @@ final class Askers {
         read.forEach(column -> rest.set(
                 column,
                 new Reference(first.add(values.get(column)), values.get(column).type())));
-        return new Plan.Project(restrict(first.build(), correlations.over(conditions, rest), true), rest, project.columns());
+        return new Plan.Project(
+                restrict(first.build(), correlations.over(conditions, rest), true), rest, project.columns());
     }
 
     /** What the join's own left rows ask of its right input is left for later, once they are as few as they can be. */

@@ -9,7 +9,6 @@ import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.estimate.Bounds;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 
@@ -56,7 +55,8 @@ public final class CarefulSubqueries {
         if (!PlanSize.fits(guarded)) {
             return Optional.empty();
         }
-        Plan pushed = Plans.transformUp(PruneColumns.apply(new PushFilters(new Bounds(snapshot)).apply(guarded)), MergeProjections::apply);
+        Plan pushed = Plans.transformUp(
+                PruneColumns.apply(new PushFilters(new Bounds(snapshot)).apply(guarded)), MergeProjections::apply);
         return Optional.of(restricted(pushed, false))
                 .filter(careful -> careful != pushed && PlanSize.fits(careful))
                 .map(careful -> Rewriter.named(Rewriter.rewrite(careful, snapshot), original.columns()))
@@ -127,7 +127,7 @@ public final class CarefulSubqueries {
             return step;
         }
         if (!(step instanceof Plan.Join written)) {
-            return Plans.mapInputs(step, input -> restricted(input, isLimited || step instanceof Plan.Limit));
+            return Plans.mapInputs(step, input -> restricted(input, isLimited || Askers.isLimit(step)));
         }
         Plan.Join join = dropsRowsOfASubquery(written) ? withLeftRestricted(written) : written;
         if (!suits(join)) {

@@ -31,7 +31,7 @@ final class FailingRowsApart {
     }
 
     private Plan skipping(Plan step, List<Expression> conditions) {
-        if (!(step instanceof Plan.Unary unary) || !failures.within(step)) {
+        if (!(step instanceof Plan.Unary unary) || !failures.within(step) || Askers.hasRecursion(step)) {
             return step;
         }
         Plan input = unary.input();
@@ -60,7 +60,8 @@ final class FailingRowsApart {
                 correlations.over(correlations.reading(conditions, column -> isSafe.test(values.get(column))), values);
             case Plan.Grouped groups ->
                 correlations.over(
-                        correlations.onGroups(conditions, Plans.positions(0, groups.keys().size())),
+                        correlations.onGroups(
+                                conditions, Plans.positions(0, groups.keys().size())),
                         Lists.map(groups.keys(), inputs::get));
             case Plan.Window window -> correlations.onGroups(conditions, window.partition());
             case Plan.Sort _, Plan.Limit _ -> correlations.onGroups(conditions, List.of());
@@ -68,7 +69,8 @@ final class FailingRowsApart {
     }
 
     private void check(Plan failing, List<Expression> conditions, Expression value) {
-        Expression error = Expressions.test(Function.IS_NULL, Expressions.remap(value, column -> column + correlations.width()));
+        Expression error =
+                Expressions.test(Function.IS_NULL, Expressions.remap(value, column -> column + correlations.width()));
         checked = new Plan.Join(
                 JoinKind.ANTI, checked, failing, List.of(), Expressions.and(Lists.join(conditions, List.of(error))));
     }
