@@ -285,7 +285,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Nothing bounded work that was redone without end](work-that-is-redone-without-end.md)
 - [A slow gateway counted its deadline slowly](a-slow-gateway-counts-its-deadline-slowly.md)
 - [A query that waited for a lost partition kept other heavy queries waiting](a-stranded-query-keeps-others-waiting.md)
-- [A query that halted a worker was handed to its other replicas](a-query-halts-replicas-in-turn.md)
+- [A query that halted a worker was handed to its other replicas](a-query-halts-replicas-in-turn.md): and what else halted nodes. Partly open.
 
 ### Queries refused for their size
 - [COPYs side by side failed each other](parallel-copies-get-53200.md): they now take turns. This is also `many-copies-fail-each-other`.
@@ -294,6 +294,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A stored LIMIT failed after starting over](stored-limit-fails-after-starting-over.md): the second plan moved it off the gateway.
 - [Finite recursions were refused as endless](finite-recursion-gets-53200.md): they were judged by a count of rows.
 - [A wide wave failed its recursion](wide-wave-fails-recursion.md): only the gateway's memory could make it move to rounds.
+- [Large queries through one gateway failed each other](queries-side-by-side-get-53200.md): abandoned downloads kept their pages, and a full heap was blamed on whoever was spilling.
 - [A cursor that paused over a large join got 53200](paused-cursor-gets-53200.md): the engine ran it ahead, and then blamed the client.
 - [CREATE TABLE AS of long texts got 53200](storing-long-texts-gets-53200.md): sorting and encoding took more than they were charged.
 - [Groupings and sorts of long texts got 53200](long-texts-get-53200.md): batches were cut by rows and not by bytes.
@@ -313,6 +314,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Tables and views that earlier builds defined keep their faults](what-earlier-builds-defined.md)
 - [A portal sees writes that were made after its Bind](portal-sees-writes-after-its-bind.md)
 - [Large queries through one gateway can still fail each other](queries-side-by-side-get-53200.md)
+- [A portal sees writes that were made after its Bind](portal-sees-writes-after-its-bind.md)
 - [A query fails if its gateway's own disk does](gateway-needs-its-own-disk.md)
 - [A step that spills stops streaming](a-step-that-spills-stops-streaming.md): though EXPLAIN says that it streams.
 - [Some valid SQL is refused as if it were wrong](valid-sql-is-called-wrong.md)

@@ -16,3 +16,21 @@ If the heap runs out in a task and the node must halt, it first fails that task'
 
 ## Cost
 The task that meets the full heap is usually, but not always, the one that filled it. Nothing is said if another thread meets it first, and nodes that run the same job at the same moment may all halt.
+
+## Later: what still halted a node
+Forty shapes of statement over long texts and wide rows were sent to nodes of 512 MB, one at a time and eight at once. Eight copies of one halted a node: a `CUBE` over rows that share a text of 500 KB.
+A run of such rows is small, but on disk each of its pages has a copy of the text, and all were encoded before any was written, with no check between them.
+
+- Pages are now written and read by their real size, about 2 MB at a time.
+- The places where buffers, hash tables and batches grow now look at the heap's alarm themselves, so a loop with no check of its own still pauses before the reserve is gone.
+- An allocation that fails for its size in a decision of the control thread fails that query, and not the node.
+- A relay's pieces are charged to its pool. It passes them up early if that is short, and turns more away while it merges.
+- A thread that cannot be started no longer halts a node in a task, a decision or a message's handler. Fixed pools start their threads at once, and calls to the disk and the name server do without one.
+  The service allows more threads than clients can take.
+
+Tests: `LargeRunsTest.pagesThatShareALongTextAreWrittenAndReadAFewAtATime`, `HeapTest`, `HaltedWorkerTest`, `FullHeapTest.aRelayIsChargedForThePiecesThatItGathers`, and the long `LongTextCrowdTest`, which sends the new shapes in `HostileQueries`.
+
+## Still open
+- A heap that is filled by code that passes none of those places still halts its node. No statement is known to do that. `OpenMemoryIssuesTest` shows it with a loop of its own, and is expected to fail.
+- Raft starts threads for elections. With real nodes forbidden any new thread, queries were answered, but each voter halted at its next election. That stays: starting Raft again without
+  threads could fail in ways that pass for damaged files. It has no test, since a process of the superuser cannot be limited so.

@@ -5,10 +5,13 @@
 **How it showed.** `./tideline fuzz internal-port` once said "One input allocated 2670 MB", after about 420,000 inputs. The input that it saved begins as an `Assign`, and is refused as
 malformed when decoded alone. Only a member of the cluster can send such messages, and no honest one does.
 
-**The cause of that finding is not proved.** The meter counts every thread of five nodes, so an earlier input may have been at work, or Jazzer itself, as [once before](fuzzing-the-ports.md).
-It was not reproduced.
+**The cause of that finding was the meter.** Replayed 2,000 times each on 82c65289 and 4edc97b9, the input allocates under 1 MB. The JVM counts what a thread has allocated by subtracting two pointers into its
+buffer, with no lock. If the thread is just changing buffers, one is null, and the count jumps by an address. The fuzzer's heap of 1,500 MB lies at 2,596 MB, and its first 400 MB are where new objects go,
+so 2,670 is such an address. A program of ten lines with that heap, in which one thread allocates and another reads its count, saw three jumps in five seconds: 2,870, 2,890 and 2,950 MB. With small buffers it saw 515.
+`Allocation` now believes the count only if the heap's use and its collections bear it out (`AllocationTest`).
+A node reads only each thread's own count, which has no such race.
 
-**What was found.** The codec allocates only for bytes that are there, but those who read a message believed its numbers. An independent review read them, and ran eight queries in the
+**What was found on the way.** The codec allocates only for bytes that are there, but those who read a message believed its numbers. An independent review read them, and ran eight queries in the
 simulation with each number of each message and job made large in turn.
 
 | number | what it did | now |

@@ -12,6 +12,6 @@ copies. Load ids are in the same array, so they have a share too, and are kept s
 A snapshot is gathered for reading in one array of the right size. A refusal's message, which every node remembers, is cut short. Dropping many views
 no longer takes time that grows with the square of their number.
 
-**Tests.** `CatalogBudgetTest.largeViewsFillTheCatalogAndCanBeDropped` and `BudgetTest`.
+**Tests.** `CatalogBudgetTest.largeViewsFillTheCatalogAndCanBeDropped` and `BudgetTest`, and `CatalogMachineTest` for the snapshot that is put off.
 
 **Cost.** Views may have about 4 million characters in all on nodes of 512 MB, and 110 million on nodes of 4 GB.

@@ -22,5 +22,7 @@ not write a snapshot, since an idle node already uses half of so small a heap. T
 
 **Cost.** [The limits](../docs/limits.md#the-catalog). Two new commands and a field of `Member`, all of revision 2. One more commit when a node first starts, or changes its memory.
 
-**A cost found by an independent review.** On nodes of 512 MB, one COPY into all 800 partitions of a table of 1,500 columns used to be saved by an idle cluster, and now gets `53200`: its segments count
-for nearly half of the heap, and the limit is a third. The limit stays, since every node unpacks them at once, whatever else it is doing. Give the nodes more memory, or the table fewer partitions.
+**A cost found by an independent review, and mended.** On nodes of 512 MB, one COPY into all 800 partitions of a table of 1,500 columns got `53200`: as objects, its segments' statistics took
+nearly half of the heap, and the limit is a third. A segment of 64 columns or more now keeps them packed (`PackedStatistics`), in about a sixth of that, and counts for what it takes. Nothing is dropped, and no format changes.
+Real nodes saved that load, with NULLs and with small numbers. The limit of 15 MB on a commit in the log stays, and as many columns of long bounds, such as timestamps, would pass it.
+The tests are `PackedStatisticsTest` and `BudgetTest.theSmallestNodesTakeALoadIntoEveryPartitionOfAVeryWideTable`.

@@ -15,5 +15,8 @@ how much of the heap the list of blocks takes.
 
 **Cost.** A paused cursor may take more of the disk, and may keep its memory while it waits.
 
+**Later.** Several idle queries that held half of the pool were failed even if nobody wanted the memory. So was a query that had sent too many rows to start over, once workers had had no room for it for twice its deadline and a minute.
+Each node now counts how often a query held memory while another was crowded out, and either kind fails only if it is in another's way. Otherwise it waits. `FullNodesTest` has both sides of that for the second kind.
+
 **Still open.** Two cases end in 53200 although the disk is not full, and both protect other users. One is several idle queries that hold half of the pool and have used their share
-of the disk. The other is a join on the gateway that makes a quarter of the disk from one batch. The cure would be a join that can pause, and give its table back.
+of the disk, while another query is crowded out (`OpenMemoryIssuesTest`, expected to fail). The other is a join on the gateway that makes a quarter of the disk from one batch. The cure would be a join that can pause, and give its table back.

@@ -10,7 +10,7 @@
 told to stop. If the batches in the hands of stalled sessions and idle cursors pass a third of the heap, the user who holds most loses its largest connections. The console's syntax trees now
 come out of a share too.
 
-**Tests.** `ClientBuffersTest.unreadRowsLeaveRoomForOthersAndEndAtTheirTimeout`, `StalledClientsTest`. The console's share has no test of its own.
+**Tests.** `ClientBuffersTest.unreadRowsLeaveRoomForOthersAndEndAtTheirTimeout`, `StalledClientsTest`, and `ScriptTest` for the console's share.
 
 **Cost.** A client that reads nothing for eight seconds after its timeout loses its connection, where it used to get 57014 once it read on. The limit of 65 MB for a row is now exact; rows of up to
 twice that used to slip through.

@@ -41,7 +41,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | what was admitted | verdict |
 |---|---|
 | `EarlyDaysTest` once hung where it should have got 58000. | Bugs that would explain it are fixed, such as [a frozen gateway](first-query-freezes-gateway.md) and [a missed deadline](lost-segment-hangs-slow-scan.md). It left no dump, so which it was is not known. |
-| A heap that fills where no check is reached halts its node, and the wrong query may be blamed. Relays do not charge the pieces that they gather. | **Open**, not tested. The known ways are fixed, such as [long texts](text-aggregates-halt-a-node.md) and [large messages](large-copy-messages-halt-a-node.md), and [a halt should no longer spread](a-query-halts-replicas-in-turn.md). Memory that no budget counts remains. |
+| A heap that fills where no check is reached halts its node, and the wrong query may be blamed. Relays do not charge the pieces that they gather. | Relays now do, and the known ways to halt a node are fixed, such as [long texts](text-aggregates-halt-a-node.md), [large messages](large-copy-messages-halt-a-node.md) and [pages that share a text](a-query-halts-replicas-in-turn.md). **[Open](a-query-halts-replicas-in-turn.md)** for ways that are not known: `OpenMemoryIssuesTest`. |
 | The causes of one node's long silence, and of one failure each of `IdleCursorsTest` and `ManyMembersTest`, were only inferred. | They still are. No broken promise is known. |
 | A huge product that has moved to the workers writes until the disk is full, though its client wants few rows. | [Fixed](a-huge-product-fills-the-disks.md) for small tables, but **open** with a large one: `UnforeseenSizesTest`. |
 | An endless recursion goes on until the disks are nearly full. | Fixed. It can be cancelled, as in PostgreSQL, and [leaves room for saved data and for other queries](finite-recursion-gets-53200.md). |
@@ -59,10 +59,10 @@ An independent review listed every fault, exception and doubt that these pages a
 |---|---|
 | One group's `string_agg` must fit in memory, and so must one over a frame. | **[Open](one-string-agg-must-fit.md)**: `OneLargeGroupTest`, for the group. |
 | Rows that the gateway keeps to broadcast or scatter cannot spill, and fail a query that cannot start over. | [Fixed](a-broadcast-that-cannot-start-over.md), but **open** for long texts: `UnforeseenSizesTest`. |
-| A query that others crowd out after it has sent 64 MB gets 53200. | Fixed for [scans](streaming-scan-is-crowded-out.md) and [broadcasts](broadcast-joins-deadlock-on-memory.md). **Open**, not tested, for one that holds memory itself and stays crowded out. |
+| A query that others crowd out after it has sent 64 MB gets 53200. | Fixed for [scans](streaming-scan-is-crowded-out.md) and [broadcasts](broadcast-joins-deadlock-on-memory.md). One that holds memory itself [now waits](paused-cursor-gets-53200.md). **Open** if another query is waiting for that memory too, as `FullNodesTest` shows. |
 | Recursions were limited in rows and rounds, and in the rows that they ran ahead. | Fixed: [the counts](finite-recursion-gets-53200.md), [wide waves](wide-wave-fails-recursion.md) and [long chains](long-series-gets-53200.md). So is one that had to stay on the gateway because of an unordered `LIMIT`. **Open** for over ten thousand rounds on a small gateway: `ManyRoundsTest`. |
 | An idle cursor's unread rows were limited to 16 times the memory. | [Fixed](paused-cursor-gets-53200.md), but **open** for the two cases that the entry lists. |
-| A large allocation gets 53200 if no room can be made, and a full heap can fail bystanders. | **[Open](queries-side-by-side-get-53200.md)**. Seen twice in two tries, and has no test. |
+| A large allocation gets 53200 if no room can be made, and a full heap can fail bystanders. | [Fixed](queries-side-by-side-get-53200.md). |
 | A join's hot key fills one node's disk, while the others have room. | [Fixed](gateway-needs-its-own-disk.md). Its reducer goes on on the other nodes' disks. |
 | A chain of joins without keys that streams, or a broadcast that finds no room after the first group has left, may get 53200. | [Not reproduced](a-broadcast-that-cannot-start-over.md), beyond the broadcast above. |
 | Damage to a gateway's spill file, or losing a worker partway through a large piece, gives 58000. | [Fixed](gateway-needs-its-own-disk.md). Its spill files have a second copy. |

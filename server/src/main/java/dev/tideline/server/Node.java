@@ -107,9 +107,12 @@ public final class Node {
         catalog.onFork(() -> Runtime.getRuntime().halt(1));
         Transport transport = catalog.transport();
         ChunkCache cache = new ChunkCache(options.cacheBytes());
-        Heap.whenCrowded(cache::shrink);
         Storage storage = new Storage(storageFolder, transport, catalog, cache, StorageOptions.forHeap(workingBytes));
         MemoryBudget budget = new MemoryBudget(options.queryBytes(), cache::fitInto);
+        Heap.whenCrowded(bytes -> {
+            cache.shrink(bytes);
+            budget.easeOff();
+        });
         Activity activity = new Activity(catalog, transport, budget);
         Engine engine = startEngine(
                 catalog,

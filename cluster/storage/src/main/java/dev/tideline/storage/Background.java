@@ -2,6 +2,7 @@ package dev.tideline.storage;
 
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Threads;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +31,7 @@ final class Background implements AutoCloseable {
     }
 
     ExecutorService pool(String name, int threads) {
-        executors.add(Executors.newFixedThreadPool(threads, named(name)));
+        executors.add(Threads.fixedPool(threads, named(name)));
         return executors.getLast();
     }
 

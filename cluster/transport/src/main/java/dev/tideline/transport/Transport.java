@@ -1,6 +1,7 @@
 package dev.tideline.transport;
 
 import dev.tideline.columns.Heap;
+import dev.tideline.columns.Threads;
 import dev.tideline.transport.tls.Credentials;
 import dev.tideline.transport.tls.Handshakes;
 import io.netty.channel.EventLoop;
@@ -217,7 +218,7 @@ public final class Transport implements AutoCloseable {
             execute(() -> then.accept(resolved));
         };
         if (!resolver.isShutdown()) {
-            loop.schedule(() -> resolver.execute(lookUp), delayNanos, TimeUnit.NANOSECONDS);
+            loop.schedule(() -> Threads.executeOrRun(resolver, lookUp), delayNanos, TimeUnit.NANOSECONDS);
         }
     }
 

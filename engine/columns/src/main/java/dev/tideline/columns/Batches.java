@@ -34,6 +34,7 @@ public final class Batches {
         }
         List<Vector> columns = new ArrayList<>();
         for (int column = 0; column < batches.getFirst().columns().size(); column++) {
+            Cancellation.checkBeforeAllocating();
             columns.add(concatenate(column(batches, column), size, dictionaries));
         }
         return new Batch(size, columns);
@@ -52,6 +53,7 @@ public final class Batches {
         if (from == 0 && count == batch.size()) {
             return batch;
         }
+        Cancellation.checkBeforeAllocating();
         List<Vector> columns = new ArrayList<>(batch.columns().size());
         for (Vector column : batch.columns()) {
             columns.add(slice(column, from, count));

@@ -17,6 +17,11 @@ public final class Cancellation {
         default void throwIfCancelledByNow() {
             throwIfCancelled();
         }
+
+        /** Whether the work will be done again if it is thrown away. */
+        default boolean canBeRedone() {
+            return false;
+        }
     }
 
     /** For what cannot be thrown away half done, such as the control thread's decisions. It is never stopped. */
@@ -37,6 +42,21 @@ public final class Cancellation {
         return () -> {
             if (isOver.getAsBoolean()) {
                 throw new SqlException(SqlState.CANCELLED, "The query has ended.");
+            }
+        };
+    }
+
+    /** The same signal, for work that will be done again if it is thrown away. */
+    public static Signal redoable(Signal signal) {
+        return new Signal() {
+            @Override
+            public void throwIfCancelled() {
+                signal.throwIfCancelled();
+            }
+
+            @Override
+            public boolean canBeRedone() {
+                return true;
             }
         };
     }
@@ -84,6 +104,16 @@ public final class Cancellation {
         }
     }
 
+    /**
+     * Like {@link #check}, but does nothing unless the heap is full. It is for the places where buffers grow, so that a
+     * loop that has no check of its own still pauses before it has used up the heap's reserve.
+     */
+    public static void checkBeforeAllocating() {
+        if (Heap.isShort()) {
+            check();
+        }
+    }
+
     /** For a source of batches. What the last batch allocated is by now garbage or charged, and is not held against the work. */
     public static void checkBetweenBatches() {
         Cancellation work = CURRENT.orElse(UNSTOPPABLE);
@@ -106,7 +136,9 @@ public final class Cancellation {
         signal.throwIfCancelled();
         // It is remembered, because some callers swallow errors and carry on.
         if (filledHeap
-                || Heap.isShort() && !Heap.awaitRoom(Heap.allocatedByThisThread() - allocatedBeforeBatch, signal)) {
+                || Heap.isShort()
+                        && !Heap.awaitRoom(
+                                Heap.allocatedByThisThread() - allocatedBeforeBatch, signal.canBeRedone(), signal)) {
             filledHeap = true;
             throw Heap.shortage();
         }

@@ -40,7 +40,7 @@ public record Dictionary(byte[] bytes, int[] offsets, int size) {
         for (int i = 0; i < count; i++) {
             starts[i + 1] = Math.addExact(starts[i], length(codes[i]));
         }
-        byte[] copied = new byte[starts[count]];
+        byte[] copied = Headroom.copyOf(new byte[0], starts[count]);
         for (int i = 0; i < count; i++) {
             ShortStrings.append(bytes, offsets[codes[i]], copied, starts[i], starts[i + 1] - starts[i]);
         }

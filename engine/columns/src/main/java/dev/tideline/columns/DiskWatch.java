@@ -78,7 +78,7 @@ public final class DiskWatch {
     /** Runs a call that nobody waits for. */
     public static <T> CompletableFuture<T> start(Call<T> call) {
         CompletableFuture<T> answer = new CompletableFuture<>();
-        THREADS.execute(() -> {
+        Threads.executeOrRun(THREADS, () -> {
             try {
                 answer.complete(call.run());
             } catch (IOException | RuntimeException | Error failure) {

@@ -18,6 +18,9 @@ public final class Headroom {
     /** Until then others may finish and let go, whereas the alarm pauses them and ends a query. */
     private static final int COLLECTIONS_BEFORE_ALARM = 5;
 
+    /** An alarm ends with room for any modest step, so one that still has none has only lost the race for it. */
+    private static final int MOST_ALARMS = 20;
+
     /** For steps under way, whose arrays the heap may not show yet. */
     private static final AtomicLong CLAIMED = new AtomicLong();
 
@@ -44,6 +47,7 @@ public final class Headroom {
      * control thread's, can neither wait nor be refused, and takes its chance.
      */
     public static byte[] copyOf(byte[] bytes, int length) {
+        Cancellation.checkBeforeAllocating();
         return length >= LARGE_BYTES && Cancellation.isStoppable()
                 ? call(length, () -> Arrays.copyOf(bytes, length))
                 : Arrays.copyOf(bytes, length);
@@ -64,6 +68,7 @@ public final class Headroom {
     }
 
     private static void makeRoomAndClaim(long bytes) {
+        int alarms = Cancellation.isStoppable() && bytes <= Heap.reserveBytes() ? MOST_ALARMS : 1;
         for (int collections = 1; ; collections++) {
             while (CLAIMED.get() > 0) {
                 pause(LOOK_NANOS);
@@ -75,11 +80,11 @@ public final class Headroom {
             if (tryClaim(bytes)) {
                 return;
             }
-            if (collections > COLLECTIONS_BEFORE_ALARM) {
+            if (collections >= COLLECTIONS_BEFORE_ALARM + alarms) {
                 throw Heap.shortage();
             }
             Heap.shrinkCache(bytes);
-            if (collections == COLLECTIONS_BEFORE_ALARM) {
+            if (collections >= COLLECTIONS_BEFORE_ALARM) {
                 Heap.raiseAlarm();
             }
             pause(RETRY_NANOS);

@@ -22,6 +22,7 @@ public final class Heap {
 
     private static final long LAST_WORDS_NANOS = 100_000_000;
     private static final int OUT_OF_MEMORY_EXIT = 3;
+    private static final String NO_THREAD = "unable to create native thread";
     private static final Runtime RUNTIME = Runtime.getRuntime();
 
     private static final int GREEDY_FRACTION = 6;
@@ -59,7 +60,10 @@ public final class Heap {
         fullCollections.watch(() -> fullCollections.afterLast().ifPresent(Heap::shrinkCacheIfCrowded));
         setReserveAside();
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
-            haltIfOutOfMemory(failure);
+            // Nobody would do the dead thread's work, whichever memory it lacked.
+            if (failure instanceof OutOfMemoryError) {
+                halt(failure);
+            }
             System.err.print("Exception in thread " + thread.getName() + " ");
             failure.printStackTrace();
         });
@@ -78,7 +82,13 @@ public final class Heap {
     /** @param lastWords if the node must halt, is first given the error and a moment to send it; may be null */
     public static SqlException survive(OutOfMemoryError failure, Consumer<SqlException> lastWords) {
         // Nothing may be allocated before this look, or a collection would hide how full the heap was.
-        if (freeBytes() - survivorBytes < ROOM_FOR_OTHERS || wasFullUntilLastCollection(failure)) {
+        boolean isFull = freeBytes() - survivorBytes < ROOM_FOR_OTHERS;
+        if (isForWantOfThread(failure)) {
+            return new SqlException(
+                    SqlState.RESOURCE_LIMIT,
+                    "A node could not start a thread. Try again, or raise its limit on tasks.");
+        }
+        if (isFull || wasFullUntilLastCollection(failure)) {
             try {
                 if (lastWords != null && isGuarded()) {
                     lastWords.accept(shortage());
@@ -91,15 +101,26 @@ public final class Heap {
         return shortage();
     }
 
-    /** For work that may have been left half done. The cluster copes better with a dead node than a confused one. */
+    /**
+     * For work that may have been left half done. The cluster copes better with a dead node than a confused one. A thread
+     * that cannot be started is no reason: that strikes only where one is asked for, as any exception might.
+     */
     public static void haltIfOutOfMemory(Throwable failure) {
-        if (isGuarded() && failure instanceof OutOfMemoryError) {
-            try {
-                failure.printStackTrace();
-            } finally {
-                RUNTIME.halt(OUT_OF_MEMORY_EXIT);
-            }
+        if (isGuarded() && failure instanceof OutOfMemoryError error && !isForWantOfThread(error)) {
+            halt(failure);
         }
+    }
+
+    private static void halt(Throwable failure) {
+        try {
+            failure.printStackTrace();
+        } finally {
+            RUNTIME.halt(OUT_OF_MEMORY_EXIT);
+        }
+    }
+
+    static boolean isForWantOfThread(OutOfMemoryError failure) {
+        return failure.getMessage() != null && failure.getMessage().startsWith(NO_THREAD);
     }
 
     static boolean isGuarded() {
@@ -134,8 +155,8 @@ public final class Heap {
     }
 
     /** Returns false if the caller is to blame for the shortage, having allocated so much for the batch in hand. */
-    static boolean awaitRoom(long allocatedBytes, Cancellation.Signal signal) {
-        return SUSPECTS.awaitVerdict(allocatedBytes, Heap::isShort, signal);
+    static boolean awaitRoom(long allocatedBytes, boolean canBeRedone, Cancellation.Signal signal) {
+        return SUSPECTS.awaitVerdict(allocatedBytes, canBeRedone, Heap::isShort, signal);
     }
 
     static long allocatedByThisThread() {
@@ -147,7 +168,7 @@ public final class Heap {
      * heap, whereas the one before a failure for size follows another at once, and so begins with whatever room there is.
      */
     private static boolean wasFullUntilLastCollection(OutOfMemoryError failure) {
-        // Other errors, such as a lack of threads, come with no collection, and the last one may be hours old.
+        // Other errors, such as a lack of direct memory, come with no collection, and the last one may be hours old.
         return fullCollections != null
                 && String.valueOf(failure.getMessage()).startsWith("Java heap space")
                 && fullCollections
@@ -207,7 +228,7 @@ public final class Heap {
                 .sum();
     }
 
-    private static int reserveBytes() {
+    static int reserveBytes() {
         return (int) Math.min(RUNTIME.maxMemory() / 12, MOST_RESERVE_MEGABYTES * MEGABYTE);
     }
 
@@ -216,7 +237,6 @@ public final class Heap {
     }
 
     static SqlException shortage() {
-        return new MemoryShortageException(
-                "A node ran short of memory, and this query was using the most. Simplify it, or give the nodes more memory.");
+        return new FullHeapException();
     }
 }

@@ -33,6 +33,7 @@ public final class MemoryBudget implements AutoCloseable {
 
     private volatile boolean closed;
     private volatile boolean hasSpilled;
+    private volatile long timesInTheWay;
 
     // Guarded by the pool.
     private long usedBytes;
@@ -212,6 +213,24 @@ public final class MemoryBudget implements AutoCloseable {
         return pool.isMostlyReserved();
     }
 
+    /** Whether other queries hold more than a little of the pool, so that a full heap may be their doing. */
+    public boolean hasCompany() {
+        return pool.hasCompany(terms);
+    }
+
+    /** How often another query has been crowded out of this node while a query beneath this budget held memory. */
+    public long timesInTheWay() {
+        return timesInTheWay;
+    }
+
+    /**
+     * Says that the heap is nearly full. Many queries at once hold more passing copies than the heap has room for beside the
+     * pool, so until they have ended their state spills sooner.
+     */
+    public void easeOff() {
+        pool.easeOff();
+    }
+
     /** Whether the work that this budget was for has ended, so that whatever still runs may give up. */
     public boolean isClosed() {
         return closed || parent != null && parent.isClosed();
@@ -238,6 +257,13 @@ public final class MemoryBudget implements AutoCloseable {
         forget(file);
         diskShare.deleted(file);
         file.delete();
+    }
+
+    /** Call with the pool locked. */
+    void noteInTheWay() {
+        for (MemoryBudget each = this; each != null; each = each.parent) {
+            each.timesInTheWay++;
+        }
     }
 
     boolean hasDisk() {

@@ -17,6 +17,7 @@ import java.util.function.ToLongFunction;
 final class MemoryPool {
     private static final long MOST_WORKING_BYTES = 8 << 20;
     private static final int WORKING_SHARES = 128;
+    private static final int COMPANY_SHARE = 32;
     private static final int CACHE_STEPS = 128;
 
     /**
@@ -26,7 +27,6 @@ final class MemoryPool {
     private static final int CACHE_YIELDS_TIMES_HELD = 2;
 
     private final long limitBytes;
-    private final long highWaterBytes;
     private final LongConsumer cache;
 
     // Guarded by this. The collections keep their order, so that a simulation replays exactly.
@@ -41,6 +41,8 @@ final class MemoryPool {
     private long revocableBytes;
     private long grantedBytes;
     private long occupiedWhenCacheWasTold;
+
+    private volatile long highWaterBytes;
 
     /** With the whole of every grant. */
     private volatile long usedBytes;
@@ -57,7 +59,28 @@ final class MemoryPool {
     MemoryPool(long limitBytes, LongConsumer cache) {
         this.cache = cache;
         this.limitBytes = limitBytes;
-        this.highWaterBytes = limitBytes - limitBytes / 16;
+        this.highWaterBytes = usualHighWaterBytes();
+    }
+
+    private long usualHighWaterBytes() {
+        return limitBytes - limitBytes / 16;
+    }
+
+    /** Halves the room for what can spill, until the queries have let go of nearly all. One that holds little is not the cause. */
+    void easeOff() {
+        synchronized (this) {
+            if (occupiedBytes > limitBytes / 2) {
+                highWaterBytes = limitBytes / 2;
+            }
+        }
+        settle();
+    }
+
+    /** Whether others than this query hold enough to have a part in a full heap. */
+    synchronized boolean hasCompany(MemoryBudget.Terms work) {
+        return work.query() != null
+                && usedBytes - sum(queries, budget -> isOfQuery(work, budget), MemoryBudget::usedBytes)
+                        > limitBytes / COMPANY_SHARE;
     }
 
     long limitBytes() {
@@ -156,6 +179,9 @@ final class MemoryPool {
             occupied -= grant.idleBytes();
         }
         occupiedBytes = occupied;
+        if (occupied < limitBytes / 16) {
+            highWaterBytes = usualHighWaterBytes();
+        }
         if (Math.abs(occupied - occupiedWhenCacheWasTold) > limitBytes / CACHE_STEPS) {
             occupiedWhenCacheWasTold = occupied;
             cache.accept(limitBytes - CACHE_YIELDS_TIMES_HELD * occupied);
@@ -178,7 +204,7 @@ final class MemoryPool {
         // Revoked memory takes a while to come back, and a sort that is giving its rows keeps it to the end.
         boolean isOverdrawn = occupiedBytes - limitBytes > limitBytes / 16 - bytes;
         if (isOverdrawn && terms.givesWay() && terms.query() != null && heldBy(terms) + bytes <= limitBytes / 4 * 3) {
-            throw new CrowdedOutException();
+            throw crowdedOut(terms);
         }
         long reserved = occupiedBytes - revocableBytes;
         if (reserved <= (terms.givesWay() ? limitBytes - limitBytes / 8 : limitBytes) - bytes) {
@@ -186,11 +212,18 @@ final class MemoryPool {
         }
         // Some of the rest belongs to no query, so a query that needs nearly all might wait for ever.
         if (terms.query() != null && reservedBy(terms) + bytes <= limitBytes / 4 * 3) {
-            throw new CrowdedOutException();
+            throw crowdedOut(terms);
         }
         if (reserved > limitBytes - bytes) {
             throw shortage();
         }
+    }
+
+    private CrowdedOutException crowdedOut(MemoryBudget.Terms work) {
+        queries.stream()
+                .filter(other -> !isOfQuery(work, other) && other.usedBytes() > 0)
+                .forEach(MemoryBudget::noteInTheWay);
+        return new CrowdedOutException();
     }
 
     synchronized void checkRoomWithoutDisk(long bytes) {

@@ -1,7 +1,7 @@
 package dev.tideline.columns;
 
 /** A query's own work has filled a node's memory. It may still fit if less of it runs at a time. */
-public final class MemoryShortageException extends SqlException {
+public sealed class MemoryShortageException extends SqlException permits FullHeapException {
     MemoryShortageException(String message) {
         super(SqlState.RESOURCE_LIMIT, message);
     }

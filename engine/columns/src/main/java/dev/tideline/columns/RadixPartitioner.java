@@ -159,7 +159,7 @@ public record RadixPartitioner(char[] piles, int[] starts) {
 
     /** A string for each row, so that a pile's strings are one run of bytes. */
     private TextVector laidOut(List<TextVector> parts, int[] byteStarts, boolean[] nulls) {
-        byte[] bytes = new byte[byteStarts[starts.length - 1]];
+        byte[] bytes = Headroom.copyOf(new byte[0], byteStarts[starts.length - 1]);
         int[] offsets = new int[piles.length + 1];
         int[] next = starts.clone();
         int[] nextByte = byteStarts.clone();

@@ -8,16 +8,22 @@ import java.util.function.BooleanSupplier;
 /**
  * Decides whose work ends when the heap is full. Nobody can say what a thread holds, but only what it has allocated. So
  * all work pauses here, the greediest is thrown away, and the rest goes on as soon as a collection shows room again.
+ * Tasks that can be redone go first, since that costs only time, whereas a query that has sent rows may be lost with its work.
  */
 final class Suspects {
     private static final class Suspect {
         final long allocatedBytes;
+        final boolean canBeRedone;
         boolean blamed;
 
-        Suspect(long allocatedBytes) {
+        Suspect(long allocatedBytes, boolean canBeRedone) {
+            this.canBeRedone = canBeRedone;
             this.allocatedBytes = allocatedBytes;
         }
     }
+
+    /** Little would be gained by throwing away a task that has allocated less than this part of what is greedy. */
+    private static final int SLIGHT_SHARE = 8;
 
     private static final long LOOK_MILLIS = 5;
     private static final long HALVING_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -38,12 +44,13 @@ final class Suspects {
     }
 
     /** Returns true once the shortage is over, or false if the caller is to blame for it. */
-    synchronized boolean awaitVerdict(long allocatedBytes, BooleanSupplier isShort, Cancellation.Signal signal) {
+    synchronized boolean awaitVerdict(
+            long allocatedBytes, boolean canBeRedone, BooleanSupplier isShort, Cancellation.Signal signal) {
         if (paused.isEmpty()) {
             pausedAt = System.nanoTime();
             judgeAt = pausedAt;
         }
-        Suspect caller = new Suspect(allocatedBytes);
+        Suspect caller = new Suspect(allocatedBytes, canBeRedone);
         paused.add(caller);
         try {
             while (isShort.getAsBoolean() && !caller.blamed) {
@@ -70,14 +77,25 @@ final class Suspects {
         if (!recovered) {
             // The culprit may still be on its way here, so modest work is blamed only if the shortage drags on.
             long leastBytes = greedyBytes >> Math.min((now - pausedAt) / HALVING_NANOS, Long.SIZE - 1);
-            long mostBytes = paused.stream()
-                    .mapToLong(suspect -> suspect.allocatedBytes)
-                    .max()
-                    .orElseThrow();
-            paused.forEach(suspect -> suspect.blamed |= suspect.allocatedBytes >= Math.max(leastBytes, mostBytes / 2));
+            List<Suspect> tasks = paused.stream()
+                    .filter(suspect -> suspect.canBeRedone && suspect.allocatedBytes >= greedyBytes / SLIGHT_SHARE)
+                    .toList();
+            if (tasks.isEmpty()) {
+                blameGreediest(paused, leastBytes);
+            } else {
+                blameGreediest(tasks, leastBytes / 2);
+            }
         }
         // The blamed need time to let go, and the node's other threads must have half of it.
         judgeAt = now + Math.max(now - startedAt, TimeUnit.MILLISECONDS.toNanos(2 * LOOK_MILLIS));
         notifyAll();
+    }
+
+    private static void blameGreediest(List<Suspect> suspects, long leastBytes) {
+        long mostBytes = suspects.stream()
+                .mapToLong(suspect -> suspect.allocatedBytes)
+                .max()
+                .orElseThrow();
+        suspects.forEach(suspect -> suspect.blamed |= suspect.allocatedBytes >= Math.max(leastBytes, mostBytes / 2));
     }
 }

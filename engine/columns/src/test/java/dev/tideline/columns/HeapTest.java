@@ -2,6 +2,7 @@ package dev.tideline.columns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentReader;
@@ -12,15 +13,18 @@ import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.management.NotificationEmitter;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -76,6 +80,43 @@ class HeapTest {
     void aBufferThatKeepsDoublingIsRefusedBeforeAnAllocationFails(String collector)
             throws IOException, InterruptedException {
         assertThat(run(collector, "endlessBuffer")).isZero();
+    }
+
+    /** It exits with 0 only if the work was stopped before an allocation failed. */
+    @ParameterizedTest
+    @CsvSource({
+        "Serial, uncheckedCopies",
+        "Parallel, uncheckedCopies",
+        "Serial, uncheckedSlices",
+        "Parallel, uncheckedSlices"
+    })
+    void aLoopWithNoCheckOfItsOwnIsStoppedWhereItsBuffersGrow(String collector, String greed)
+            throws IOException, InterruptedException {
+        assertThat(run(collector, greed)).isZero();
+    }
+
+    @Test
+    void aThreadThatCannotBeStartedHaltsNothing() throws IOException, InterruptedException {
+        assertThat(run("Serial", "noThread")).isZero();
+    }
+
+    private static void keepWithoutChecking(Supplier<Object> copy) {
+        assertThatThrownBy(() -> Cancellation.run(() -> {}, () -> {
+                    List<Object> copies = new ArrayList<>();
+                    while (true) {
+                        copies.add(copy.get());
+                    }
+                }))
+                .isInstanceOf(FullHeapException.class);
+    }
+
+    private static void askForAThreadTooMany() {
+        Executor refused = Thread.ofPlatform().stackSize(1L << 50)::start;
+        OutOfMemoryError refusal = catchThrowableOfType(OutOfMemoryError.class, () -> refused.execute(() -> {}));
+        Heap.haltIfOutOfMemory(refusal);
+        assertThat(Heap.survive(refusal)).hasMessageContaining("could not start a thread");
+        Threads.executeOrRun(refused, () -> garbage = new byte[1]);
+        assertThat(garbage).hasSize(1);
     }
 
     private static int run(String collector, String greed) throws IOException, InterruptedException {
@@ -191,6 +232,17 @@ class HeapTest {
             case "manyScans" -> scanAllAtOnce();
             case "scanWithoutRoom" -> scanWithoutRoom();
             case "endlessBuffer" -> writeEndlessly();
+            case "uncheckedCopies" ->
+                keepWithoutChecking(() -> {
+                    WireWriter page = new WireWriter();
+                    page.writeSizedBytes(new byte[200_000]);
+                    return page.toBytes();
+                });
+            case "uncheckedSlices" -> {
+                Batch rows = new Batch(10_000, List.of(new LongVector(new long[10_000], null, 10_000)));
+                keepWithoutChecking(() -> Batches.slice(rows, 1, 9000));
+            }
+            case "noThread" -> askForAThreadTooMany();
             default -> beGreedy(arguments[0]);
         }
     }

@@ -38,6 +38,21 @@ class MemoryPoolTest {
     }
 
     @Test
+    void whileTheHeapIsCrowdedStateSpillsSooner() {
+        RevocableMemory state = node.revocable();
+        node.easeOff();
+        assertThat(state.tryResize(100_000))
+                .as("an empty pool is not the cause")
+                .isTrue();
+        node.easeOff();
+        assertThat(state.isRevoked()).isTrue();
+        state.resize(20_000);
+        assertThat(state.tryResize(70_000)).isFalse();
+        state.resize(0);
+        assertThat(state.tryResize(100_000)).isTrue();
+    }
+
+    @Test
     void aReservationTakesRoomFromStateThatCanSpillAndFailsOnlyWithoutAny() {
         RevocableMemory state = node.revocable();
         assertThat(state.tryResize(100_000)).isTrue();

@@ -90,6 +90,40 @@ class FullNodesTest {
         assertThat(client.rows()).containsExactly(List.of((long) ROWS));
     }
 
+    @Test
+    void oneThatCannotLetGoWaitsForAsLongAsItIsInNobodysWay() {
+        Trial trial = new Trial().table("t", 200_000, 400).on(SIZES, NODES, BUDGET, _ -> List.of(1));
+        Client client = crowdOutAfterItsFirstRows(trial, () -> {});
+        assertThat(client.error()).isNull();
+        assertThat(client.rows().size()).isEqualTo(200_000);
+    }
+
+    /** The other may be waiting just as this one is, and then one of them must end. */
+    @Test
+    void itFailsOnlyIfItsOwnNodeTurnsAnotherQueryAway() {
+        Trial trial = new Trial().table("t", 200_000, 400).on(SIZES, NODES, BUDGET, _ -> List.of(1));
+        Client client =
+                crowdOutAfterItsFirstRows(trial, () -> trial.cluster.node(0).turnAwayAQuery());
+        assertThat(client.error().state()).isEqualTo(SqlState.RESOURCE_LIMIT);
+    }
+
+    private static Client crowdOutAfterItsFirstRows(Trial trial, Runnable everySecond) {
+        Client client = trial.start(
+                "SELECT a.x + b.x FROM t a JOIN (SELECT x FROM t WHERE x < 5000) b ON a.x / 40 = b.x",
+                new QueryOptions(false, true, 0, Duration.ofSeconds(1)));
+        trial.cluster.runUntil(() -> client.rows().size() > 50_000, 60 * SECOND);
+        // A worker that has restarted must build its table again.
+        trial.cluster.node(1).restart();
+        MemoryBudget others = trial.cluster.node(1).occupy(BUDGET * 7 / 8);
+        for (int second = 0; second < 90; second++) {
+            everySecond.run();
+            trial.cluster.runUntil(client::isOver, SECOND);
+        }
+        others.close();
+        assertThat(trial.cluster.runUntil(client::isOver, 60 * SECOND)).isTrue();
+        return client;
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {NODES, 33})
     void aScanThatHasSentRowsOutlastsAFullGateway(int nodes) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Heap;
 import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Outbox;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,16 @@ import org.junit.jupiter.api.io.TempDir;
 class HaltedWorkerTest {
     @Test
     void itFailsTheQueryAsItHalts(@TempDir Path folder) throws IOException, InterruptedException {
+        assertThat(run(folder, "fill", 3)).contains("Told the gateway: RESOURCE_LIMIT");
+    }
+
+    @Test
+    void aDecisionThatAsksForTooMuchAtOnceFailsOnlyItsQuery(@TempDir Path folder)
+            throws IOException, InterruptedException {
+        assertThat(run(folder, "decide", 0)).contains("Aborted: A node ran short of memory");
+    }
+
+    private static String run(Path folder, String story, int exitCode) throws IOException, InterruptedException {
         Path output = folder.resolve("output");
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -23,7 +34,8 @@ class HaltedWorkerTest {
                         "--add-modules=jdk.incubator.vector",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        HaltedWorkerTest.class.getName())
+                        HaltedWorkerTest.class.getName(),
+                        story)
                 .redirectErrorStream(true)
                 .redirectOutput(output.toFile())
                 .start();
@@ -33,13 +45,18 @@ class HaltedWorkerTest {
             process.destroyForcibly();
         }
 
-        assertThat(Files.readString(output)).contains("Told the gateway: RESOURCE_LIMIT");
-        assertThat(process.exitValue()).isEqualTo(3);
+        assertThat(process.exitValue()).isEqualTo(exitCode);
+        return Files.readString(output);
     }
 
     /** A simulated cluster, in a process that halts as a node's does. */
     public static void main(String[] arguments) {
         Heap.guard();
+        if (arguments[0].equals("decide")) {
+            new Outbox(null, null, (_, error) -> System.out.println("Aborted: " + error.getMessage()))
+                    .decide(null, () -> System.out.println(new byte[1 << 30].length));
+            return;
+        }
         Trial trial = new Trial().table("t", 100, 1).on(Trial.BROADCAST);
         trial.cluster.nodes().forEach(node -> node.loseSegments(_ -> fillHeap()));
         trial.cluster.dropMessages((_, _, message) -> {

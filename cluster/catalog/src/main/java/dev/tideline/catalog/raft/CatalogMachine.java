@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * Feeds Raft's committed entries to the node's copy. What comes off the disk at a start is kept apart
  * until a leader's log agrees with it, since after an operator's override it may not.
  */
-final class CatalogMachine extends BaseStateMachine {
+class CatalogMachine extends BaseStateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogMachine.class);
     private static final Duration SNAPSHOT_PUT_OFF = Duration.ofMinutes(1);
 

@@ -2,6 +2,7 @@ package dev.tideline.catalog.raft;
 
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.state.Entry;
+import dev.tideline.columns.Threads;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Map;
@@ -93,7 +94,8 @@ final class Leading {
         // A command of many parts takes too long to read on this thread.
         Executor reader = entry.parts() == 1
                 ? Runnable::run
-                : Thread.ofPlatform().name("catalog-check").daemon()::start;
+                : check -> Threads.executeOrRun(
+                        Thread.ofPlatform().name("catalog-check").daemon()::start, check);
         return CompletableFuture.runAsync(() -> copy.history().requireReadable(entry), reader)
                 .thenCompose(_ -> log(run, request));
     }

@@ -24,8 +24,6 @@ public final class Footprint {
     private static final long SUMMARY = 192;
     /** Sixteen bytes, and their copies on the way to a snapshot. */
     private static final long LOAD_ID = 64;
-    /** Of one column in one segment, before it is packed into a page. */
-    private static final long STATISTIC = 96;
     /** Text is copied several times on its way to and from a snapshot. */
     private static final long CHARACTER = 8;
 
@@ -60,8 +58,7 @@ public final class Footprint {
         return command instanceof Command.CommitTransaction commit
                 ? commit.steps().stream()
                         .flatMap(step -> step instanceof Append append ? append.segments().stream() : Stream.empty())
-                        .mapToLong(segment ->
-                                PAGE + STATISTIC * segment.statistics().size())
+                        .mapToLong(segment -> PAGE + segment.statisticsBytes())
                         .sum()
                 : 0;
     }

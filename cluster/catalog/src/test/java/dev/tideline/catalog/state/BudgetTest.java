@@ -143,6 +143,25 @@ class BudgetTest {
     }
 
     @Test
+    void narrowSegmentsCountForWhatTheyTakeUnpacked() {
+        run(new Command.SetHeap(0, 16 * MEGABYTE));
+        Command command = commit(run(table("t", 60, 1000)).orThrow().id(), 1000, 60);
+        assertThat(Entry.COMMANDS.encode(command).length).isLessThan((int) MEGABYTE);
+        assertThatThrownBy(() -> Screening.entries(new Command.OnBehalf(Rights.OPERATOR, command), history.state()))
+                .isInstanceOf(Refusal.class);
+    }
+
+    /** A node of 512 MB has a heap of about 240 MB. */
+    @Test
+    void theSmallestNodesTakeALoadIntoEveryPartitionOfAVeryWideTable() {
+        run(new Command.SetHeap(0, 238 * MEGABYTE));
+        long table = run(table("t", 1600, 800)).orThrow().id();
+        Command load = new Command.OnBehalf(Rights.OPERATOR, commit(table, 800, 1600));
+        Screening.entries(load, history.state());
+        run(load).orThrow();
+    }
+
+    @Test
     void abandonedPartsMakeWayForLaterOnes() {
         run(new Command.SetHeap(0, 8 * MEGABYTE));
         Command large = new Command.CreateAggregate("a", new byte[Entry.PART_BYTES]);

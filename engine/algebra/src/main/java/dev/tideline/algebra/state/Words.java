@@ -4,6 +4,7 @@ import dev.tideline.algebra.term.Fold;
 import dev.tideline.algebra.term.Kernel;
 import dev.tideline.algebra.term.Shortcut;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlException;
@@ -83,6 +84,7 @@ final class Words {
         if (length > MOST_WORDS) {
             throw new SqlException(SqlState.RESOURCE_LIMIT, "The query has too many groups for one node.");
         }
+        Cancellation.checkBeforeAllocating();
         words = Arrays.copyOf(words, (int) length);
         for (int word = 0; word < width; word++) {
             long identity = fold.identity().get(word);

@@ -16,6 +16,7 @@ public final class Spill implements AutoCloseable {
     /** The checksum stays in memory, so a block that was lost, swapped or damaged cannot pass for this one. */
     public record Block(long position, int length, int checksum) {}
 
+    private static final int BYTES_PER_WRITE = 2 << 20;
     private static final Codec<Batch> BATCHES = Codec.of(Batch.class);
 
     private final MemoryBudget budget;
@@ -34,9 +35,17 @@ public final class Spill implements AutoCloseable {
         return new Block(append(bytes), bytes.length, checksum(bytes));
     }
 
-    /** A block for each batch, with one call to the disk. */
+    /** A block for each batch, with few calls to the disk. Each block has its own copy of texts that the batches share. */
     public List<Block> writeAll(List<Batch> batches) throws IOException {
-        return writeEncoded(batches.stream().map(BATCHES::encode).toList());
+        List<Block> blocks = new ArrayList<>();
+        for (int next = 0; next < batches.size(); ) {
+            List<byte[]> encoded = new ArrayList<>();
+            for (long bytes = 0; bytes < BYTES_PER_WRITE && next < batches.size(); bytes += encoded.getLast().length) {
+                encoded.add(BATCHES.encode(batches.get(next++)));
+            }
+            blocks.addAll(writeEncoded(encoded));
+        }
+        return blocks;
     }
 
     /** Likewise for batches that are encoded already. */

@@ -19,6 +19,21 @@ public record Segment(
     /** Writes make no larger segment. A larger one is the work of compaction, and has tiles if its table has a key. */
     public static final int MOST_UNTILED_ROWS = 1 << 20;
 
+    /** What one column's statistics take as objects. */
+    private static final long STATISTICS_BYTES = 96;
+
+    public Segment {
+        boolean isPacked = statistics instanceof PackedStatistics || statistics instanceof SegmentPage.Statistics;
+        if (!isPacked && statistics != null && statistics.size() >= PackedStatistics.FEWEST_COLUMNS) {
+            statistics = new PackedStatistics(rows, statistics);
+        }
+    }
+
+    /** Roughly what its statistics take in memory, before they are put in a page. */
+    public long statisticsBytes() {
+        return statistics instanceof PackedStatistics packed ? packed.bytes() : STATISTICS_BYTES * statistics.size();
+    }
+
     public Segment withReplicas(List<Integer> changed) {
         return new Segment(id, checksum, partition, rows, bytes, statistics, changed);
     }

@@ -320,7 +320,7 @@ public final class SegmentPage {
     }
 
     /** One segment's. A column is unpacked once for all the segments that were unpacked together. */
-    private final class Statistics extends AbstractList<ColumnStatistics> implements RandomAccess {
+    final class Statistics extends AbstractList<ColumnStatistics> implements RandomAccess {
         private final AtomicReferenceArray<ColumnStatistics[]> unpacked;
         private final int index;
 

@@ -30,21 +30,7 @@ final class StatisticsFormat {
         ColumnStatistics before = ColumnStatistics.EMPTY;
         for (Segment segment : segments) {
             ColumnStatistics own = segment.statistics().get(column);
-            int low = form(own.minimum(), before.minimum());
-            int high = form(own.maximum(), before.maximum());
-            out.writeByte(low
-                    | high << FORM_BITS
-                    | (own.rows() == segment.rows() ? 0 : OTHER_ROWS)
-                    | (own.nulls() == before.nulls() ? 0 : OTHER_NULLS));
-            write(out, low, own.minimum(), before.minimum());
-            write(out, high, own.maximum(), before.maximum());
-            if (own.rows() != segment.rows()) {
-                out.writeSigned(own.rows());
-            }
-            if (own.nulls() != before.nulls()) {
-                out.writeSigned(own.nulls() - before.nulls());
-            }
-            out.writeSigned(own.distinctHint() - before.distinctHint());
+            write(out, own, before, segment.rows());
             before = own;
         }
         return out.toBytes();
@@ -55,15 +41,37 @@ final class StatisticsFormat {
         ColumnStatistics[] all = new ColumnStatistics[rows.length];
         ColumnStatistics before = ColumnStatistics.EMPTY;
         for (int index = 0; index < all.length; index++) {
-            int flags = in.readByte();
-            all[index] = before = new ColumnStatistics(
-                    read(in, flags & FORM_MASK, before.minimum()),
-                    read(in, flags >> FORM_BITS & FORM_MASK, before.maximum()),
-                    (flags & OTHER_ROWS) == 0 ? rows[index] : in.readSigned(),
-                    before.nulls() + ((flags & OTHER_NULLS) == 0 ? 0 : in.readSigned()),
-                    before.distinctHint() + in.readSigned());
+            all[index] = before = read(in, before, rows[index]);
         }
         return all;
+    }
+
+    static void write(WireWriter out, ColumnStatistics own, ColumnStatistics before, int rows) {
+        int low = form(own.minimum(), before.minimum());
+        int high = form(own.maximum(), before.maximum());
+        out.writeByte(low
+                | high << FORM_BITS
+                | (own.rows() == rows ? 0 : OTHER_ROWS)
+                | (own.nulls() == before.nulls() ? 0 : OTHER_NULLS));
+        write(out, low, own.minimum(), before.minimum());
+        write(out, high, own.maximum(), before.maximum());
+        if (own.rows() != rows) {
+            out.writeSigned(own.rows());
+        }
+        if (own.nulls() != before.nulls()) {
+            out.writeSigned(own.nulls() - before.nulls());
+        }
+        out.writeSigned(own.distinctHint() - before.distinctHint());
+    }
+
+    static ColumnStatistics read(WireReader in, ColumnStatistics before, int rows) {
+        int flags = in.readByte();
+        return new ColumnStatistics(
+                read(in, flags & FORM_MASK, before.minimum()),
+                read(in, flags >> FORM_BITS & FORM_MASK, before.maximum()),
+                (flags & OTHER_ROWS) == 0 ? rows : in.readSigned(),
+                before.nulls() + ((flags & OTHER_NULLS) == 0 ? 0 : in.readSigned()),
+                before.distinctHint() + in.readSigned());
     }
 
     private static int form(Object bound, Object before) {

@@ -85,6 +85,7 @@ public final class Replanning {
         this.query = query;
         this.past = past;
         this.runAgain = runAgain;
+        query.ifSetBack(this::recover);
     }
 
     void follow(PhysicalPlan plan) {
@@ -102,7 +103,6 @@ public final class Replanning {
                     "The query had to start over after it had sent rows, and its new plan might give others. Give each "
                             + "LIMIT and each window an ORDER BY, or SET tideline.barriers = 'all'.");
         }
-        query.ifSetBack(this::recover);
         // The gateway cannot watch what workers keep, so if one has no room, every hope about them is given up.
         query.ifOutOfRoom(() -> startOverIfNews(plan.root().subtree().stream().filter(node -> !node.isOnGateway())));
         query.ifOutOfRoom(this::keepRowsOnGateway);
@@ -381,6 +381,9 @@ public final class Replanning {
     }
 
     private boolean canStartOver() {
-        return past.sent().count() == 0 || isRepeatable() && past.sent().canBeLeftOut();
+        // A run that is still being planned has changed nothing.
+        return point == null
+                || past.sent().count() == 0
+                || isRepeatable() && past.sent().canBeLeftOut();
     }
 }

@@ -103,6 +103,37 @@ final class Downloads {
         return new TaskOutput(splits, new TaskOutput.Sent(batches), Readings.NONE);
     }
 
+    /** A piece that is made again. It knows nothing of the download that it replaces, whose pages no budget counts any more. */
+    private final class Remake {
+        private final Instalments instalments;
+        private final Runnable whenGiven;
+        private int toGive = 1;
+
+        Remake(Instalments instalments, Runnable whenGiven) {
+            this.instalments = instalments;
+            this.whenGiven = whenGiven;
+        }
+
+        void give(TaskOutput part) {
+            if (part.content() instanceof TaskOutput.Sent(List<Batch> rows)) {
+                consumer.accept(
+                        sent(
+                                part.splits(),
+                                rows.stream().map(instalments::withoutGiven).toList()),
+                        Room.NO_INTS);
+            } else {
+                toGive++;
+                download(part, true, instalments, this::gaveOne);
+            }
+        }
+
+        void gaveOne() {
+            if (--toGive == 0) {
+                whenGiven.run();
+            }
+        }
+    }
+
     private final class Download implements Fetcher.Client, Stalls.Client {
         private final TaskOutput piece;
         private final Runnable whenGiven;
@@ -116,8 +147,6 @@ final class Downloads {
 
         /** Of the instalment that is due. */
         private long givenRows;
-
-        private int remadeToGive;
 
         Download(TaskOutput piece, boolean remade, Instalments instalments, Runnable whenGiven) {
             this.instalments = instalments;
@@ -188,9 +217,9 @@ final class Downloads {
                 return;
             }
             query.failedHolders().addIfAffordable(piece.held().node());
-            remadeToGive = 1;
+            Remake remake = new Remake(instalments, whenGiven);
             query.decide(() -> {
-                pass.redo(piece.splits(), piece.held().node(), lost, this::giveRemade, this::gaveRemade);
+                pass.redo(piece.splits(), piece.held().node(), lost, remake::give, remake::gaveOne);
                 whenUnserved.accept(piece.held().node(), lost);
                 makeWay();
             });
@@ -295,25 +324,6 @@ final class Downloads {
                     makeWay();
                 }
             });
-        }
-
-        private void giveRemade(TaskOutput part) {
-            if (part.content() instanceof TaskOutput.Sent(List<Batch> rows)) {
-                consumer.accept(
-                        sent(
-                                part.splits(),
-                                rows.stream().map(instalments::withoutGiven).toList()),
-                        Room.NO_INTS);
-            } else {
-                remadeToGive++;
-                download(part, true, instalments, this::gaveRemade);
-            }
-        }
-
-        private void gaveRemade() {
-            if (--remadeToGive == 0) {
-                whenGiven.run();
-            }
         }
 
         private void stop() {

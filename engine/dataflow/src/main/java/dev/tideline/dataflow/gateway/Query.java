@@ -1,6 +1,8 @@
 package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.CrowdedOutException;
+import dev.tideline.columns.FullHeapException;
+import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.Sink;
@@ -42,6 +44,9 @@ public final class Query {
     private static final int MOST_STRETCH = 4;
     private static final long STANDSTILL = 250 * Durations.MILLISECOND;
     private static final long LOOK_FOR_ROOM = 2 * Durations.MILLISECOND;
+
+    /** So often a query starts over if it is stopped for a full heap that may be others' doing. */
+    private static final int MOST_EXCUSES = 8;
 
     /** Long enough for every stage to lose patience with a late input. */
     private static final long LAST_WAIT = Durations.SECOND;
@@ -529,8 +534,12 @@ public final class Query {
         return host().newMirroredSpillFile();
     }
 
-    private void recoverOrFail(Throwable failure) {
+    private void recoverOrFail(Throwable thrown) {
+        Throwable failure = thrown instanceof OutOfMemoryError tooLarge ? Heap.survive(tooLarge) : thrown;
         try {
+            if (failure instanceof FullHeapException && budget.hasCompany() && ++results.excuses <= MOST_EXCUSES) {
+                startOverIfPossible();
+            }
             if (failure instanceof SpillLostException || failure instanceof CrowdedOutException) {
                 recovery.accept((RuntimeException) failure);
             } else if (failure instanceof SqlException error

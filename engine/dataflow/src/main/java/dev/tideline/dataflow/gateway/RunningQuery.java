@@ -29,6 +29,9 @@ public final class RunningQuery implements AutoCloseable {
     volatile int timesMadeWay;
     volatile boolean wasStuck;
 
+    /** How often a run was stopped for a full heap, beside other queries. */
+    volatile int excuses;
+
     private volatile boolean stranded;
 
     private int unreadBatches;

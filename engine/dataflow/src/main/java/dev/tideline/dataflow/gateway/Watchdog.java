@@ -40,6 +40,9 @@ final class Watchdog {
 
     private int occasions;
 
+    /** As of the middle of the futile time, so that only a query that is still waiting counts against this one. */
+    private long timesInTheWayBefore;
+
     Watchdog(Query query) {
         long deadline = Math.min(query.options().partitionDeadline().toNanos(), Long.MAX_VALUE / 4);
         this.query = query;
@@ -80,6 +83,9 @@ final class Watchdog {
         long oldestAttempt = query.oldestAttemptNanos();
         boolean isSlow = oldestAttempt > mostFutileNanos * 3 / 8;
         quietNanos += LOOK_INTERVAL;
+        if (futileNanos < mostFutileNanos / 2) {
+            timesInTheWayBefore = query.budget().timesInTheWay();
+        }
         futileNanos = isSlow ? 0 : futileNanos + LOOK_INTERVAL;
         occasions = isSlow ? 0 : occasions + (isSetBack ? 1 : 0);
         crowdedUntil = isCrowdedOut ? quietNanos + CROWDED_LATELY : crowdedUntil;
@@ -91,7 +97,7 @@ final class Watchdog {
         } else if (oldestAttempt < quietNanos / 2) {
             starvedNanos += LOOK_INTERVAL;
             if (isCrowdedOut && quietNanos > LEAST_WAIT_FOR_ROOM && starvedNanos > waitForRoom()) {
-                makeWay(isStuck);
+                makeWay(isStuck && query.budget().timesInTheWay() > timesInTheWayBefore);
             }
         }
         isSetBack = false;
@@ -105,7 +111,10 @@ final class Watchdog {
         return (LEAST_WAIT_FOR_ROOM + workedNanos / 2) << Math.min(query.results().timesMadeWay, MOST_DOUBLINGS);
     }
 
-    /** What it holds may be what the others are waiting for. If it holds nothing, it is merely queued behind them. */
+    /**
+     * What it holds may be what the others are waiting for. If it holds nothing, it is merely queued behind them. Workers
+     * drop its idle jobs when they need room, so it fails only if its own node has had to turn another query away.
+     */
     private void makeWay(boolean orFail) {
         if (query.holdsMemory()) {
             query.later(() -> {

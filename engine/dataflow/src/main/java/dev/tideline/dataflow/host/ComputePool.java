@@ -2,6 +2,7 @@ package dev.tideline.dataflow.host;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
+import dev.tideline.columns.Threads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingDeque;
@@ -122,9 +123,10 @@ final class ComputePool {
         boolean isOverdue = waiting.stream()
                 .takeWhile(Urgent.class::isInstance)
                 .anyMatch(task -> ((Urgent) task).looksBefore < looks);
-        if (isOverdue && hasThreadsToSpare()) {
+        if (isOverdue
+                && hasThreadsToSpare()
+                && Threads.tryExecute(work -> ComputeThreads.unstarted(work).start(), this::runUrgent)) {
             surplusThreads.incrementAndGet();
-            ComputeThreads.unstarted(this::runUrgent).start();
         }
         if (++looks % LOOKS_BEFORE_RELIEF == 0) {
             relieve();

@@ -3,10 +3,10 @@ package dev.tideline.dataflow.host;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SpillFile;
+import dev.tideline.columns.Threads;
 import dev.tideline.columns.table.Snapshot;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -52,7 +52,7 @@ public final class ThreadedHost implements Host, AutoCloseable {
         this.controlLoop = controlLoop;
         this.cores = cores;
         this.pool = new ComputePool(cores, controlLoop);
-        this.readers = Executors.newFixedThreadPool(
+        this.readers = Threads.fixedPool(
                 READERS_PER_CORE * cores,
                 Thread.ofPlatform().name("read-ahead").daemon().factory());
     }

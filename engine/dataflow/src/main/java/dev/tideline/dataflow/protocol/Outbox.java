@@ -31,8 +31,9 @@ public record Outbox(Host host, Consumer<Message> ownInbox, BiConsumer<QueryId, 
     public void decide(QueryId query, Runnable decision) {
         try {
             decision.run();
+        } catch (OutOfMemoryError failure) {
+            abort.accept(query, Heap.survive(failure));
         } catch (RuntimeException | Error failure) {
-            Heap.haltIfOutOfMemory(failure);
             abort.accept(query, failure);
         }
     }

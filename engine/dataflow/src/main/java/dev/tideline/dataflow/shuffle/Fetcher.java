@@ -15,7 +15,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 
 /**
  * Fills one {@link TaskInput} from the nodes that hold its rows. Each holder is asked for a bounded amount at a time,
@@ -88,6 +91,9 @@ public final class Fetcher {
     /** How long each holder took over its first answer. */
     private final Map<Integer, Long> firstLatency = new HashMap<>();
 
+    /** All that timers hold. They cannot be cancelled, and would keep the input's pages alive after its budget has closed. */
+    private final AtomicReference<Fetcher> untilStopped = new AtomicReference<>(this);
+
     private Map<Integer, List<Location>> needed;
     private int holders;
     private long waited;
@@ -142,6 +148,7 @@ public final class Fetcher {
 
     public void stop() {
         over = true;
+        untilStopped.set(null);
         open.forEach(request -> requests.forget(request.message()));
         open.clear();
     }
@@ -300,22 +307,24 @@ public final class Fetcher {
 
     private void watchForLag(long age) {
         long delay = Math.clamp(age / 4, FIRST_PATIENCE, ASK_AGAIN);
-        requests.post().decideAfter(delay, query, () -> {
-            if (!over) {
-                open.forEach(this::noteIfLagging);
-                watchForLag(age + delay);
-            }
+        after(delay, fetcher -> {
+            fetcher.open.forEach(fetcher::noteIfLagging);
+            fetcher.watchForLag(age + delay);
         });
     }
 
     private void checkAfter(long delay) {
-        requests.post().decideAfter(delay, query, () -> check(delay));
+        after(delay, fetcher -> fetcher.check(delay));
+    }
+
+    private void after(long delay, Consumer<Fetcher> step) {
+        AtomicReference<Fetcher> target = untilStopped;
+        requests.post()
+                .decideAfter(
+                        delay, query, () -> Optional.ofNullable(target.get()).ifPresent(step));
     }
 
     private void check(long delay) {
-        if (over) {
-            return;
-        }
         waited += delay;
         List<Transfer> outstanding = transfers.values().stream()
                 .filter(transfer -> transfer.cursor != Part.END)

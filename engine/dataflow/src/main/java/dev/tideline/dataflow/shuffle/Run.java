@@ -39,10 +39,17 @@ public final class Run {
         /** Page {@code n} begins at row {@code starts[n]}. */
         int[] starts();
 
+        int storedBytes(int page);
+
         List<byte[]> read(int fromPage, int toPage) throws IOException;
     }
 
     private record Encoded(int[] starts, List<byte[]> pages) implements Paged {
+        @Override
+        public int storedBytes(int page) {
+            return pages.get(page).length;
+        }
+
         @Override
         public List<byte[]> read(int fromPage, int toPage) {
             return pages.subList(fromPage, toPage);
@@ -50,6 +57,11 @@ public final class Run {
     }
 
     private record OnDisk(Spill file, int[] starts, List<Spill.Block> pages) implements Paged {
+        @Override
+        public int storedBytes(int page) {
+            return pages.get(page).length();
+        }
+
         @Override
         public List<byte[]> read(int fromPage, int toPage) throws IOException {
             return file.readAll(pages.subList(fromPage, toPage));
@@ -172,19 +184,29 @@ public final class Run {
      */
     int read(Selection selection, int fromRow, long mostBytes, Consumer<Page> out) throws IOException {
         long rowsLeft = Math.max(1, mostBytes * rows / bytes);
+        long storedLeft = Math.max(mostBytes, BYTES_PER_WRITE);
         for (RowIndex.Span span : index.find(selection)) {
             int from = Math.max(fromRow, span.from());
             if (from >= span.to()) {
                 continue;
             }
-            if (rowsLeft <= 0) {
+            if (rowsLeft <= 0 || storedLeft <= 0) {
                 return from;
             }
             int enough = (int) Math.min(span.to(), from + rowsLeft);
-            int to = switch (place) {
-                case InMemory memory -> read(memory, span, from, enough, out);
-                case Paged paged -> read(paged, span, from, enough, out);
-            };
+            int to;
+            switch (place) {
+                case InMemory memory -> to = read(memory, span, from, enough, out);
+                case Paged paged -> {
+                    // Each page has its own copy of a long text, and so may be far larger than its share of the rows.
+                    int first = pageOf(paged.starts(), from);
+                    int end = first;
+                    do {
+                        storedLeft -= paged.storedBytes(end++);
+                    } while (paged.starts()[end] < enough && storedLeft > 0);
+                    to = read(paged, span, from, first, end, out);
+                }
+            }
             if (to < span.to()) {
                 return to;
             }
@@ -201,14 +223,15 @@ public final class Run {
     }
 
     /** Goes on to the end of a page, so that none is read twice. */
-    private int read(Paged paged, RowIndex.Span span, int from, int enough, Consumer<Page> out) throws IOException {
+    private int read(Paged paged, RowIndex.Span span, int from, int firstPage, int endPage, Consumer<Page> out)
+            throws IOException {
         int[] starts = paged.starts();
-        int page = pageOf(starts, from);
-        for (byte[] encoded : paged.read(page, pageOf(starts, enough - 1) + 1)) {
+        int page = firstPage;
+        for (byte[] encoded : paged.read(firstPage, endPage)) {
             int start = Math.max(from, starts[page]);
             int count = Math.min(span.to(), starts[page + 1]) - start;
             if (span.filter() == null && count == starts[page + 1] - starts[page]) {
-                out.accept(new Page.Encoded(encoded, bytesOf(count)));
+                out.accept(new Page.Encoded(encoded, Math.max(bytesOf(count), encoded.length)));
             } else {
                 give(Batches.slice(Spill.decode(encoded), start - starts[page], count), span, out);
             }

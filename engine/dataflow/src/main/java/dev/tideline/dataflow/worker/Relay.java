@@ -2,6 +2,7 @@ package dev.tideline.dataflow.worker;
 
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.TableSnapshot;
@@ -44,6 +45,9 @@ final class Relay implements StageScheduler.Client {
     private final JobId id;
     private final Job job;
     private final MemoryBudget budget;
+    /** For pieces that are gathered or being merged. They cannot spill, but can be passed up at any time. */
+    private final RevocableMemory memory;
+
     private final StageScheduler coordinator;
     private final long startedAt;
     private final long queryStartedAt;
@@ -57,6 +61,8 @@ final class Relay implements StageScheduler.Client {
     private long reroutedAt;
     private long passedHeldAt;
     private long bytesSinceAsked;
+    private long gatheredBytes;
+    private long mergingBytes;
     private boolean sentRows;
     private boolean merging;
     private boolean complete;
@@ -69,6 +75,7 @@ final class Relay implements StageScheduler.Client {
         this.id = delegate.job();
         this.job = job;
         this.budget = budget;
+        this.memory = budget.revocable(() -> post.decideSoon(id.query(), this::passUp));
         this.shuffled = delegate.shuffled();
         this.shunned = Set.copyOf(delegate.shunned());
         this.unfit = new HashSet<>(delegate.unfit());
@@ -124,13 +131,24 @@ final class Relay implements StageScheduler.Client {
     }
 
     void stop() {
-        stopped = true;
+        forgetPieces();
         coordinator.stop();
+    }
+
+    /** Unless a merge is under way, what is held can be passed up at once. */
+    @Override
+    public boolean hasRoomFor(TaskOutput piece) {
+        return !merging || sentBytes(piece) == 0 || memory.tryResize(heldBytes() + sentBytes(piece));
     }
 
     @Override
     public void accepted(TaskOutput piece, int[] counted) {
         gathered.add(piece);
+        gatheredBytes += sentBytes(piece);
+        if (!memory.tryResize(heldBytes())) {
+            memory.resize(heldBytes());
+            passUp();
+        }
         if (job.output().route() instanceof OutputSpec.Route.Send
                 && piece.content().bytes() > 0) {
             bytesSinceAsked += piece.content().bytes();
@@ -149,7 +167,7 @@ final class Relay implements StageScheduler.Client {
 
     @Override
     public void failed(SqlException error) {
-        stopped = true;
+        forgetPieces();
         post.reply(Errors.report(id, error));
     }
 
@@ -253,8 +271,10 @@ final class Relay implements StageScheduler.Client {
         List<TaskOutput> pieces = gathered;
         boolean last = complete;
         gathered = new ArrayList<>();
+        mergingBytes = gatheredBytes;
+        gatheredBytes = 0;
         if (pieces.size() < 2 || !pieces.stream().allMatch(piece -> piece.content() instanceof TaskOutput.Sent)) {
-            report(pieces, last);
+            reportTaken(pieces, last);
             return;
         }
         merging = true;
@@ -262,7 +282,7 @@ final class Relay implements StageScheduler.Client {
             List<TaskOutput> merged = mergeOrBypass(pieces);
             post.decideSoon(id.query(), () -> {
                 merging = false;
-                report(merged, last);
+                reportTaken(merged, last);
                 if (complete) {
                     passUp();
                 }
@@ -277,6 +297,8 @@ final class Relay implements StageScheduler.Client {
             passedHeldAt = now;
             report(TaskOutput.joined(gathered, 0, 0), complete);
             gathered = new ArrayList<>();
+            gatheredBytes = 0;
+            memory.resize(0);
         } else {
             report(List.of(), false);
         }
@@ -298,6 +320,27 @@ final class Relay implements StageScheduler.Client {
             Heap.survive(failure);
             return pieces;
         }
+    }
+
+    private static long sentBytes(TaskOutput piece) {
+        return piece.content() instanceof TaskOutput.Sent sent ? sent.bytes() : 0;
+    }
+
+    private long heldBytes() {
+        return gatheredBytes + mergingBytes;
+    }
+
+    private void forgetPieces() {
+        stopped = true;
+        gathered = new ArrayList<>();
+        gatheredBytes = 0;
+        memory.resize(heldBytes());
+    }
+
+    private void reportTaken(List<TaskOutput> pieces, boolean last) {
+        report(pieces, last);
+        mergingBytes = 0;
+        memory.resize(heldBytes());
     }
 
     private void report(List<TaskOutput> pieces, boolean last) {

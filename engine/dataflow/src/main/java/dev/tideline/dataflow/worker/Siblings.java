@@ -10,4 +10,10 @@ interface Siblings {
 
     /** A job has stopped, and must be forgotten so that it can be handed out again. */
     void dropped(boolean ranShort);
+
+    /** From any thread: whether a task that was stopped for a full heap, beside other queries, may have another try. */
+    boolean excuse();
+
+    /** From any thread: a task has come to its end, so the query gets its tries back. */
+    void delivered();
 }

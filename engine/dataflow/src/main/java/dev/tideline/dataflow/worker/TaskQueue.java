@@ -2,6 +2,7 @@ package dev.tideline.dataflow.worker;
 
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.CrowdedOutException;
+import dev.tideline.columns.FullHeapException;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.MemoryShortageException;
@@ -267,6 +268,7 @@ final class TaskQueue {
     void deliver(OutputBuffer outputBuffer) {
         TaskOutput piece = outputBuffer.finish(host.self(), nextPieceId::getAndIncrement);
         post.reply(new Message.Delivered(id, piece));
+        siblings.delivered();
         if (fragment().job().output().route() instanceof OutputSpec.Route.Send) {
             countSent(piece.content().bytes());
         }
@@ -348,7 +350,8 @@ final class TaskQueue {
                 }
                 try (MemoryBudget grant = driver.grant().take()) {
                     next = Cancellation.call(
-                            host.stopping(Cancellation.when(() -> stopped)), () -> runOne(driver, grant));
+                            Cancellation.redoable(host.stopping(Cancellation.when(() -> stopped))),
+                            () -> runOne(driver, grant));
                 }
             } while (next != null && !stopped && (driver.isYoungLookup() || !host.isTurnOver(startedAt)));
             if (next != null || !retire(driver)) {
@@ -412,7 +415,8 @@ final class TaskQueue {
         }
         stopped = true;
         Throwable error = failure instanceof OutOfMemoryError fullHeap ? Heap.survive(fullHeap, lastWords) : failure;
-        boolean ranShort = error instanceof MemoryShortageException && !alone;
+        boolean ranShort = error instanceof MemoryShortageException
+                && (!alone || error instanceof FullHeapException && budget.hasCompany() && siblings.excuse());
         List<Setback> setbacks = setbacksOf(error);
         if (ranShort || !setbacks.isEmpty() || error instanceof SpillLostException) {
             // To its scheduler this is a node that lost the job, and so the splits are handed out again.

@@ -13,6 +13,7 @@ import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.shuffle.ShuffleStore;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,12 +27,16 @@ public final class Worker {
     /** So many of a query's jobs are kept although they are idle, since they may get more splits. */
     private static final int RECENT_JOBS = 128;
 
+    /** A task that fills the heap by itself pauses all the others each time, so it cannot be tried for ever. */
+    private static final int MOST_EXCUSES = 8;
+
     private final class Visit implements Siblings {
         final MemoryBudget budget;
         final ShuffleStore shuffleStore;
         final Map<JobId, TaskQueue> assignments = new LinkedHashMap<>();
         final Map<JobId, Relay> relays = new LinkedHashMap<>();
         final Map<Integer, IndexCache> indexes = new LinkedHashMap<>();
+        final AtomicInteger excuses = new AtomicInteger();
         long vouchedAt = Long.MIN_VALUE;
         int unanswered;
         boolean hasRunShort;
@@ -57,6 +62,16 @@ public final class Worker {
         public void dropped(boolean ranShort) {
             hasRunShort |= ranShort;
             makeRoom();
+        }
+
+        @Override
+        public boolean excuse() {
+            return excuses.incrementAndGet() <= MOST_EXCUSES;
+        }
+
+        @Override
+        public void delivered() {
+            excuses.set(0);
         }
 
         IndexCache indexesOf(int input) {

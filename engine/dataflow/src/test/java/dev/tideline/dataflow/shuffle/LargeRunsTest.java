@@ -3,8 +3,11 @@ package dev.tideline.dataflow.shuffle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SpillFile;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.spill.Spill;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Sizes;
@@ -41,6 +44,36 @@ class LargeRunsTest {
         checkRanges(run, rows);
         run.moveTo(new Spill(budget));
         checkRanges(run, rows);
+    }
+
+    /** The rows take under 1 MB together, but each of their pages has a copy of the text. */
+    @Test
+    void pagesThatShareALongTextAreWrittenAndReadAFewAtATime() throws IOException {
+        Batch keys = rows(5).stream()
+                .reduce((a, b) -> Batches.concatenate(List.of(a, b)))
+                .orElseThrow();
+        Batch rows = new Batch(
+                keys.size(), List.of(keys.column(0), Batches.constant(Type.TEXT, "x".repeat(200_000), keys.size())));
+        SpillFile disk = new SimulatedDisk().newFile();
+        List<Integer> transfers = new ArrayList<>();
+        SpillFile watched = (SpillFile) Proxy.newProxyInstance(
+                SpillFile.class.getClassLoader(), new Class<?>[] {SpillFile.class}, (_, method, arguments) -> {
+                    switch (method.getName()) {
+                        case "append" -> transfers.add(((byte[]) arguments[0]).length);
+                        case "read" -> transfers.add((Integer) arguments[1]);
+                        default -> {}
+                    }
+                    return method.invoke(disk, arguments);
+                });
+        Run run = new Run(HashIndex.of(List.of(rows), KEY, Buckets.COUNT, 64), 256 << 10);
+        run.moveTo(new Spill(budget.spillingTo(() -> watched, 1L << 30)));
+        int read = 0;
+        for (Batch page :
+                new RunReader(List.of(run), new Selection.Hashes(0, POSITIONS)).followedBy(List.of(), 1 << 20)) {
+            read += page.size();
+        }
+        assertThat(read).isEqualTo(rows.size());
+        assertThat(transfers).hasSizeGreaterThan(10).allMatch(bytes -> bytes < 3 << 20);
     }
 
     @Test

@@ -1,9 +1,12 @@
 package dev.tideline.dataflow.simulation;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.CrowdedOutException;
+import dev.tideline.columns.FullHeapException;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.segment.SegmentReader;
@@ -39,6 +42,7 @@ public final class SimulatedNode {
     private int slowness = 1;
     private long checkCount;
     private long heapFullAt = -1;
+    private int timesHeapFills;
     private boolean diskLost;
     private LongPredicate lostSegments = _ -> false;
     private boolean catalogThrows;
@@ -128,6 +132,14 @@ public final class SimulatedNode {
         return other;
     }
 
+    /** Its pool is full for a moment, and another query finds no room. */
+    public void turnAwayAQuery() {
+        try (MemoryBudget _ = occupy(cluster.memoryBytes - reservedBytes());
+                MemoryBudget other = process.budget.forQuery("another")) {
+            assertThatThrownBy(() -> other.reserve(cluster.memoryBytes / 2)).isInstanceOf(CrowdedOutException.class);
+        }
+    }
+
     /** It still reads and computes, but reaches no replica. */
     public void cutOffFromReplicas() {
         cannotStore = true;
@@ -135,7 +147,13 @@ public final class SimulatedNode {
 
     /** After so many more checks for cancellation, the piece of work in hand finds the heap full until it ends. */
     public void fillHeapAfter(long checks) {
+        fillHeapAfter(checks, 1);
+    }
+
+    /** Likewise, for so many pieces of work in a row. */
+    public void fillHeapAfter(long checks, int times) {
         heapFullAt = checkCount + checks;
+        timesHeapFills = times;
     }
 
     /** How many checks for cancellation its work has made. */
@@ -296,9 +314,11 @@ public final class SimulatedNode {
             return () -> {
                 signal.throwIfCancelled();
                 if (checkCount++ == heapFullAt || blamed.get()) {
+                    if (!blamed.get() && --timesHeapFills > 0) {
+                        heapFullAt = checkCount;
+                    }
                     blamed.set(true);
-                    // Only a pool can make the exception.
-                    new MemoryBudget(1).reserve(2);
+                    throw new FullHeapException();
                 }
             };
         }

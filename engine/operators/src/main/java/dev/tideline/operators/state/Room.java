@@ -1,5 +1,7 @@
 package dev.tideline.operators.state;
 
+import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.Headroom;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.util.Arrays;
@@ -29,7 +31,7 @@ public final class Room {
     }
 
     public static byte[] ensure(byte[] array, long length) {
-        return length <= array.length ? array : Arrays.copyOf(array, grown(array.length, length));
+        return length <= array.length ? array : Headroom.copyOf(array, grown(array.length, length));
     }
 
     public static double[] ensure(double[] array, long length) {
@@ -55,6 +57,7 @@ public final class Room {
         if (needed > MAX_LENGTH) {
             throw exhausted();
         }
+        Cancellation.checkBeforeAllocating();
         return Math.clamp(2L * length, (int) needed, MAX_LENGTH);
     }
 }

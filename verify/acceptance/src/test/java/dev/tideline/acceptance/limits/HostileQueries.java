@@ -47,6 +47,14 @@ final class HostileQueries {
             SELECT x FROM @ a WHERE x = 1 AND x > 0 OR x = 2 AND x < 9; SELECT a.x FROM @ a LEFT JOIN small b ON a.x < b.x
             SELECT a.x FROM @ a, generate_series(1, 1000000) g; SELECT x FROM @ a WHERE random() < 0.9; SELECT *,*,*,*,*,*,*,*,*,* FROM @ a""");
 
+    /** Here @ stands for many rows that share one long text, which each of these may copy for every row, group or page. */
+    private static final List<String> SHARED_TEXT_FORMS = forms("""
+            SELECT x FROM @ GROUP BY CUBE (x, body, x + 1, x + 2, x + 3, x + 4, x + 5, x + 6, x + 7); SELECT DISTINCT x, body FROM @
+            SELECT row_number() OVER (ORDER BY body, x) FROM @; SELECT max(body) OVER (ORDER BY x ROWS 5 PRECEDING) FROM @
+            SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY body) FROM @ GROUP BY x; SELECT x, body FROM @ ORDER BY body, x LIMIT 3000
+            SELECT x FROM @ ORDER BY body || 1, body || 2, body || 3, x; SELECT x, body FROM @ EXCEPT ALL SELECT x + 1, body FROM @
+            SELECT x FROM @ WHERE body || x IN (SELECT body || x % 2 FROM @); SELECT DISTINCT ON (x) x, body FROM @ ORDER BY x, body""");
+
     private final Random random;
 
     HostileQueries(long seed) {
@@ -73,6 +81,13 @@ final class HostileQueries {
                 this::chainOfCommonTables,
                 this::wide);
         return (random.nextInt(8) == 0 ? "EXPLAIN " : "") + pick(families).get();
+    }
+
+    /** Statements that are harmless one at a time. They read {@code document} too. */
+    static List<String> overASharedText() {
+        return SHARED_TEXT_FORMS.stream()
+                .map(form -> form.replace("@", "(SELECT x, body FROM numbers, document WHERE x < 5000) rows_of_it"))
+                .toList();
     }
 
     private String chainOfCommonTables() {

@@ -1,0 +1,40 @@
+package dev.tideline.columns;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** The system may refuse a new thread at any time, as when clients have taken all that it allows. Work must go on. */
+public final class Threads {
+    private Threads() {}
+
+    /** A pool whose threads all start now, so that no task depends on getting one later. */
+    public static ExecutorService fixedPool(int count, ThreadFactory threads) {
+        var pool = new ThreadPoolExecutor(count, count, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), threads);
+        pool.prestartAllCoreThreads();
+        return pool;
+    }
+
+    /** Returns false if no thread could be started for the task. The executor must not have queued it by then. */
+    public static boolean tryExecute(Executor threads, Runnable task) {
+        try {
+            threads.execute(task);
+            return true;
+        } catch (OutOfMemoryError failure) {
+            if (Heap.isForWantOfThread(failure)) {
+                return false;
+            }
+            throw failure;
+        }
+    }
+
+    /** For a task that gets a thread of its own only in case it stalls. If there is none, the caller takes that risk. */
+    public static void executeOrRun(Executor threads, Runnable task) {
+        if (!tryExecute(threads, task)) {
+            task.run();
+        }
+    }
+}

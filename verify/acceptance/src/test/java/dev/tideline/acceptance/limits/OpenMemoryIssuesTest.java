@@ -1,0 +1,109 @@
+package dev.tideline.acceptance.limits;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.KnownIssue;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Heap;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SpillFile;
+import dev.tideline.dataflow.gateway.RunningQuery;
+import java.lang.reflect.Method;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** Open bugs that no statement is known to show at will, on a disk of any size. So these take the parts by themselves. */
+class OpenMemoryIssuesTest {
+    private static final long POOL_BYTES = 512 << 10;
+    private static final long DISK_BYTES = 200 * POOL_BYTES;
+
+    private static Object[] kept;
+
+    @Test
+    @KnownIssue(name = "a-query-halts-replicas-in-turn", failsWith = "halted")
+    void aNodeOutlastsWorkThatFillsItsHeapWithoutAnyCheck() throws Exception {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx64m",
+                        "-XX:+UseSerialGC",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        OpenMemoryIssuesTest.class.getName())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try {
+            assertThat(process.waitFor(3, TimeUnit.MINUTES)).isTrue();
+        } finally {
+            process.destroyForcibly();
+        }
+        assertThat(process.exitValue()).as("the process halted").isNotEqualTo(3);
+        assertThat(process.exitValue()).isZero();
+    }
+
+    @Test
+    @KnownIssue(name = "paused-cursor-gets-53200", failsWith = "Close some cursors")
+    void anIdleCursorThatIsInAnothersWayLastsWhileTheDiskHasRoom() throws Exception {
+        CountingFile disk = new CountingFile();
+        RunningQuery cursor = new RunningQuery(new MemoryBudget(POOL_BYTES).spillingTo(() -> disk, POOL_BYTES / 2));
+        call(cursor, "onCancel", Runnable.class, () -> {});
+        Batch rows = new Batch(
+                16_384, List.of(new LongVector(new Random(1).longs(16_384).toArray(), null, 16_384)));
+        while (!cursor.isOver() && disk.bytes < DISK_BYTES / 2) {
+            call(cursor, "add", Batch.class, rows);
+            cursor.spillUnread();
+            cursor.runAheadOrFail();
+        }
+        if (cursor.isOver()) {
+            cursor.next();
+        }
+    }
+
+    /** A node's heap, and what a task does with an error from it. */
+    public static void main(String[] arguments) {
+        Heap.guard();
+        Heap.survive(new OutOfMemoryError());
+        try {
+            while (true) {
+                kept = new Object[] {kept, new byte[1000]};
+            }
+        } catch (OutOfMemoryError failure) {
+            kept = null;
+            Heap.survive(failure);
+        }
+    }
+
+    /** Plays the engine's part. */
+    private static <T> void call(RunningQuery query, String name, Class<T> type, T argument) throws Exception {
+        Method method = RunningQuery.class.getDeclaredMethod(name, type);
+        method.setAccessible(true);
+        method.invoke(query, argument);
+    }
+
+    /** The cursor is never read. */
+    private static final class CountingFile implements SpillFile {
+        long bytes;
+
+        @Override
+        public long append(byte[] block) {
+            bytes += block.length;
+            return bytes - block.length;
+        }
+
+        @Override
+        public byte[] read(long position, int length) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public long roomBytes() {
+            return DISK_BYTES - bytes;
+        }
+
+        @Override
+        public void delete() {}
+    }
+}
