@@ -71,13 +71,14 @@ class SpillDisksTest {
         assertThat(rows.size()).as("rows before the error").isEqualTo(1 + 20_000);
     }
 
-    /** Its rows are written twice on the one reducer that has the key, which is more than any one disk holds. */
+    /** One reducer gets all the key's rows, which are more than its disk has room for. */
     @Test
     void aHotKeyMayUseEveryDisk() throws SQLException {
         assertThat(outcome(1, """
+                SET tideline.hedging = off;
                 SELECT count(*) + count(a.x) + sum(length(b.t)) FROM numbers a
-                FULL JOIN (SELECT CASE WHEN x % 10 > 0 THEN -1 ELSE x END AS k, repeat(md5(x::text), 32) AS t FROM numbers) b
-                    ON a.x + 0 * a.x = b.k AND a.x > -length(b.t)""")).isEqualTo("got " + (380_000 + ROWS + 1024L * ROWS));
+                FULL JOIN (SELECT CASE WHEN x % 10 > 0 THEN -1 ELSE x END AS k, repeat(md5(x::text), 64) AS t FROM numbers) b
+                    ON a.x + 0 * a.x = b.k AND b.t <> a.x::text""")).isEqualTo("got " + (380_000 + ROWS + 2048L * ROWS));
     }
 
     @Test
