@@ -205,7 +205,6 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`load` could not read Parquet with long rows](load-fails-on-wide-parquet.md): not even `export`'s own.
 
 ### Connections and the protocol
-- [A write was called complete before it was saved](write-is-complete-before-its-sync.md): its reply now waits for the commit.
 - [A portal saw writes that were made after its Bind](portal-sees-writes-after-its-bind.md)
 - [Invalid messages of the extended protocol were accepted](invalid-messages-were-accepted.md)
 - [Old views listed their old types](old-views-listed-old-types.md)
@@ -312,7 +311,6 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A sorted subquery loses its order in UNION ALL](order-is-lost-in-union-all.md)
 - [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come.
 - [Tables and views that earlier builds defined keep their faults](what-earlier-builds-defined.md)
-- [A portal sees writes that were made after its Bind](portal-sees-writes-after-its-bind.md)
 - [Large queries through one gateway can still fail each other](queries-side-by-side-get-53200.md)
 - [A portal sees writes that were made after its Bind](portal-sees-writes-after-its-bind.md)
 - [A query fails if its gateway's own disk does](gateway-needs-its-own-disk.md)

@@ -13,7 +13,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | `load` read a file twice if it was named twice. | [Fixed](load-alters-or-drops-values.md). |
 | Without TLS, messages had only TCP's checksum. | [Fixed](flipped-bit-on-a-link-is-saved.md). |
 | Load ids were shared by all users and tables. | [Fixed](user-without-role-swallows-a-load.md), but for ids from before the upgrade, among the users and tables of that time. |
-| A write gets `CommandComplete` before its Sync has saved it. | [Fixed](write-is-complete-before-its-sync.md). |
+| A write gets `CommandComplete` before its Sync has saved it. | **[Open](write-is-complete-before-its-sync.md)**, after a fix that did more harm and was undone: `OpenProtocolIssuesTest`. |
 | A virtual machine that is restored with its memory passes no fence. | **[Open](voter-restored-with-its-memory.md)**, and shown to have no fix: `RestoredMemoryTest`. |
 | Three bad disks, or all five voters wiped, are not covered. A fork that loses only the last two seconds may pass unnoticed. | No broken promise. Two bad disks are promised, and a fork takes more. |
 | If two wiped nodes never came back before a stop, the voters give the other seeds only 30 s. | No broken promise. That is a margin for three bad disks. |

@@ -1,22 +1,24 @@
-# A write was called complete before it was saved
+# A write is called complete before it is saved (open)
 
 2027-01-05
 
-**How it showed.** A client sent an `INSERT` in the extended protocol, flushed, and waited before its Sync. It got `CommandComplete`, hung up, and the row was not there.
-So it was for a write that another statement followed in the same query string, or before the same Sync: a later error undid it.
+**How it shows.** A client sends an `INSERT` in the extended protocol, flushes, and waits before its Sync. It gets `CommandComplete`, hangs up, and the row is not there.
+So it is for a write that another statement follows in the same query string, or before the same Sync: a later error undoes it. The promise was that outside a block
+`CommandComplete` means saved. Only a `ReadyForQuery` with no error before it means that in these cases. JDBC and psql wait for it, and report the error.
 
-**Cause.** Statements that are sent together are one transaction, as in PostgreSQL, and each was answered as it ran.
+**Cause.** Statements that are sent together are one transaction, which commits at its end, and each is answered as it runs. PostgreSQL does the same, and calls them an implicit transaction block.
 
-**Fix.** Outside a block, a write's `CommandComplete` waits in `HeldReplies` until the transaction commits, or a `BEGIN` makes it a block. Later replies wait behind it, in memory
-and then on disk (`Spool`). After an error or a `ROLLBACK` they are sent without it. The extended protocol gets `EmptyQueryResponse` in its place, so drivers still blame the right statement.
+**The attempt.** A write's `CommandComplete` was held back until the commit, and later replies waited behind it, in memory and then on disk. An undone write got no tag.
+A client that sent a Flush and waited had its writes so far committed, and so had psql before a second `COPY`, since neither goes on without the tag.
 
-Some clients go no further until they hear something:
-- One that sends a Flush and nothing more has its writes so far committed. Its portals stay open. JDBC has no Flush, and psycopg's `executemany` sends none before its last row.
-  psycopg sends one when a result is fetched inside a pipeline. If a later statement fails, a warning says that the earlier writes stay saved.
-- A load id is spent by such a commit, so a further write before the Sync gets `55000` unless it has another.
-- A `COPY` asks for its data ahead of the tags that wait. psql takes that for a fault if one of them is an earlier `COPY`'s, so for psql that earlier one is committed first.
+**Why it was undone.** It broke two other [promises](../docs/promises.md), and did more harm than the bug.
+- Statements before one Sync were no longer all or nothing. Half of a pipeline stayed saved where PostgreSQL rolls it back, so a client that ran it again after the error would double those rows.
+- A query after a write stopped streaming, and needed the gateway's disk.
+- The replies were no longer PostgreSQL's, which clients, and an independent check of the promises, expect.
 
-**Test.** `CompleteMeansSavedTest`. `BlocksAsInPostgresTest` expects PostgreSQL's replies, less the tags of writes that were undone outside a block.
+**Why no fix keeps both promises.** Take a client that sends a write and a Flush, and sends no more until it has the tag. If the tag is withheld, the client hangs. If it is sent and the write
+is not saved, `CommandComplete` does not mean saved. If the write is saved first, the client may next send a statement that fails, and half of the transaction stays.
+The server cannot know which will follow. For a client that does not wait, the tag can be withheld, but replies go in order, so every row after it would have to wait too, and could not stream.
 
-**Cost.** The rows of a query that follows a write in the same string or Sync leave only after the commit, and beyond 1 MB they need the gateway's disk. In a block they stream as before.
-Statements around a Flush that is waited for are no longer all or nothing, nor are two `COPY`s in one string from psql. No reply can both come at once and mean saved without that.
+**Tests.** `OpenProtocolIssuesTest.commandCompleteMeansSavedThoughNoSyncFollows`, which is expected to fail.
+`BlocksAsInPostgresTest.aFlushThatIsWaitedForSavesNothingBeforeTheSync` guards what the attempt broke.

@@ -2,7 +2,6 @@ package dev.tideline.dataflow;
 
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
-import dev.tideline.columns.SpillSpace;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.segment.SegmentSink;
@@ -93,10 +92,6 @@ public final class Engine {
         this.selfWatch = new SelfWatch(host);
         this.jobRegistry = new JobRegistry(post, suspicion);
         this.worker = new Worker(jobRegistry, segments, sink, budget, this::forget);
-    }
-
-    public SpillSpace spillSpace() {
-        return host::newSpillFile;
     }
 
     /** Starts a query, from any thread. The snapshot's files must be kept until it ends. */

@@ -5,7 +5,6 @@ import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.MemoryBudget;
-import dev.tideline.columns.SpillSpace;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
@@ -51,7 +50,6 @@ public final class Gateway implements Database {
     private final MemoryBudget memory;
     private final Queries queries;
     private final Writes writes;
-    private final SpillSpace spillSpace;
 
     public Gateway(
             Catalog catalog,
@@ -66,12 +64,6 @@ public final class Gateway implements Database {
         this.memory = memory;
         this.queries = new Queries(engine, system, log, queue);
         this.writes = new Writes(catalog, planner, queries, log);
-        this.spillSpace = engine.spillSpace();
-    }
-
-    @Override
-    public SpillSpace spillSpace() {
-        return spillSpace;
     }
 
     @Override

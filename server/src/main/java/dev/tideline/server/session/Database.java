@@ -1,6 +1,5 @@
 package dev.tideline.server.session;
 
-import dev.tideline.columns.SpillSpace;
 import dev.tideline.server.access.Account;
 import java.time.Instant;
 
@@ -15,9 +14,4 @@ public interface Database {
      * @param now what now() gives in it
      */
     Transaction begin(Instant now);
-
-    /** Where replies that cannot be sent yet may wait. */
-    default SpillSpace spillSpace() {
-        return SpillSpace.NONE;
-    }
 }

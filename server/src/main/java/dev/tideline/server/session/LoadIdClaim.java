@@ -108,10 +108,6 @@ final class LoadIdClaim {
         }
     }
 
-    boolean isClaimed() {
-        return claimed != null;
-    }
-
     Saved save() {
         return new Saved(writes, claimed);
     }

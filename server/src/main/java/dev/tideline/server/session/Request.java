@@ -12,7 +12,7 @@ public record Request(String text, Statement statement, List<Parameter> paramete
         return new Request(text, inner, parameters);
     }
 
-    public boolean copiesIn() {
+    boolean copiesIn() {
         return statement instanceof Statement.CopyFrom || statement instanceof Statement.CopyBatches;
     }
 

@@ -7,7 +7,6 @@ import dev.tideline.columns.Type;
 import dev.tideline.server.access.Account;
 import dev.tideline.sql.Statement;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -55,15 +54,6 @@ public final class Session implements AutoCloseable {
 
     public boolean hasUnsavedChanges() {
         return block != null && block.hasUnsavedChanges();
-    }
-
-    /** How many statements of the current transaction have written. */
-    public long writes() {
-        return block == null ? 0 : block.writes();
-    }
-
-    public boolean writesUnderLoadId() {
-        return block != null && block.writesUnderLoadId();
     }
 
     /** For a portal that begins now. */
@@ -185,13 +175,6 @@ public final class Session implements AutoCloseable {
         }
     }
 
-    /** Commits those of them that have run, for a client that sends no more until it hears that they are complete. */
-    public void saveSoFar() {
-        if (block != null && !block.isExplicit()) {
-            block.saveSoFar();
-        }
-    }
-
     public void statementFailed(SqlState why) {
         if (block != null) {
             block.fail(why);
@@ -213,8 +196,7 @@ public final class Session implements AutoCloseable {
     private TransactionBlock block() {
         if (block == null) {
             interruption().startClock(settings().statementTimeout());
-            Instant now = interruption().statementStart();
-            block = new TransactionBlock(() -> database.begin(now), caller);
+            block = new TransactionBlock(database.begin(interruption().statementStart()), caller);
         }
         return block;
     }

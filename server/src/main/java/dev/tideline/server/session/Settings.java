@@ -75,10 +75,6 @@ public final class Settings {
         return Double.parseDouble(values.get(Setting.TASK_FAILURE_RATE));
     }
 
-    public String applicationName() {
-        return values.get(Setting.APPLICATION_NAME);
-    }
-
     public String timeZone() {
         return values.get(Setting.TIME_ZONE);
     }

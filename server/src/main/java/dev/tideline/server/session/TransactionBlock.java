@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /**
  * A session's transaction, from its first statement to its end, by PostgreSQL's rules. It is implicit until a BEGIN:
@@ -26,34 +25,28 @@ final class TransactionBlock {
             LoadIdClaim.Saved claim,
             Runnable undo) {}
 
-    private final Supplier<Transaction> transactions;
+    private final Transaction transaction;
     private final Caller caller;
     private final Settings settings;
+    private final Settings.Saved settingsBefore;
+    private final LoadIdClaim claim;
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final BlockScope whole = new BlockScope(null);
     private BlockScope scope = whole;
-    private Transaction transaction;
-    private Settings.Saved settingsBefore;
-    private LoadIdClaim claim;
     private boolean explicit;
     private boolean hasQueried;
     private boolean hasWritten;
-    private long writes;
 
     /** The error that has aborted it, if any. */
     private SqlState failure;
 
-    /** The first transaction that {@link #saveSoFar} committed, if any. Open results may need what its snapshot keeps. */
-    private Transaction savedEarly;
-
-    private boolean spentIdEarly;
-
-    TransactionBlock(Supplier<Transaction> transactions, Caller caller) {
-        this.transactions = transactions;
+    TransactionBlock(Transaction transaction, Caller caller) {
+        this.transaction = transaction;
         this.caller = caller;
         this.settings = caller.settings();
         settings.beginTransaction();
-        beginTransaction();
+        this.settingsBefore = settings.save();
+        this.claim = new LoadIdClaim(transaction, caller, this::isExplicit);
     }
 
     BlockScope scope() {
@@ -74,15 +67,6 @@ final class TransactionBlock {
 
     boolean hasUnsavedChanges() {
         return transaction.hasUnsavedChanges();
-    }
-
-    boolean writesUnderLoadId() {
-        return claim.isClaimed();
-    }
-
-    /** How many of its statements have written. */
-    long writes() {
-        return writes;
     }
 
     Signature describe(Request request) {
@@ -112,13 +96,6 @@ final class TransactionBlock {
         }
         boolean mayBeAlone = !explicit && !hasWritten;
         hasWritten = true;
-        writes++;
-        if (spentIdEarly && request.addsRows() && settings.loadId().text().isEmpty()) {
-            throw new SqlException(
-                    SqlState.WRONG_STATE,
-                    "tideline.load_id does not cover this write: those before it were saved under the id when their"
-                            + " results were asked for. Send this one under another id, and next time begin a block.");
-        }
         claim.beforeWrite(request, explicit || request.addsRows());
         BooleanSupplier alone = () -> {
             if (!mayBeAlone || !isLast.getAsBoolean()) {
@@ -207,24 +184,10 @@ final class TransactionBlock {
             rollBack();
             throw e;
         }
-        close();
+        whole.end();
+        transaction.close();
         settings.commit();
         claim.committed();
-    }
-
-    /** Commits what an implicit block has written, and goes on, with its portals and cursors. */
-    void saveSoFar() {
-        claim.beforeCommit(false);
-        transaction.commit(caller);
-        settings.commit();
-        claim.committed();
-        spentIdEarly |= claim.isClaimed();
-        if (savedEarly == null) {
-            savedEarly = transaction;
-        } else {
-            transaction.close();
-        }
-        beginTransaction();
     }
 
     void rollBack() {
@@ -234,23 +197,9 @@ final class TransactionBlock {
         }
     }
 
-    private void beginTransaction() {
-        transaction = transactions.get();
-        settingsBefore = settings.save();
-        claim = new LoadIdClaim(transaction, caller, this::isExplicit);
-        hasWritten = false;
-    }
-
-    private void close() {
+    private void abandon() {
         whole.end();
         transaction.close();
-        if (savedEarly != null) {
-            savedEarly.close();
-        }
-    }
-
-    private void abandon() {
-        close();
         // The modes stay, for an AND CHAIN.
         Settings.Saved ending = settings.save();
         settings.restore(settingsBefore);

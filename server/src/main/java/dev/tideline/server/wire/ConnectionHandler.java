@@ -5,7 +5,6 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.session.Database;
-import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
 import dev.tideline.sql.Planner.Parameter;
@@ -49,7 +48,6 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
 
     private final MessageReader in;
     private final MessageWriter out;
-    private final HeldReplies held;
     private final Replies replies;
     private final Session session;
     private final ConnectionMemory memory;
@@ -64,10 +62,6 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
 
     private boolean idle;
     private boolean skippingToSync;
-    private boolean inSimpleQuery;
-
-    /** Since the last ReadyForQuery, writes were committed before the statements that were sent with them had run. */
-    private boolean savedEarly;
 
     ConnectionHandler(
             MessageReader in,
@@ -79,8 +73,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         this.memory = memory;
         this.in = in;
         this.out = out;
-        this.held = new HeldReplies(out, memory, database.spillSpace());
-        this.replies = new Replies(in, out, held);
+        this.replies = new Replies(in, out);
         this.session = new Session(database, account, replies, startup);
     }
 
@@ -128,25 +121,21 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
                 session.interruption().forgetCancel();
                 idle = false;
             }
-            answer(message);
+            if (message.type() == 'S') {
+                skippingToSync = false;
+                attempt(message);
+                sendReady();
+            } else if (!skippingToSync) {
+                boolean succeeded = attempt(message);
+                if (message.type() == 'Q') {
+                    sendReady();
+                } else {
+                    skippingToSync = !succeeded;
+                }
+            }
             if (idle && !session.hasUnsavedChanges()) {
                 turnstile.leave(this);
             }
-        }
-    }
-
-    private void answer(WireMessage message) throws IOException {
-        inSimpleQuery = message.type() == 'Q';
-        if (skippingToSync && message.type() != 'S') {
-            return;
-        }
-        skippingToSync = !attempt(() -> handle(message));
-        if (inSimpleQuery || message.type() == 'S') {
-            skippingToSync = false;
-            sendReady();
-        } else if (held.areAskedFor() && !skippingToSync && !in.hasBytesReady()) {
-            // While more is there to read, the client has not stopped to wait, and its transaction can stay whole.
-            skippingToSync = !attempt(this::saveAndFlush);
         }
     }
 
@@ -178,14 +167,13 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     public void close() {
         closePortals(_ -> true);
         session.close();
-        held.close();
         memory.releaseIf(_ -> true);
     }
 
-    private boolean attempt(Interruption.Work work) throws IOException {
+    private boolean attempt(WireMessage message) throws IOException {
         SqlException error;
         try {
-            session.interruption().run(work);
+            session.interruption().run(() -> handle(message));
             return true;
         } catch (SqlException e) {
             error = e;
@@ -205,7 +193,6 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         }
         session.statementFailed(error.state());
         closePortals(Portal::hasExpired);
-        withdrawWrites();
         // The rows before the error are still in the buffer, so they reach the client first.
         ErrorResponse.write(out, "ERROR", error, current.positionOf(error)).flush();
         return false;
@@ -220,10 +207,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             case 'E' -> execute(opened(message.string()), message.int32(), this::syncIsNext, false);
             case 'C' -> forget(message.character(), message.string());
             case 'S' -> endImplicitBlock();
-            case 'H' -> {
-                held.askFor();
-                replies.flush();
-            }
+            case 'H' -> replies.flush();
             case 'd', 'c', 'f' -> {
                 // The rest of a COPY that has already failed.
             }
@@ -354,23 +338,13 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             if (statement instanceof Statement.Savepoint(String name)) {
                 memory.charge(new Held(Kind.SESSION, UNNAMED), session.heldBytes() + 2L * name.length());
             }
-            if (portal.request().copiesIn() && needsEarlierCopyComplete()) {
-                saveAndFlush();
-            }
-            long writesBefore = session.writes();
             String tag = session.execute(portal.request(), isLast);
-            followUp(statement);
             if (statement instanceof Statement.Declare || session.hasUnsavedChanges()) {
                 // If it does not fit, the block fails, and it goes with the rollback that must follow.
                 memory.charge(new Held(Kind.SESSION, UNNAMED), session.heldBytes());
             }
-            boolean outsideBlock = session.status() == Session.Status.IDLE;
-            boolean ends = endsQuery || outsideBlock && isLast.getAsBoolean();
-            if (outsideBlock && !ends && session.writes() > writesBefore) {
-                held.hold(tag, inSimpleQuery);
-            } else {
-                complete(tag, ends);
-            }
+            followUp(statement);
+            complete(tag, endsQuery || session.status() == Session.Status.IDLE && isLast.getAsBoolean());
         }
         session.interruption().stopClock();
     }
@@ -386,33 +360,6 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         if (session.status() == Session.Status.IDLE) {
             closePortals(_ -> true);
             session.endImplicitBlock();
-            held.confirm();
-            savedEarly = false;
-        }
-    }
-
-    /** For a client that goes no further until it hears that its writes are complete. They must be saved by then. */
-    private void saveAndFlush() {
-        session.saveSoFar();
-        savedEarly = true;
-        held.confirm();
-    }
-
-    /**
-     * psql fails a COPY that asks for its data before the one before it is complete. Under a load id it is left to do
-     * so, which saves nothing, since the id could cover only the first.
-     */
-    private boolean needsEarlierCopyComplete() {
-        return held.holdsCopy() && session.settings().applicationName().equals("psql") && !session.writesUnderLoadId();
-    }
-
-    private void withdrawWrites() {
-        held.withdraw();
-        if (savedEarly) {
-            savedEarly = false;
-            replies.warn(
-                    SqlState.NO_ACTIVE_TRANSACTION,
-                    "The writes that were reported complete stay saved. To have all or none, begin a block.");
         }
     }
 
@@ -437,19 +384,10 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         };
     }
 
-    /** What a command means for the statements, portals and held replies, which only the protocol knows about. */
+    /** What a command means for the statements and portals, which only the protocol knows about. */
     private void followUp(Statement statement) {
         switch (statement) {
-            case Statement.Begin _ -> held.confirm();
-            case Statement.Commit _ -> {
-                closePortals(Portal::hasExpired);
-                held.confirm();
-            }
-            case Statement.Rollback _ -> {
-                closePortals(Portal::hasExpired);
-                withdrawWrites();
-            }
-            case Statement.RollbackTo _ -> closePortals(Portal::hasExpired);
+            case Statement.Commit _, Statement.Rollback _, Statement.RollbackTo _ -> closePortals(Portal::hasExpired);
             case Statement.Deallocate(Optional<String> name) ->
                 name.ifPresentOrElse(statements::remove, statements::clear);
             case Statement.DiscardAll _ -> statements.clear();
@@ -481,7 +419,6 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         out.begin('Z').int8(status).end();
         replies.flush();
         memory.releaseIf(holder -> !isKept((Held) holder));
-        savedEarly = false;
         current = Excerpt.NONE;
         idle = true;
     }

@@ -32,8 +32,8 @@ public final class MessageWriter {
     /** Bytes of the last message that belong before that place in the buffer. They must not change until it ends. */
     private record Splice(int at, byte[] bytes, int from, int length) {}
 
+    private final OutputStream out;
     private final List<Splice> splices = new ArrayList<>();
-    private OutputStream out;
     private volatile long splicedBytes;
     private byte[] buffer = new byte[FIRST_CAPACITY];
     private int size;
@@ -73,14 +73,6 @@ public final class MessageWriter {
     void sendByte(char reply) {
         complete = int8(reply).size;
         flush();
-    }
-
-    /** Flushes, and from then on writes to another stream. Returns the former. */
-    OutputStream redirect(OutputStream next) {
-        flush();
-        OutputStream former = out;
-        out = next;
-        return former;
     }
 
     public void flush() {

@@ -21,15 +21,13 @@ import java.util.function.Consumer;
 final class Replies implements Client {
     private final MessageReader in;
     private final MessageWriter out;
-    private final HeldReplies held;
     private boolean rowsAreWaiting;
     private volatile Rows sending;
     private final AtomicLong batchesSent = new AtomicLong();
 
-    Replies(MessageReader in, MessageWriter out, HeldReplies held) {
+    Replies(MessageReader in, MessageWriter out) {
         this.in = in;
         this.out = out;
-        this.held = held;
     }
 
     void describe(List<Column> columns, FormatCodes formats) {
@@ -102,13 +100,13 @@ final class Replies implements Client {
 
     @Override
     public void progress(String sentence) {
-        held.overtake(() -> notice("NOTICE", PROGRESS, sentence));
+        notice("NOTICE", PROGRESS, sentence);
         flush();
     }
 
     @Override
     public void bounds(BoundsReport report) {
-        held.overtake(() -> notice("NOTICE", BOUNDS, report.json()));
+        notice("NOTICE", BOUNDS, report.json());
         flush();
     }
 
@@ -124,7 +122,8 @@ final class Replies implements Client {
 
     @Override
     public InputStream copyIn(int columns, boolean binary, Interruption interruption) {
-        held.sendAheadOfTags(() -> announceCopy('G', columns, binary));
+        announceCopy('G', columns, binary);
+        out.flush();
         return new CopyStream(in, interruption);
     }
 

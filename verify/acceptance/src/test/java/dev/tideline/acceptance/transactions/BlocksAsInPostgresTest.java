@@ -7,11 +7,8 @@ import dev.tideline.acceptance.sql.Postgres;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -20,10 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/**
- * The same messages go to PostgreSQL and to Tideline, and the same tags, rows, codes and statuses must come back. The
- * one difference is that outside a block we send no tag for a write that is then undone.
- */
+/** The same messages go to PostgreSQL and to Tideline, and the same tags, rows, codes and statuses must come back. */
 class BlocksAsInPostgresTest extends SharedCluster {
     private static final int RANDOM_MESSAGES = Integer.getInteger("messages", 600);
 
@@ -90,8 +84,6 @@ class BlocksAsInPostgresTest extends SharedCluster {
     private final List<WireSession> ours = new ArrayList<>();
     private final List<WireSession> theirs = new ArrayList<>();
     private final List<String> transcript = new ArrayList<>();
-
-    private final Set<Integer> inBlock = new HashSet<>();
 
     private interface Exchange {
         String on(WireSession session) throws IOException;
@@ -222,11 +214,21 @@ class BlocksAsInPostgresTest extends SharedCluster {
                 CREATE USER blocks_one; CREATE USER blocks_two
                 BEGIN; DROP USER blocks_one; ROLLBACK; DROP USER blocks_one, blocks_two
                 """);
-        String bad = "INSERT INTO blocks VALUES (8); INSERT INTO blocks VALUES (NULL)";
-        same(0, bad, session -> session.batch(bad.split("; ")));
-        play("other: " + LOOK);
+        same(
+                0,
+                "a bad batch",
+                session -> session.batch("INSERT INTO blocks VALUES (8)", "INSERT INTO blocks VALUES (NULL)"));
         same(0, "no Sync yet", session -> session.executeAndFlush("INSERT INTO blocks VALUES (9)"));
+        play("other: " + LOOK);
         same(0, "the Sync", WireSession::batch);
+        play("other: " + LOOK);
+    }
+
+    @Test
+    void aFlushThatIsWaitedForSavesNothingBeforeTheSync() throws IOException {
+        same(0, "no Sync yet", session -> session.executeAndFlush("INSERT INTO blocks VALUES (1)"));
+        play("other: " + LOOK);
+        same(0, "an error, and the Sync", session -> session.batch("INSERT INTO blocks VALUES (NULL)"));
         play("other: " + LOOK);
     }
 
@@ -334,41 +336,8 @@ class BlocksAsInPostgresTest extends SharedCluster {
         }
     }
 
-    /** @param label the statements, if there are several */
-    private static String withoutUndoneWrites(String heard, String label, boolean startsInBlock) {
-        Iterator<String> statements = List.of(
-                        label.replaceFirst("^(other|extended): ", "").split("; "))
-                .iterator();
-        List<String> replies = new ArrayList<>(List.of(heard.split(", ")));
-        List<Integer> unsaved = new ArrayList<>();
-        boolean inBlock = startsInBlock;
-        for (int index = 0; index < replies.size(); index++) {
-            String reply = replies.get(index);
-            if (reply.startsWith("error") || reply.equals("ROLLBACK")) {
-                unsaved.forEach(undone -> replies.set(undone, ""));
-            }
-            if (reply.matches("[A-Z]{2}.*") && statements.hasNext()) {
-                String statement = statements.next();
-                if (statement.matches("(INSERT|CREATE|DROP).*") && !inBlock) {
-                    unsaved.add(index);
-                } else if (statement.matches("(BEGIN|START|COMMIT|END|ABORT).*|ROLLBACK(?! TO).*")) {
-                    unsaved.clear();
-                    inBlock = statement.matches("(BEGIN|START).*|.* AND CHAIN");
-                }
-            }
-        }
-        replies.removeIf(String::isEmpty);
-        return String.join(", ", replies);
-    }
-
     private void same(int session, String label, Exchange exchange) throws IOException {
-        String heard = exchange.on(theirs.get(session));
-        String expected = withoutUndoneWrites(heard, label, inBlock.contains(session));
-        if (heard.endsWith("I")) {
-            inBlock.remove(session);
-        } else if (heard.matches("(.*, )?[TE]")) {
-            inBlock.add(session);
-        }
+        String expected = exchange.on(theirs.get(session));
         transcript.add(label + "  ->  " + expected);
         assertThat(exchange.on(ours.get(session)))
                 .as(() -> String.join("\n", transcript.subList(Math.max(0, transcript.size() - 30), transcript.size())))

@@ -126,7 +126,7 @@ public final class WireSession implements AutoCloseable {
         send('B', portal + "\0\0\0\0\0\0\0\0");
     }
 
-    void execute(String sql) {
+    private void execute(String sql) {
         bind("", sql);
         send('E', "\0\0\0\0\0");
     }
