@@ -196,10 +196,12 @@ final class WorkerStages {
     private Shuffle found(PhysicalNode node, Operation.Rounds how) {
         OutputSpec output = new OutputSpec(OutputForm.Rows.ALL, new OutputSpec.Route.Hold(how.keys()));
         Rounds rounds = new Rounds(query, output);
-        recursions.put(how.step().id(), rounds);
+        Rounds enclosing = recursions.put(how.step().id(), rounds);
         int first = made.size();
         stages(pipelines(node.input()), output, _ -> rounds.found());
         rounds.drive(List.copyOf(made.subList(first, made.size())));
+        // Copies of a recursion share its id, and one may be wired while another is half done.
+        recursions.compute(how.step().id(), (_, _) -> enclosing);
         return rounds.found();
     }
 
