@@ -31,3 +31,6 @@ of more than 4,096 numbers sorts it. A statement with any such source is bound t
 - Two endless recursions that are joined, where a sort would wait for ever.
 
 Counting for ever in a correlated `EXISTS` or `LIMIT` never ended, and is now refused with `0A000`.
+
+**Found on the way.** The fuzzer's new recursions met an internal error in rounds (seed 197). The plan that [spares a subquery the rows nobody asks for](subquery-fails-on-rows-nobody-asks-for.md)
+could put a copy of a recursion inside itself, and both had one id. `Askers` now leaves such a recursion whole, and `WorkerStages` keeps nested rounds apart.

@@ -118,10 +118,17 @@ final class Askers {
                         conditions,
                         correlations.onGroups(conditions, Plans.positions(0, Plans.width(step))),
                         exactly);
+            // The askers run it in full anyway, and inside it their copy's work table would pass for its own.
+            case Plan.Recursion recursion when runs(rows, recursion) -> exactly ? asked(step, conditions) : step;
             // Any row may bear on any other, so it only matters whether anyone asks at all.
             case Plan.Sort _, Plan.Limit _, Plan.Recursion _, Plan.Leaf _ ->
                 through(step, conditions, List.of(), exactly);
         };
+    }
+
+    private static boolean runs(Plan plan, Plan.Recursion recursion) {
+        return plan instanceof Plan.Recursion copy && copy.id() == recursion.id()
+                || plan.inputs().stream().anyMatch(input -> runs(input, recursion));
     }
 
     /** @param passing those of the conditions that can be tried on the step's inputs instead */
