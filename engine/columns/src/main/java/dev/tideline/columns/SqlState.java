@@ -1,5 +1,7 @@
 package dev.tideline.columns;
 
+import dev.tideline.columns.wire.Since;
+
 /** The PostgreSQL error codes that Tideline reports. */
 public enum SqlState {
     NOT_SUPPORTED("0A000"),
@@ -43,6 +45,7 @@ public enum SqlState {
     UNDEFINED_TABLE("42P01"),
     UNDEFINED_PARAMETER("42P02"),
     DUPLICATE_CURSOR("42P03"),
+    @Since(3)
     DUPLICATE_STATEMENT("42P05"),
     DUPLICATE_TABLE("42P07"),
     WRONG_OBJECT_TYPE("42809"),

@@ -6,7 +6,7 @@ package dev.tideline.columns.wire;
  */
 public final class Versions {
     /** Messages between nodes. Every connection begins with it, and both ends must have the same. */
-    public static final int WIRE = 5;
+    public static final int WIRE = 6;
 
     /** A node's folder. Each entry of the catalog's log, and each of its snapshots, begins with it too. */
     public static final int DISK = 3;
