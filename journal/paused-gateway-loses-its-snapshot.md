@@ -10,9 +10,12 @@ query then got `58000` though every node was up.
 **Fix.** `Pins` works out two horizons: of all gateways, and of those that have been heard from. The sweeper goes by the first. A gateway is left out of it only if it has been
 drained, or if its machine refuses connections, since pins end with their process. Files that only a silent gateway can need are kept, oldest first, up to a quarter of the disk's free space.
 
-Beyond that they go, and such a query may fail: the disks lack room for it. A write that the gateway had not yet committed is still ended after five minutes, with nothing saved,
-since an open upload also holds up drains.
+An independent review found that this bounded only their bytes. With one machine switched off for days, every small write that had been merged stayed as a file, until memory or inodes
+ran out. So a node keeps at most 20,000 such files.
 
-**Test.** `CompactionAndDeletionTest.aGatewayKeepsItsSnapshotHoweverLongItIsPausedUnlessTheDisksNeedTheRoom`.
+Beyond that they go, and such a query may fail: the disks lack room for it. A write that the gateway had not yet committed is still ended after five minutes, with nothing saved,
+since an open upload also holds up drains. A firewall that rejects connections, and does not just drop them, makes a gateway look dead, and it is given up after five minutes as before.
+
+**Tests.** In `CompactionAndDeletionTest`: `aGatewayKeepsItsSnapshotHoweverLongItIsPausedUnlessTheDisksNeedTheRoom` and `onlySoManyFilesAreKeptForAMachineThatStaysSilent`.
 
 **Cost.** While a machine is switched off or cut off, and not drained, old files may take up to a fifth of the space that would be free. The answers about pins changed.

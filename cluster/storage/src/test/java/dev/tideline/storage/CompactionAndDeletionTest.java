@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Upload;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
+import dev.tideline.storage.upkeep.Sweeper;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -130,6 +132,22 @@ class CompactionAndDeletionTest {
             cluster.stop(4);
             await("its process is known to be gone", () -> files.stream().allMatch(Files::notExists));
         }
+    }
+
+    /** Small writes leave millions of merged files in days, which take no room to speak of, but memory and inodes. */
+    @Test
+    void onlySoManyFilesAreKeptForAMachineThatStaysSilent() throws IOException {
+        cluster = new StorageCluster(directory, 5, new StorageOptions(1 << 20, 1 << 20, Duration.ofMillis(2)));
+        cluster.stop(3);
+        Path folder = Files.createDirectories(cluster.folder(3).resolve("segments"));
+        for (int file = 0; file < Sweeper.MOST_SILENT_FILES + 10; file++) {
+            Files.createFile(folder.resolve("%016x-%016x.segment".formatted(Upload.segmentId(1, file), 0)));
+        }
+        cluster.setDeaf(4, true);
+        cluster.catalog.up.remove(4);
+        cluster.start(3);
+
+        await("the newest files are deleted", () -> cluster.files(3).size() == Sweeper.MOST_SILENT_FILES);
     }
 
     @Test

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +36,9 @@ public final class Sweeper {
 
     /** What is kept only for silent gateways may be as large as this share of the disk's free space. */
     private static final int SILENT_SHARE = 4;
+
+    /** Nor may they be more than this, since each takes memory and an inode however small it is. */
+    public static final int MOST_SILENT_FILES = 20_000;
 
     private static final int BEATS_BETWEEN_WEIGHINGS = 10;
 
@@ -119,14 +121,13 @@ public final class Sweeper {
                 .sorted(Comparator.comparingLong(ReplicaFile::segment))
                 .toList();
         long room = kept.isEmpty() ? 0 : store.freeBytes() / SILENT_SHARE;
-        Set<ReplicaFile> beyond = new HashSet<>();
-        for (ReplicaFile copy : kept) {
-            room -= room < 0 ? 0 : store.bytes(copy);
-            if (room < 0) {
-                beyond.add(copy);
+        for (int place = 0; place < kept.size(); place++) {
+            room -= store.bytes(kept.get(place));
+            if (room < 0 || place == MOST_SILENT_FILES) {
+                return Set.copyOf(kept.subList(place, kept.size()));
             }
         }
-        return beyond;
+        return Set.of();
     }
 
     /** That the catalog lists three copies proves nothing: a node is up before it has struck off what it lacks. */
