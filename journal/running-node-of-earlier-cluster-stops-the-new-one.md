@@ -15,12 +15,16 @@ That left three ways in, which are now closed too:
 - *Answers to reads, and entries that came with them, named no catalog.* They do now.
 - *Nor did proposals.* A stray that had begun a write, such as a `DROP TABLE`, **had it saved in the new cluster**. The leader now turns it away.
 
+An independent review found a fourth, on real nodes. *Storage and the engine heard the stray all the same.* It was paused with a block open, and went on inserting when it woke. Segments' ids
+come from the catalog's versions, so its files had the ids of live ones, and **displaced 51 of a table's 99 copies** into `set-aside/`, from which they had to be salvaged. A connection's greeting now names
+the sender's catalog, and the transport passes on what a node of another one sends only to the catalog, so that the stray still learns that it must stop.
+
 A node that could not write the marks that tie its folder to itself and to its catalog only warned, and went on. It now does not start.
 
 If three of the earlier cluster's voters still run, at other addresses than the first five, that is no stray but a second cluster. A starting node may join either, and its folder's mark
 then keeps it from sweeping the other's segments.
 
-**Tests.** In `StrayDiskTest`: `aNodeOfAnEarlierClusterThatStillRunsStopsOnlyItself`, `aVoterThatStartsBesideSuchANodeDoesNotTakeItsCatalog` and
-`aWriteThatSuchANodeHadBegunIsNotSavedInTheNewCluster`. And `FolderMarksTest`.
+**Tests.** In `StrayDiskTest`: `aNodeOfAnEarlierClusterThatStillRunsStopsOnlyItself`, `aVoterThatStartsBesideSuchANodeDoesNotTakeItsCatalog`,
+`aWriteThatSuchANodeHadBegunIsNotSavedInTheNewCluster` and `nothingThatSuchANodeSendsReachesStorageOrTheEngine`. And `FolderMarksTest`.
 
-**Cost.** The catalog's messages have one more field, and a node's first copy takes one more read. A stray with fewer than three new nodes at its voters' addresses runs on, and answers only `58000`.
+**Cost.** The greeting and the catalog's messages have one more field, and a node's first copy takes one more read. A stray with fewer than three new nodes at its voters' addresses runs on, and answers only `58000`.

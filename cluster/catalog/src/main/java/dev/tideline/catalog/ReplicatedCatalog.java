@@ -94,6 +94,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         }
         bookmarkFile = new BookmarkFile(settings.directory());
         copy = new LocalCatalog(bookmarkFile.load());
+        transport.belongTo(() -> copy.state().identity());
         copy.bookmark().voters().forEach(transport::addPeer);
         copy.forked()
                 .thenRun(() -> LOG.error(

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tideline.catalog.raft.Proposals;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
+import dev.tideline.transport.Channel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,6 +124,28 @@ class StrayDiskTest {
             cluster.heal();
             ((Proposals) Internals.get(cluster.node(5), "proposals")).commit(drop, Duration.ofSeconds(2));
             assertThat(tables(cluster, 0)).containsExactly("t");
+        }
+    }
+
+    /** Its files would displace the new cluster's, which have the same ids. The catalog's message follows on the same connection. */
+    @Test
+    void nothingThatSuchANodeSendsReachesStorageOrTheEngine() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
+            foundAgainWithout(5, cluster);
+            List<Channel> channels = List.of(Channel.urgent(0), Channel.urgent(20), Channel.urgent(19));
+            Set<String> heard = ConcurrentHashMap.newKeySet();
+            for (Channel channel : channels) {
+                cluster.node(0).transport().listen(channel, (from, _) -> heard.add(from + " on " + channel.number()));
+            }
+
+            cluster.heal();
+            await(() -> {
+                for (int sender : List.of(1, 5)) {
+                    channels.forEach(channel -> cluster.node(sender).transport().send(0, channel, new byte[1]));
+                }
+                return heard.containsAll(List.of("1 on 0", "1 on 20", "5 on 19"));
+            });
+            assertThat(heard).doesNotContain("5 on 0", "5 on 20");
         }
     }
 

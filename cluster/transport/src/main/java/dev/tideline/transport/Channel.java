@@ -15,6 +15,10 @@ public record Channel(int number, boolean bulk) {
         }
     }
 
+    static boolean isOfTheCatalog(int number) {
+        return 10 <= number && number < 20;
+    }
+
     public static Channel urgent(int number) {
         return new Channel(number, false);
     }

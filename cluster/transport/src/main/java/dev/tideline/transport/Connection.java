@@ -133,12 +133,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Closeable
             return;
         }
         header.verify(whole);
-        if (link != null) {
-            transport.deliver(peer.from(), header.channel(), whole);
-        } else {
+        if (link == null) {
             transport
                     .answerStranger(whole)
                     .whenCompleteAsync((answer, _) -> answerAndClose(answer), context.executor());
+        } else if (Channel.isOfTheCatalog(header.channel()) || !transport.isOfAnotherCatalog(peer)) {
+            transport.deliver(peer.from(), header.channel(), whole);
         }
     }
 

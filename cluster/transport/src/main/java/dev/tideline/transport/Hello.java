@@ -10,15 +10,20 @@ import java.nio.charset.StandardCharsets;
  * FrameHeader}: only a length and a zero go before it, and its checksum comes last.
  *
  * @param incarnation differs each time that the sender starts
+ * @param catalog the identity of the sender's catalog, or 0 while it has none
  */
-record Hello(String cluster, int from, int to, long incarnation, boolean bulk) {
+record Hello(String cluster, int from, int to, long incarnation, boolean bulk, long catalog) {
     /** Stands for a node that has no number yet. */
     static final int STRANGER = -1;
 
     static final int MAX_BYTES = 1024;
     static final int PREFIX_BYTES = 5;
     private static final int MAGIC = 0x54494445;
-    private static final int FIXED_BYTES = 25;
+    private static final int FIXED_BYTES = 33;
+
+    Hello naming(long catalog) {
+        return new Hello(cluster, from, to, incarnation, bulk, catalog);
+    }
 
     byte[] encode() {
         byte[] name = cluster.getBytes(StandardCharsets.UTF_8);
@@ -29,6 +34,7 @@ record Hello(String cluster, int from, int to, long incarnation, boolean bulk) {
                 .putInt(to)
                 .putLong(incarnation)
                 .put((byte) (bulk ? 1 : 0))
+                .putLong(catalog)
                 .put(name);
         return out.putInt(FrameHeader.checksum(out.array(), out.position())).array();
     }
@@ -52,7 +58,7 @@ record Hello(String cluster, int from, int to, long incarnation, boolean bulk) {
 
     static Hello decode(byte[] bytes) throws IOException {
         ByteBuffer in = ByteBuffer.wrap(bytes);
-        if (bytes.length < FIXED_BYTES || in.getInt() != MAGIC) {
+        if (bytes.length < 2 * Integer.BYTES || in.getInt() != MAGIC) {
             throw new RefusedException("it is not a Tideline node");
         }
         int version = in.getInt();
@@ -64,7 +70,7 @@ record Hello(String cluster, int from, int to, long incarnation, boolean bulk) {
             throw new RefusedException("its greeting was damaged on its way");
         }
         String cluster = new String(bytes, FIXED_BYTES, checked - FIXED_BYTES, StandardCharsets.UTF_8);
-        return new Hello(cluster, in.getInt(), in.getInt(), in.getLong(), in.get() != 0);
+        return new Hello(cluster, in.getInt(), in.getInt(), in.getLong(), in.get() != 0, in.getLong());
     }
 
     /** The other end is not who, or what, it should be. */

@@ -42,7 +42,7 @@ final class Link {
     }
 
     Hello hello() {
-        return hello;
+        return hello.naming(transport.catalog());
     }
 
     boolean isConnected() {

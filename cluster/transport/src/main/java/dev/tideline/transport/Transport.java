@@ -27,6 +27,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
@@ -65,6 +66,7 @@ public final class Transport implements AutoCloseable {
     private final LongAdder bytes = new LongAdder();
     private volatile ObjIntConsumer<byte[]> eavesdropper = (_, _) -> {};
     private volatile IntPredicate deafTo = _ -> false;
+    private volatile LongSupplier catalog = () -> 0;
     private volatile Function<byte[], CompletableFuture<byte[]>> strangers =
             _ -> CompletableFuture.completedFuture(null);
 
@@ -157,6 +159,16 @@ public final class Transport implements AutoCloseable {
         strangers = handler;
     }
 
+    /**
+     * A node that is left over from an earlier cluster at the same addresses has other files, tables and users under the same
+     * ids. So it is heard only on the catalog's own channels, by which it learns that it must stop.
+     *
+     * @param identity of this node's catalog; 0 until it has one, and the same from then on
+     */
+    public void belongTo(LongSupplier identity) {
+        catalog = identity;
+    }
+
     /** For drills: drops all that these nodes send here, as a one-way cut would. */
     public void ignore(IntPredicate senders) {
         deafTo = senders;
@@ -207,7 +219,8 @@ public final class Transport implements AutoCloseable {
         Link link = links.get(node);
         return link != null
                 ? link
-                : links.computeIfAbsent(node, _ -> new Link(this, new Hello(cluster, self, node, incarnation, bulk)));
+                : links.computeIfAbsent(
+                        node, _ -> new Link(this, new Hello(cluster, self, node, incarnation, bulk, 0)));
     }
 
     /** Looks a node up off the network thread, since name servers can stall. Gives null for an unknown node. */
@@ -220,6 +233,15 @@ public final class Transport implements AutoCloseable {
         if (!resolver.isShutdown()) {
             loop.schedule(() -> Threads.executeOrRun(resolver, lookUp), delayNanos, TimeUnit.NANOSECONDS);
         }
+    }
+
+    long catalog() {
+        return catalog.getAsLong();
+    }
+
+    boolean isOfAnotherCatalog(Hello peer) {
+        long own = catalog();
+        return own != 0 && peer.catalog() != 0 && peer.catalog() != own;
     }
 
     void check(Hello hello) throws Hello.RefusedException {
