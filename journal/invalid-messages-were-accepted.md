@@ -10,5 +10,9 @@
 
 **Test.** `BlocksAsInPostgresTest.invalidMessagesAreRefused`.
 
+**What that broke.** PostgreSQL fails the Parse of a statement whose table is missing, or in a failed block, and we fail only its Describe or Bind. A driver that names statements after their text,
+and prepares one again after such an error, then got 42P05 for as long as its connection lasted. An independent review found this. A statement that has failed may now be replaced:
+`BlocksAsInPostgresTest.aStatementThatCouldNotBePreparedLeavesItsNameFree`.
+
 **Left as it is.** Any database name connects. A cluster has one database, so no name can lead to other data than was meant, and no promise is broken. Refusing would lock out
 every saved URL with another name, and the clients that send the user's name when none is given.

@@ -24,3 +24,7 @@ Where it cannot be told, the answer is `55000`: for any other that differs from 
 **Tests.** `LoadIdScopeTest.aBlockThatFailedBeforeItsFirstWriteKeepsItsIdFromOtherBlocks`, and the three after it.
 
 **Its cost.** Two more look-ups for each write under an id, and those refusals.
+
+**A race that the second fix missed.** An independent review had the guess and the real block open at once. Each had looked the id up before the other committed, so the catalog, which knows nothing of guesses,
+took the later one for a repeat: it was acknowledged and added nothing. The gateway now judges such a repeat again (`RepeatCheck.confirmRepeat`). The real block gets `40001`, and is saved when it is repeated.
+The guess gets `55000`. The tests are `LoadIdScopeTest.aGuessThatCommitsFirstDoesNotSwallowTheBlockThatFailed` and the one after it.

@@ -36,6 +36,10 @@ record LoadIdChain(List<String> ids, long user) {
         }
     }
 
+    boolean endsInGuess(CatalogState state) {
+        return new LoadScope(ids.getLast(), user, List.of()).hasNote(GUESSED, state);
+    }
+
     /** The targets that are saved, other than by a guess that is known to be another transaction. */
     List<Saved> saved(List<String> targets, LoadWording wording, CatalogState state) {
         List<Saved> saved = new ArrayList<>();

@@ -129,6 +129,18 @@ final class RepeatCheck {
         }
     }
 
+    /** The catalog has taken the commit for a repeat of one that raced it. But it knows nothing of guesses. */
+    void confirmRepeat(CatalogState committed) {
+        if (wording.claim() == LoadWording.Claim.SURE && !chain.endsInGuess(committed)) {
+            return;
+        }
+        checked = 0;
+        if (!isRepeat(committed)) {
+            throw WriteSet.conflict("it had the same load id");
+        }
+        refuseRepeatInPart();
+    }
+
     /** Such a transaction can neither be saved nor be acknowledged. */
     boolean isRepeatInPart() {
         return isRepeat() && (isDoubtfulRepeat() || !targets.stream().allMatch(this::isDone));

@@ -238,6 +238,9 @@ public final class WriteSet implements AutoCloseable {
             for (int attempt = 1; ; attempt++) {
                 Command commit = vouchedCommit(justShipped);
                 Outcome outcome = submit(commit);
+                if (outcome instanceof Outcome.Saved saved && saved.repeat()) {
+                    load.confirmRepeat(catalog.local());
+                }
                 if (!(outcome instanceof Outcome.Refused)
                         || Vouching.doubtedHolder(commit, catalog.local()).isEmpty()
                         || attempt == MOST_COMMIT_ATTEMPTS) {

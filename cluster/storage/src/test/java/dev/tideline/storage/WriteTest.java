@@ -121,11 +121,14 @@ class WriteTest {
     void aCommitInDoubtIsSettledForGood() {
         cluster = new StorageCluster(directory, 5);
         cluster.create("t", 4);
+        Thread client = Thread.currentThread();
         for (boolean arrivesInTime : new boolean[] {false, true}) {
             var delayed = new AtomicReference<Command>();
+            // The sweeper is kept from ending the upload, so that asking about the doubt must.
             cluster.catalog.interceptor = (_, command) -> command instanceof Command.CommitTransaction
-                            && !arrivesInTime
-                            && delayed.compareAndSet(null, command)
+                                    && !arrivesInTime
+                                    && delayed.compareAndSet(null, command)
+                            || command instanceof Command.AbortUpload && Thread.currentThread() != client
                     ? new Outcome.Unknown("it is on its way")
                     : null;
             WriteSet changes = cluster.node(0).begin();

@@ -28,13 +28,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A view is kept as text, with the types that its columns had when it was made. A later build may give them others, so
- * such views are dropped and made again, with all that are built on them, in one transaction.
+ * such a view is dropped and made again, with all that are built on it, in one transaction.
  */
 public final class StaleViews {
     private static final Logger LOG = LoggerFactory.getLogger(StaleViews.class);
@@ -44,9 +45,11 @@ public final class StaleViews {
     private static final Duration UPGRADE_LOOK = Duration.ofMillis(500);
 
     private final Session session;
+    private final Supplier<Map<String, StoredView>> views;
 
-    private StaleViews(Session session) {
+    private StaleViews(Session session, Supplier<Map<String, StoredView>> views) {
         this.session = session;
+        this.views = views;
     }
 
     /** Each voter tries when it starts. If several do at once, one commits and the others conflict. */
@@ -63,8 +66,12 @@ public final class StaleViews {
         } catch (InterruptedException _) {
             return;
         }
+        renew(database, () -> catalog.local().views());
+    }
+
+    static void renew(Database database, Supplier<Map<String, StoredView>> views) {
         try (Session session = new Session(database, Account.BUILT_IN, new Nobody(), SETTINGS)) {
-            new StaleViews(session).renew(catalog);
+            new StaleViews(session, views).renewAll();
         } catch (IOException | RuntimeException | StackOverflowError e) {
             LOG.info("This node did not renew the types of views: {}", e.toString());
         } catch (OutOfMemoryError e) {
@@ -72,47 +79,44 @@ public final class StaleViews {
         }
     }
 
-    private void renew(Catalog catalog) throws IOException {
-        // The snapshot is fixed before the views are read, so the commit conflicts with any change that we miss.
-        session.describe(request("SELECT 1"));
-        Collection<StoredView> all = catalog.local().views().values();
-        List<StoredView> stale = new ArrayList<>();
-        for (StoredView view : all) {
-            session.interruption().run(() -> {
-                if (isStale(view)) {
-                    stale.add(view);
+    /** One by one, so that a view whose text this build would refuse holds up only those that it is built on. */
+    private void renewAll() throws IOException {
+        for (StoredView view : inOrderOfUse(List.copyOf(views.get().values()))) {
+            try {
+                session.interruption().run(() -> renewIfStale(view.name()));
+                session.endImplicitBlock();
+            } catch (SqlException e) {
+                session.statementFailed(e.state());
+                if (e.state() != SqlState.CONCURRENT_CHANGE) {
+                    LOG.info("This node did not renew the types of view {}: {}", view.name(), e.getMessage());
                 }
-            });
+            }
             session.interruption().stopClock();
         }
-        if (stale.isEmpty()) {
+    }
+
+    private void renewIfStale(String name) throws IOException {
+        // The snapshot is fixed before the views are read, so the commit conflicts with any change that we miss.
+        Request query = request("SELECT * FROM " + quoted(name));
+        List<Type> today = types(session.describe(query).columns().orElseThrow());
+        Map<String, StoredView> all = views.get();
+        if (!(all.get(name) instanceof StoredView stale)
+                || types(stale.columns()).equals(today)) {
             return;
         }
-        List<StoredView> views = inOrderOfUse(withUsers(stale, all));
-        for (StoredView view : views.reversed()) {
+        List<StoredView> family = inOrderOfUse(withUsers(List.of(stale), all.values()));
+        for (StoredView view : family.reversed()) {
             run("DROP VIEW " + quoted(view.name()));
         }
-        for (StoredView view : views) {
+        for (StoredView view : family) {
             String columns =
                     view.columns().stream().map(column -> quoted(column.name())).collect(joining(", "));
             run("CREATE VIEW " + quoted(view.name()) + " (" + columns + ") AS " + view.query());
         }
-        session.endImplicitBlock();
-        LOG.info("Renewed the types of {} views", stale.size());
-    }
-
-    private boolean isStale(StoredView view) {
-        try {
-            Request query = request("SELECT * FROM " + quoted(view.name()));
-            return !types(session.describe(query).columns().orElseThrow()).equals(types(view.columns()));
-        } catch (SqlException e) {
-            // This build refuses its text, or takes too long over it. It is left as it is.
-            return false;
-        }
     }
 
     private void run(String sql) throws IOException {
-        session.interruption().run(() -> session.execute(request(sql), () -> false));
+        session.execute(request(sql), () -> false);
         session.interruption().stopClock();
     }
 

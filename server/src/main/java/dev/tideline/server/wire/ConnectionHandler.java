@@ -191,6 +191,9 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         if (error.state() == SqlState.INTERNAL) {
             LOG.error("A statement failed", error);
         }
+        statements.values().stream()
+                .filter(prepared -> prepared.source() == current)
+                .forEach(Prepared::markFailed);
         session.statementFailed(error.state());
         closePortals(Portal::hasExpired);
         // The rows before the error are still in the buffer, so they reach the client first.
@@ -258,7 +261,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             types.add(WireType.ofOid(message.int32()));
         }
         checkRoom(statements);
-        if (!name.equals(UNNAMED) && statements.containsKey(name)) {
+        if (!name.equals(UNNAMED) && statements.get(name) instanceof Prepared former && former.holdsItsName()) {
             throw new SqlException(SqlState.DUPLICATE_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
         current = parts.isEmpty() ? Excerpt.NONE : parts.getFirst();

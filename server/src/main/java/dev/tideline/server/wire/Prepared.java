@@ -36,6 +36,7 @@ final class Prepared {
     private List<WireType> inferredTypes;
     private List<Heading> result;
     private int highestParameter = -1;
+    private boolean hasFailed;
 
     Prepared(Excerpt source, List<WireType> declaredTypes) {
         this.source = source;
@@ -45,6 +46,15 @@ final class Prepared {
 
     Excerpt source() {
         return source;
+    }
+
+    void markFailed() {
+        hasFailed = true;
+    }
+
+    /** PostgreSQL finds at the Parse many errors that we find later, so after one a driver may take the name to be free. */
+    boolean holdsItsName() {
+        return !hasFailed;
     }
 
     Request with(List<Parameter> parameters) {

@@ -268,6 +268,28 @@ class BlocksAsInPostgresTest extends SharedCluster {
         }
     }
 
+    /** Some drivers name a statement after its text, and so prepare it under that name again after an error. */
+    @Test
+    void aStatementThatCouldNotBePreparedLeavesItsNameFree() throws IOException {
+        Exchange prepare = session -> {
+            session.send('P', "named\0SELECT * FROM blocks_late\0\0\0");
+            session.send('D', "Snamed\0");
+            return session.batch();
+        };
+        same(0, "before its table is there", prepare);
+        play("""
+                BEGIN; SELECT 1 / 0
+                """);
+        same(0, "in a failed block", prepare);
+        play("""
+                ROLLBACK
+                BEGIN; CREATE TABLE blocks_late (n INTEGER)
+                """);
+        same(0, "with its table", prepare);
+        same(0, "once too often", prepare);
+        play("ROLLBACK");
+    }
+
     @Test
     void cursorsAndPortalsLastAsLongAsThePartOfTheBlockThatOpenedThem() throws IOException {
         play("""

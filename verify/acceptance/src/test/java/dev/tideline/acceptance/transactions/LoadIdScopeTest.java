@@ -169,6 +169,27 @@ class LoadIdScopeTest extends SharedCluster {
     }
 
     @Test
+    void aGuessThatCommitsFirstDoesNotSwallowTheBlockThatFailed() throws IOException, SQLException {
+        failBeforeWriting(first);
+        beginTheBlockThatFailed(second);
+        first.query(block(1));
+        assertThat(second.query("COMMIT")).isEqualTo("error 40001, I");
+        beginTheBlockThatFailed(second);
+        assertThat(second.query("COMMIT")).isEqualTo("COMMIT, I");
+        assertThat(rows()).containsExactly("1", "2");
+    }
+
+    @Test
+    void aGuessThatCommitsSecondIsNotSwallowed() throws IOException, SQLException {
+        failBeforeWriting(first);
+        first.query("BEGIN; INSERT INTO id_a VALUES (1)");
+        beginTheBlockThatFailed(second);
+        second.query("COMMIT");
+        assertThat(first.query("COMMIT")).isEqualTo("error 55000, I");
+        assertThat(rows()).containsExactly("2");
+    }
+
+    @Test
     void aCorrectedBlockThatTookTheIdIsSavedOnce() throws IOException, SQLException {
         failBeforeWriting(first);
         first.query("BEGIN; SELECT 1");
@@ -225,6 +246,13 @@ class LoadIdScopeTest extends SharedCluster {
         session.batch("SET LOCAL statement_timeout = '100ms'");
         assertThat(session.fetchOne("slow")).isEqualTo("error 57014, E");
         session.query("ROLLBACK");
+    }
+
+    private void beginTheBlockThatFailed(WireSession session) throws IOException {
+        session.query(set + "BEGIN");
+        session.bind("", SLOW);
+        session.batch();
+        assertThat(session.query("INSERT INTO id_a VALUES (2)")).isEqualTo("INSERT 0 1, T");
     }
 
     private static String block(int value) {
