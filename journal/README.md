@@ -301,6 +301,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Groupings and sorts of long texts got 53200](long-texts-get-53200.md): batches were cut by rows and not by bytes.
 - [Long series and chains got 53200](long-series-gets-53200.md): the rows that the gateway found by running ahead could not spill.
 - [A query failed if its gateway's own disk did](gateway-needs-its-own-disk.md): nodes now lend each other their disks, which also serves a hot join key.
+- [A slow or dead lender held up a gateway](a-slow-lender-holds-up-a-gateway.md)
 - [A step that spilled stopped streaming](a-step-that-spills-stops-streaming.md): it now catches up when the query stands still.
 - [A broadcast proved large when its query could no longer start over](a-broadcast-that-cannot-start-over.md): open for long texts.
 - [A huge product fills the disks](a-huge-product-fills-the-disks.md): open if one of its tables is large.
@@ -315,7 +316,5 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Tables and views that earlier builds defined keep their faults](what-earlier-builds-defined.md)
 - [Large queries through one gateway can still fail each other](queries-side-by-side-get-53200.md)
 - [A portal sees writes that were made after its Bind](portal-sees-writes-after-its-bind.md)
-- [A query fails if its gateway's own disk does](gateway-needs-its-own-disk.md)
-- [A step that spills stops streaming](a-step-that-spills-stops-streaming.md): though EXPLAIN says that it streams.
 - [Some valid SQL is refused as if it were wrong](valid-sql-is-called-wrong.md)
 - [Some invalid requests are accepted](invalid-requests-are-accepted.md)

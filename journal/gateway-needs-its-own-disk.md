@@ -20,7 +20,8 @@ Losing a worker partway through a large piece failed a query only if the gateway
 **Tests.** `SpillDisksTest`: `aLargeSortOutlastsAGatewayThatCannotSpill`, `aCursorOutlastsDamageToItsUnreadRows` and `aHotKeyMayUseEveryDisk`. `SpreadFileTest` has the rules.
 The simulation has no lenders, and so still tries what happens when none has room.
 
-**Cost.** All that a gateway spills crosses the network, and takes twice the disk. Up to 2 MB of each file is on its way, and counted by no budget.
+**Cost.** All that a gateway spills crosses the network, and takes twice the disk. A sort of 300 MB on a busy machine took about 10 s where it had taken 7 s.
+Up to 2 MB of each file is on its way, 32 MB for a node, and counted by no budget.
 At first each write waited for its lender. That doubled the time of a sort of 200 MB, and on a very busy machine `IdleCursorsTest` once failed, probably for it. Writes now go behind the writer's back.
-A lender that stops answering holds a writer up for 5 s, and a reader who has no other copy for 20 s. Nodes have a new kind of message.
+A lender that stops answering holds a writer up for 5 s, and a reader who has no other copy for 20 s. [A slow one is left](a-slow-lender-holds-up-a-gateway.md). Nodes have a new kind of message.
 The second copy is made only if some node has room for it. If both copies are lost, the query starts over or gets 58000, as it did with one.

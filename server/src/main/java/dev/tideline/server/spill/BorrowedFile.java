@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /**
  * A spill file on another node's disk. Writes go behind the writer's back, one request at a time, and stay in memory until
@@ -22,6 +24,9 @@ final class BorrowedFile implements SpillFile {
     /** Beyond this the writer waits. It is enough for one request to be under way, and the next to be gathered. */
     private static final int MOST_UNSAVED_BYTES = 2 * LoanRequest.MOST_BYTES;
 
+    /** No budget counts these bytes, so beyond this for all of a node's files, each write is awaited. */
+    static final int MOST_UNSAVED_BYTES_OF_ALL = 32 << 20;
+
     private record Block(long position, byte[] bytes) {
         long end() {
             return position + bytes.length;
@@ -29,6 +34,7 @@ final class BorrowedFile implements SpillFile {
     }
 
     private final long number;
+    private final AtomicLong unsavedOfAll;
     private final Line lender;
     private volatile long roomBytes;
 
@@ -41,8 +47,9 @@ final class BorrowedFile implements SpillFile {
     /** Completes when the request that is under way has been dealt with. Null if there is none. */
     private CompletableFuture<Void> writing;
 
-    BorrowedFile(long number, Line lender) {
+    BorrowedFile(long number, AtomicLong unsavedOfAll, Line lender) {
         this.number = number;
+        this.unsavedOfAll = unsavedOfAll;
         this.lender = lender;
     }
 
@@ -52,14 +59,13 @@ final class BorrowedFile implements SpillFile {
         writeMore();
         try {
             // The first bytes are awaited, so that a lender without room is not taken for one that has it.
-            long mustBeSaved = block.position() == 0 ? block.end() : block.end() - MOST_UNSAVED_BYTES;
+            boolean isAwaited = block.position() == 0 || unsavedOfAll.get() > MOST_UNSAVED_BYTES_OF_ALL;
+            long mustBeSaved = isAwaited ? block.end() : block.end() - MOST_UNSAVED_BYTES;
             for (CompletableFuture<Void> awaited; (awaited = awaitedFor(mustBeSaved)) != null; writeMore()) {
                 awaited.join();
             }
         } catch (IOException refused) {
-            synchronized (this) {
-                unsaved.removeLastOccurrence(block);
-            }
+            forget(each -> each == block);
             throw refused;
         }
         return block.position();
@@ -95,7 +101,7 @@ final class BorrowedFile implements SpillFile {
     public void delete() {
         synchronized (this) {
             failure = new IOException("the query has ended");
-            unsaved.clear();
+            forget(_ -> true);
         }
         lender.hangUp(new LoanRequest.Delete(number));
     }
@@ -106,6 +112,7 @@ final class BorrowedFile implements SpillFile {
         }
         unsaved.add(new Block(size, bytes));
         size += bytes.length;
+        unsavedOfAll.addAndGet(bytes.length);
         return unsaved.getLast();
     }
 
@@ -151,8 +158,16 @@ final class BorrowedFile implements SpillFile {
             return;
         }
         savedBytes += bytes;
-        unsaved.removeIf(block -> block.end() <= savedBytes);
+        forget(block -> block.end() <= savedBytes);
         roomBytes = ByteBuffer.wrap(reply).getLong();
+    }
+
+    private synchronized void forget(Predicate<Block> which) {
+        unsavedOfAll.addAndGet(-unsaved.stream()
+                .filter(which)
+                .mapToLong(block -> block.bytes().length)
+                .sum());
+        unsaved.removeIf(which);
     }
 
     /** Fills in those of the bytes from this position on that are still in memory. */

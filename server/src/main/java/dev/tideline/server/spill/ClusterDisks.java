@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The disks that one node can spill to: its own first, and then those of the others that are up. It lends its own too. */
 public final class ClusterDisks implements SpreadFile.Disks {
@@ -38,6 +39,8 @@ public final class ClusterDisks implements SpreadFile.Disks {
     private final Calls calls;
     private final Map<Long, Integer> lenderOfFile = new ConcurrentHashMap<>();
     private final Map<Integer, Long> keptWaitingAt = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> slowAt = new ConcurrentHashMap<>();
+    private final AtomicLong unsavedBytes = new AtomicLong();
 
     public ClusterDisks(Catalog catalog, Transport transport, Path folder) {
         this.catalog = catalog;
@@ -64,6 +67,9 @@ public final class ClusterDisks implements SpreadFile.Disks {
                 .filter(node -> node != catalog.self() && catalog.isUp(node))
                 .toList());
         Collections.shuffle(nodes);
+        slowAt.values().removeIf(at -> nanos() - at > SHUNNED_NANOS);
+        Map<Integer, Long> slow = Map.copyOf(slowAt);
+        nodes.sort(Comparator.comparing(slow::get, Comparator.nullsFirst(Comparator.naturalOrder())));
         nodes.addFirst(catalog.self());
         keptWaitingAt.values().removeIf(at -> nanos() - at > SHUNNED_NANOS);
         List<Integer> shunned = List.copyOf(keptWaitingAt.keySet());
@@ -81,7 +87,7 @@ public final class ClusterDisks implements SpreadFile.Disks {
         }
         long number = ThreadLocalRandom.current().nextLong();
         lenderOfFile.put(number, node);
-        return new BorrowedFile(number, new BorrowedFile.Line() {
+        return new BorrowedFile(number, unsavedBytes, new BorrowedFile.Line() {
             @Override
             public CompletableFuture<byte[]> ask(LoanRequest request) {
                 return call(node, request);
@@ -98,6 +104,17 @@ public final class ClusterDisks implements SpreadFile.Disks {
     @Override
     public void keptWaiting(int node) {
         keptWaitingAt.put(node, nanos());
+    }
+
+    @Override
+    public boolean mayKeepWaiting(int node) {
+        return node != catalog.self() && !catalog.isUp(node)
+                || keptWaitingAt.get(node) instanceof Long at && nanos() - at <= SHUNNED_NANOS;
+    }
+
+    @Override
+    public void wasSlow(int node) {
+        slowAt.put(node, nanos());
     }
 
     @Override

@@ -23,11 +23,20 @@ final class SpreadFile implements SpillFile {
 
         void keptWaiting(int node);
 
+        /** Whether it seems to be down, or has lately kept someone waiting. */
+        boolean mayKeepWaiting(int node);
+
+        /** It takes writes, but others should be tried first. */
+        void wasSlow(int node);
+
         long nanos();
     }
 
-    /** How long a disk that has refused is left alone. A refusal that takes longer than this has kept the writer waiting. */
+    /** How long a disk that has refused is left alone. A refusal that takes longer than this has kept its caller waiting. */
     private static final long A_WHILE = TimeUnit.SECONDS.toNanos(1);
+
+    /** A lender that takes longer than this for each byte falls behind. It is 50 MB a second. */
+    private static final long NANOS_PER_BYTE = 20;
 
     /** The bytes from {@code start} to {@code end}, as a file on one node. */
     private static final class Extent {
@@ -35,6 +44,7 @@ final class SpreadFile implements SpillFile {
         final SpillFile file;
         final long start;
         volatile long end;
+        long nanosBehind;
 
         Extent(int node, SpillFile file, long start) {
             this.node = node;
@@ -55,6 +65,9 @@ final class SpreadFile implements SpillFile {
     private final Map<Integer, Long> refusedAt = new HashMap<>();
     private long size;
 
+    /** A lender that is this far behind is left for another. It doubles each time, since all may be that slow. */
+    private long mostNanosBehind = A_WHILE / 4;
+
     /** The first, which is that of this node's own disk if it has refused at all. */
     private IOException refusal;
 
@@ -65,6 +78,9 @@ final class SpreadFile implements SpillFile {
 
     @Override
     public long append(byte[] bytes) throws IOException {
+        if (growing.removeIf(this::isTooSlow)) {
+            mostNanosBehind *= 2;
+        }
         growing.removeIf(extent -> !extend(extent, bytes));
         if (growing.isEmpty()) {
             addCopies(1, bytes);
@@ -89,13 +105,13 @@ final class SpreadFile implements SpillFile {
     @Override
     public byte[] readIntact(long position, int length, Predicate<byte[]> isIntact) throws IOException {
         IOException failure = null;
-        for (Extent extent : extents) {
-            if (extent.start <= position && position + length <= extent.end) {
-                try {
-                    return extent.file.readIntact(position - extent.start, length, isIntact);
-                } catch (IOException lost) {
-                    failure = failure == null ? lost : failure;
-                }
+        for (Extent extent : copiesOf(position, length)) {
+            long startedAt = disks.nanos();
+            try {
+                return extent.file.readIntact(position - extent.start, length, isIntact);
+            } catch (IOException lost) {
+                failure = failure == null ? lost : failure;
+                noteWait(extent.node, startedAt);
             }
         }
         throw failure == null ? new IOException("no one disk has all these bytes") : failure;
@@ -110,6 +126,23 @@ final class SpreadFile implements SpillFile {
     public void delete() {
         deleted = true;
         extents.forEach(extent -> extent.file.delete());
+    }
+
+    /** One that may not answer comes last, or each block would wait for it. */
+    private List<Extent> copiesOf(long position, int length) {
+        List<Extent> prompt = new ArrayList<>();
+        List<Extent> late = new ArrayList<>();
+        for (Extent extent : extents) {
+            if (extent.start <= position && position + length <= extent.end) {
+                (disks.mayKeepWaiting(extent.node) ? late : prompt).add(extent);
+            }
+        }
+        prompt.addAll(late);
+        return prompt;
+    }
+
+    private boolean isTooSlow(Extent extent) {
+        return extent.file instanceof BorrowedFile && extent.nanosBehind > mostNanosBehind;
     }
 
     private void addCopies(int wanted, byte[] bytes) {
@@ -149,6 +182,11 @@ final class SpreadFile implements SpillFile {
         try {
             extent.file.append(bytes);
             extent.end += bytes.length;
+            long overdue = disks.nanos() - startedAt - NANOS_PER_BYTE * bytes.length;
+            extent.nanosBehind = Math.max(0, extent.nanosBehind + overdue);
+            if (isTooSlow(extent)) {
+                disks.wasSlow(extent.node);
+            }
             return true;
         } catch (IOException failure) {
             refused(extent.node, startedAt, failure);
@@ -159,6 +197,10 @@ final class SpreadFile implements SpillFile {
     private void refused(int node, long startedAt, IOException failure) {
         refusal = refusal == null ? failure : refusal;
         refusedAt.put(node, disks.nanos());
+        noteWait(node, startedAt);
+    }
+
+    private void noteWait(int node, long startedAt) {
         if (disks.nanos() - startedAt > A_WHILE) {
             disks.keptWaiting(node);
         }

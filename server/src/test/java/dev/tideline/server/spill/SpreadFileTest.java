@@ -9,9 +9,13 @@ import dev.tideline.columns.spill.Spill;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SpreadFileTest implements SpreadFile.Disks {
     private static final int MEGABYTE = 1 << 20;
+    private static final long SECOND = 1_000_000_000;
 
     private final List<Disk> disks = Stream.generate(Disk::new).limit(4).toList();
     private final List<DiskLender> lenders =
@@ -30,7 +35,11 @@ class SpreadFileTest implements SpreadFile.Disks {
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<byte[]> written = new ArrayList<>();
     private final List<Spill.Block> blocks = new ArrayList<>();
+    private final Set<Integer> shunned = new HashSet<>();
+    private final Set<Integer> slow = new HashSet<>();
+    private final AtomicLong unsaved = new AtomicLong();
     private long files;
+    private long now;
 
     /** If not null, every write to a lender but a file's first waits for this. */
     private CompletableFuture<Void> late;
@@ -101,6 +110,67 @@ class SpreadFileTest implements SpreadFile.Disks {
     }
 
     @Test
+    void aSlowLenderIsLeftForAnother() throws IOException {
+        disks.get(1).nanosPerRequest = SECOND / 10;
+        Spill spill = spill(2);
+        write(spill, 3 * MEGABYTE);
+        write(spill(2), MEGABYTE);
+
+        assertThat(now).isLessThan(SECOND / 2);
+    }
+
+    @Test
+    void aFileKeepsItsMirrorInFewPiecesThoughAllLendersAreSlow() throws IOException {
+        disks.forEach(disk -> disk.nanosPerRequest = SECOND);
+        Spill spill = spill(2);
+        write(spill, 3 * MEGABYTE);
+        disks.getFirst().isDamaged = true;
+
+        assertThat(files).isLessThan(blocks.size() / 4);
+        assertAllIsRead(spill);
+    }
+
+    @Test
+    void aSilentLenderIsNotAskedAgainForEachBlock() throws IOException {
+        disks.getFirst().capacity = 0;
+        Spill spill = spill(2);
+        write(spill, 3 * MEGABYTE);
+        disks.get(1).nanosPerRequest = 20 * SECOND;
+        disks.get(1).isSilent = true;
+
+        for (int index = 0; index < blocks.size(); index++) {
+            assertThat(spill.readAll(List.of(blocks.get(index))).getFirst()).isEqualTo(written.get(index));
+        }
+
+        assertThat(now).isEqualTo(20 * SECOND);
+    }
+
+    /** What a lender has failed to take stays in memory for as long as its file does. */
+    @Test
+    void manyFilesKeepLittleInMemoryThoughTheirLenderFails() throws IOException {
+        List<SpillFile> borrowed =
+                Stream.generate(() -> newFileOn(1)).limit(100).toList();
+        for (SpillFile file : borrowed) {
+            file.append(new byte[1]);
+        }
+        disks.get(1).isSilent = true;
+
+        long taken = 0;
+        for (SpillFile file : borrowed) {
+            try {
+                file.append(new byte[MEGABYTE]);
+                taken += MEGABYTE;
+            } catch (IOException _) {
+                // Its writer goes on on another disk.
+            }
+        }
+
+        assertThat(taken).isEqualTo(BorrowedFile.MOST_UNSAVED_BYTES_OF_ALL);
+        borrowed.forEach(SpillFile::delete);
+        assertThat(unsaved).hasValue(0);
+    }
+
+    @Test
     void aFileThatIsNotRenewedIsDeleted() throws IOException {
         DiskLender lender = lenders.get(1);
         lender.serve(0, new LoanRequest.Append(1, 0, new byte[1]));
@@ -116,14 +186,17 @@ class SpreadFileTest implements SpreadFile.Disks {
 
     @Override
     public List<Integer> candidates(boolean forSpare) {
-        return IntStream.range(0, disks.size()).boxed().toList();
+        return IntStream.range(0, disks.size())
+                .boxed()
+                .sorted(Comparator.comparing(slow::contains))
+                .toList();
     }
 
     @Override
     public SpillFile newFileOn(int node) {
         return node == 0
                 ? disks.getFirst().newFile()
-                : new BorrowedFile(files++, new BorrowedFile.Line() {
+                : new BorrowedFile(files++, unsaved, new BorrowedFile.Line() {
                     @Override
                     public CompletableFuture<byte[]> ask(LoanRequest request) {
                         return request instanceof LoanRequest.Append append && append.position() > 0 && late != null
@@ -139,14 +212,30 @@ class SpreadFileTest implements SpreadFile.Disks {
     }
 
     @Override
-    public void keptWaiting(int node) {}
+    public void keptWaiting(int node) {
+        shunned.add(node);
+    }
+
+    @Override
+    public boolean mayKeepWaiting(int node) {
+        return shunned.contains(node);
+    }
+
+    @Override
+    public void wasSlow(int node) {
+        slow.add(node);
+    }
 
     @Override
     public long nanos() {
-        return 0;
+        return now;
     }
 
     private CompletableFuture<byte[]> serve(int node, LoanRequest request) {
+        now += disks.get(node).nanosPerRequest;
+        if (disks.get(node).isSilent) {
+            return CompletableFuture.failedFuture(new IOException("no answer"));
+        }
         try {
             return CompletableFuture.completedFuture(
                     lenders.get(node).serve(0, LoanRequest.CODEC.decode(LoanRequest.CODEC.encode(request))));
@@ -178,7 +267,9 @@ class SpreadFileTest implements SpreadFile.Disks {
     private static final class Disk {
         final List<File> files = new ArrayList<>();
         long capacity = 8 * MEGABYTE;
+        long nanosPerRequest;
         boolean isDamaged;
+        boolean isSilent;
 
         long roomBytes() {
             return capacity
