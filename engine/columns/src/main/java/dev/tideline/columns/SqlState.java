@@ -1,7 +1,5 @@
 package dev.tideline.columns;
 
-import dev.tideline.columns.wire.Since;
-
 /** The PostgreSQL error codes that Tideline reports. */
 public enum SqlState {
     NOT_SUPPORTED("0A000"),

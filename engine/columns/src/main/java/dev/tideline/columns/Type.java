@@ -15,6 +15,7 @@ public record Type(Kind kind, int precision, int scale) {
         REAL,
         INTERVAL,
         /** A decimal whose scale varies by value, as that of a quotient does. See {@link Numerics}. */
+        @Since(3)
         NUMERIC
     }
 

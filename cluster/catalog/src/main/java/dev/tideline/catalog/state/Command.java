@@ -1,8 +1,8 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Since;
 import dev.tideline.columns.table.Segment;
-import dev.tideline.columns.wire.Since;
 import java.util.List;
 
 /** A change to the catalog: all or nothing, however large. {@link CommandRules} says what each does. */

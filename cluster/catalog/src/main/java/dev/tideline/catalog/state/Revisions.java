@@ -1,7 +1,7 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.Since;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.wire.Since;
 import dev.tideline.columns.wire.Versions;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.wire.Since;
+import dev.tideline.columns.Since;
 import java.util.Map;
 import org.pcollections.TreePMap;
 

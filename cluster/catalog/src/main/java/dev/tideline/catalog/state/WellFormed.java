@@ -1,8 +1,8 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.Since;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
-import dev.tideline.columns.wire.Since;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.Optional;

@@ -1,8 +1,7 @@
 package dev.tideline.columns.wire;
 
-import dev.tideline.columns.Type;
+import dev.tideline.columns.Since;
 import java.lang.reflect.AnnotatedElement;
-import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 
 /**
@@ -31,15 +30,6 @@ record Label(String name, int since) {
     private static Label of(AnnotatedElement element, String declared) {
         return new Label(
                 element.getAnnotation(WireName.class) instanceof WireName former ? former.value() : declared,
-                element.getAnnotation(Since.class) instanceof Since since ? since.value() : sinceOfKind(element));
-    }
-
-    /** {@link Type} cannot bear the mark itself, since this package depends on its own. */
-    private static int sinceOfKind(AnnotatedElement element) {
-        return element instanceof Field field
-                        && field.getDeclaringClass() == Type.Kind.class
-                        && field.getName().equals(Type.Kind.NUMERIC.name())
-                ? 3
-                : 0;
+                element.getAnnotation(Since.class) instanceof Since since ? since.value() : 0);
     }
 }

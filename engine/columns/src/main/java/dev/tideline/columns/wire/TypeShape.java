@@ -1,5 +1,6 @@
 package dev.tideline.columns.wire;
 
+import dev.tideline.columns.Since;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,5 +1,7 @@
 package dev.tideline.columns.wire;
 
+import dev.tideline.columns.Since;
+
 /**
  * The versions of what a build writes. Records {@linkplain Codec grow} under the same numbers. {@code FormatsTest} fails
  * on any other change, and docs/operations.md says what a new number costs.

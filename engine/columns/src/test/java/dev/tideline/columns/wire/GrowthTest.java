@@ -3,6 +3,7 @@ package dev.tideline.columns.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.columns.Since;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
