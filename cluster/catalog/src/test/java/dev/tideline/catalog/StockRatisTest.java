@@ -78,8 +78,10 @@ class StockRatisTest {
     private void start(int... nodes) throws IOException {
         for (int node : nodes) {
             var properties = new RaftProperties();
-            GrpcConfigKeys.Server.setPort(
-                    properties, Integer.parseInt(peers.get(node).getAddress().split(":")[1]));
+            String[] address = peers.get(node).getAddress().split(":");
+            // The port is free only on this host, and Ratis ends the process if it cannot listen.
+            GrpcConfigKeys.Server.setHost(properties, address[0]);
+            GrpcConfigKeys.Server.setPort(properties, Integer.parseInt(address[1]));
             RaftServerConfigKeys.setStorageDir(
                     properties, List.of(directory.resolve("" + node).toFile()));
             RaftServer server = RaftServer.newBuilder()
