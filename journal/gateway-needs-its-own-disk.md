@@ -13,7 +13,7 @@
 What a gateway spills is written to two disks, and a block that fails its checksum is read from the other. A lender gives at most half of its room, and deletes a file
 that has not been renewed for five minutes. Operators know nothing of this, and the checksums stay in the borrower's memory, so a bad lender cannot change an answer.
 
-Losing a worker partway through a large piece failed a query only if the gateway's copy of it was damaged too. That copy now has a second, by the same fix. It has no test of its own.
+Losing a worker partway through a large piece failed a query only if the gateway's copy of it was damaged too. That copy now has a second, by the same fix, unless the gateway's pool is over half full. It has no test of its own.
 
 **Not chosen.** Starting over with the work on other nodes cannot replace rows that wait for the client, or that an unordered `LIMIT` chose.
 
@@ -21,7 +21,7 @@ Losing a worker partway through a large piece failed a query only if the gateway
 The simulation has no lenders, and so still tries what happens when none has room.
 
 **Cost.** All that a gateway spills crosses the network, and takes twice the disk. A sort of 300 MB on a busy machine took about 10 s where it had taken 7 s.
-Up to 2 MB of each file is on its way, 32 MB for a node, and counted by no budget.
+Up to 2 MB of each file is on its way, 32 MB for a node (a thirty-second of a smaller heap), and counted by no budget.
 At first each write waited for its lender. That doubled the time of a sort of 200 MB, and on a very busy machine `IdleCursorsTest` once failed, probably for it. Writes now go behind the writer's back.
 A lender that stops answering holds a writer up for 5 s, and a reader who has no other copy for 20 s. [A slow one is left](a-slow-lender-holds-up-a-gateway.md). Nodes have a new kind of message.
 The second copy is made only if some node has room for it. If both copies are lost, the query starts over or gets 58000, as it did with one.

@@ -13,7 +13,7 @@
 
 **Fix.**
 - A piece that is made again no longer refers to the download that it replaces, and a fetcher's timers let go of it when it stops.
-- When the heap is nearly full while queries hold over half of the pool, state spills from half of the pool on, until they have let go.
+- When the heap is nearly full while queries hold over half of the pool, state has only half of the room that reservations leave, until they have let go.
 - A full heap throws away workers' tasks first, since those are done again. A gateway's work goes only if no sizeable task is left.
 - Work that is stopped while other queries hold memory on the node gets eight more tries: a task until one succeeds, and a query by starting over, also while it is being planned.
 - A step that needs a few megabytes at once no longer gives up because others took the room that an alarm had made.

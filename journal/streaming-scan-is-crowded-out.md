@@ -20,3 +20,17 @@ Pieces that are turned away are made twice.
 
 ## What failed
 At first every query could overdraw the pool by one piece. With 24 of them, the heap of a real node filled.
+
+## Later: the same crowd filled the heap
+After state was made to spill sooner on a crowded heap, the same 24 queries failed again, and once the gateway halted. Heap dumps showed why.
+
+- Broadcasts had reserved more than half of the pool, so lowering its mark to half left nothing for rows. Every piece was cut to runs of one batch.
+- Such a run kept its table's whole dictionary alive, and was charged for a tenth of it. Runs that counted as 12 MB held 59.
+- A session that was stopped for the full heap was stopped again while it closed its query, in encoding the message that deletes a borrowed file. That query never ended, and kept 17 MB of rows.
+- What was on its way to lenders of disk took another 20 MB.
+
+Now only the room that reservations leave is halved, and a run keeps just the texts that it uses. Short messages and the closing of a budget are never stopped. Writes to lenders are awaited beyond a thirty-second of the heap,
+and while the pool is over half full, a piece that its worker still holds gets no further copy.
+
+Tests: `MemoryPoolTest.aCrowdedHeapLeavesStateSomeRoomBesideLargeReservations`, `LargeRunsTest.aFewRowsOfALargeDictionaryAreChargedForAllThatTheyKeepAlive` and `HeapTest.workThatWasStoppedForAFullHeapCanStillCleanUp`.
+The two bounds on lenders have no test of their own. The cost is a copy of a small run's texts, and that a busy gateway which loses both its own copy of a piece and the worker starts over, or gets 58000.

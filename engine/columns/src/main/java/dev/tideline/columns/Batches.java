@@ -79,7 +79,7 @@ public final class Batches {
                 batch.size(), batch.columns().stream().map(Batches::trimmed).toList());
     }
 
-    private static Vector trimmed(Vector column) {
+    public static Vector trimmed(Vector column) {
         if (!(column instanceof TextVector text) || text.dictionary().size() <= 2L * text.size()) {
             return column;
         }

@@ -12,6 +12,10 @@ import java.util.concurrent.locks.ReentrantLock;
  */
 public final class Headroom {
     private static final long LARGE_BYTES = 1 << 20;
+
+    /** Work that has been stopped must still be able to send the short messages with which it cleans up. */
+    private static final int LEAST_CHECKED_BYTES = 4 << 10;
+
     private static final long LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
@@ -47,7 +51,9 @@ public final class Headroom {
      * control thread's, can neither wait nor be refused, and takes its chance.
      */
     public static byte[] copyOf(byte[] bytes, int length) {
-        Cancellation.checkBeforeAllocating();
+        if (length >= LEAST_CHECKED_BYTES) {
+            Cancellation.checkBeforeAllocating();
+        }
         return length >= LARGE_BYTES && Cancellation.isStoppable()
                 ? call(length, () -> Arrays.copyOf(bytes, length))
                 : Arrays.copyOf(bytes, length);

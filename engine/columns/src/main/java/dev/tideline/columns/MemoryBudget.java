@@ -249,8 +249,12 @@ public final class MemoryBudget implements AutoCloseable {
             pool.withdraw(this);
             releases = dependents == null ? List.of() : List.copyOf(dependents.values());
         }
-        releases.forEach(Runnable::run);
-        pool.settle();
+        // Work that has been stopped closes its budget, and whatever it left unreleased would stay for good.
+        Cancellation.withoutStopping(() -> {
+            releases.forEach(Runnable::run);
+            pool.settle();
+            return null;
+        });
     }
 
     private void delete(SpillFile file) {

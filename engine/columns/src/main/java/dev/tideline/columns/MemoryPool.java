@@ -70,7 +70,10 @@ final class MemoryPool {
     void easeOff() {
         synchronized (this) {
             if (occupiedBytes > limitBytes / 2) {
-                highWaterBytes = limitBytes / 2;
+                // Reservations cannot make way. If they used up the half, every piece would be cut to a batch and
+                // spilled.
+                long halfway = (occupiedBytes - revocableBytes + usualHighWaterBytes()) / 2;
+                highWaterBytes = Math.clamp(halfway, limitBytes / 2, usualHighWaterBytes());
             }
         }
         settle();

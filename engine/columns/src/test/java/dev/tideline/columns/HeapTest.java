@@ -96,6 +96,35 @@ class HeapTest {
     }
 
     @Test
+    void workThatWasStoppedForAFullHeapCanStillCleanUp() throws IOException, InterruptedException {
+        assertThat(run("Serial", "cleanUp")).isZero();
+    }
+
+    /** Deleting a file on another node takes a message, and so may whatever else a budget lets go of. */
+    private static void cleanUpAfterBeingStopped() {
+        MemoryBudget budget = new MemoryBudget(1 << 20).child();
+        List<byte[]> sent = new ArrayList<>();
+        budget.remember("file", () -> sent.add(message(100_000)));
+        Cancellation.run(() -> {}, () -> {
+            assertThatThrownBy(() -> {
+                        while (true) {
+                            kept = new Object[] {kept, message(100_000)};
+                        }
+                    })
+                    .isInstanceOf(FullHeapException.class);
+            sent.add(message(100));
+            budget.close();
+        });
+        assertThat(sent).hasSize(2);
+    }
+
+    private static byte[] message(int bytes) {
+        WireWriter message = new WireWriter();
+        message.writeSizedBytes(new byte[bytes]);
+        return message.toBytes();
+    }
+
+    @Test
     void aThreadThatCannotBeStartedHaltsNothing() throws IOException, InterruptedException {
         assertThat(run("Serial", "noThread")).isZero();
     }
@@ -242,6 +271,7 @@ class HeapTest {
                 Batch rows = new Batch(10_000, List.of(new LongVector(new long[10_000], null, 10_000)));
                 keepWithoutChecking(() -> Batches.slice(rows, 1, 9000));
             }
+            case "cleanUp" -> cleanUpAfterBeingStopped();
             case "noThread" -> askForAThreadTooMany();
             default -> beGreedy(arguments[0]);
         }

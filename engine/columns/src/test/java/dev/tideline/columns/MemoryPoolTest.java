@@ -53,6 +53,15 @@ class MemoryPoolTest {
     }
 
     @Test
+    void aCrowdedHeapLeavesStateSomeRoomBesideLargeReservations() {
+        node.reserve(LIMIT / 8 * 5);
+        node.easeOff();
+        RevocableMemory state = node.revocable();
+        assertThat(state.tryResize(LIMIT / 8)).isTrue();
+        assertThat(state.tryResize(LIMIT / 4)).isFalse();
+    }
+
+    @Test
     void aReservationTakesRoomFromStateThatCanSpillAndFailsOnlyWithoutAny() {
         RevocableMemory state = node.revocable();
         assertThat(state.tryResize(100_000)).isTrue();

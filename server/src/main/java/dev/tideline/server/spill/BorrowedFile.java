@@ -25,7 +25,8 @@ final class BorrowedFile implements SpillFile {
     private static final int MOST_UNSAVED_BYTES = 2 * LoanRequest.MOST_BYTES;
 
     /** No budget counts these bytes, so beyond this for all of a node's files, each write is awaited. */
-    static final int MOST_UNSAVED_BYTES_OF_ALL = 32 << 20;
+    static final int MOST_UNSAVED_BYTES_OF_ALL =
+            (int) Math.min(32, Runtime.getRuntime().maxMemory() / 32 >> 20) << 20;
 
     private record Block(long position, byte[] bytes) {
         long end() {

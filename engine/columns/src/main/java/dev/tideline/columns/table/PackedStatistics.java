@@ -1,5 +1,6 @@
 package dev.tideline.columns.table;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.wire.WireReader;
 import dev.tideline.columns.wire.WireWriter;
 import java.util.AbstractList;
@@ -17,7 +18,7 @@ final class PackedStatistics extends AbstractList<ColumnStatistics> implements R
     private final byte[] packed;
     private final int[] starts;
 
-    PackedStatistics(int rows, List<ColumnStatistics> statistics) {
+    private PackedStatistics(int rows, List<ColumnStatistics> statistics) {
         this.rows = rows;
         this.starts = new int[statistics.size()];
         WireWriter out = new WireWriter();
@@ -26,6 +27,11 @@ final class PackedStatistics extends AbstractList<ColumnStatistics> implements R
             StatisticsFormat.write(out, statistics.get(column), ColumnStatistics.EMPTY, rows);
         }
         this.packed = out.toBytes();
+    }
+
+    /** It is never stopped, since a decoder would take whatever a constructor throws for damage. */
+    static PackedStatistics of(int rows, List<ColumnStatistics> statistics) {
+        return Cancellation.withoutStopping(() -> new PackedStatistics(rows, statistics));
     }
 
     long bytes() {

@@ -25,7 +25,7 @@ public record Segment(
     public Segment {
         boolean isPacked = statistics instanceof PackedStatistics || statistics instanceof SegmentPage.Statistics;
         if (!isPacked && statistics != null && statistics.size() >= PackedStatistics.FEWEST_COLUMNS) {
-            statistics = new PackedStatistics(rows, statistics);
+            statistics = PackedStatistics.of(rows, statistics);
         }
     }
 

@@ -159,7 +159,7 @@ final class Downloads {
             stalls = new Stalls(query.suspicion(), query.id(), query.options().hedging(), this);
             input = new TaskInput(
                     query.host(),
-                    query.budget(),
+                    query.budgetForCopies(),
                     new Selection.All(),
                     shuffled().keys(),
                     1);

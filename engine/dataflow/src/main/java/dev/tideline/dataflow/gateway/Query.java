@@ -96,7 +96,7 @@ public final class Query {
         this.options = options;
         this.gatewayRoom = gatewayRoom;
         this.budget = results.budget()
-                .spillingTo(this::newSpillFile, sizes().memory().mostStateBytes())
+                .spillingTo(() -> newSpillFile(true), sizes().memory().mostStateBytes())
                 .forQuery(id);
         this.redoBudget = new RedoBudget(sizes().memory().mostReducerBytes());
         this.unfit = new UnfitNodes(host().self(), nodeCount());
@@ -249,6 +249,12 @@ public final class Query {
 
     public MemoryBudget budget() {
         return budget;
+    }
+
+    /** For rows that another node still holds. Their third copy is not worth the memory that it takes while that is short. */
+    MemoryBudget budgetForCopies() {
+        return budget.spillingTo(
+                () -> newSpillFile(!budget.isTight()), sizes().memory().mostStateBytes());
     }
 
     /** Runs something on the strand, after what is already there. */
@@ -529,9 +535,9 @@ public final class Query {
         return added;
     }
 
-    private SpillFile newSpillFile() throws IOException {
+    private SpillFile newSpillFile(boolean mirrored) throws IOException {
         note(Tactic.SPILL);
-        return host().newMirroredSpillFile();
+        return mirrored ? host().newMirroredSpillFile() : host().newSpillFile();
     }
 
     private void recoverOrFail(Throwable thrown) {

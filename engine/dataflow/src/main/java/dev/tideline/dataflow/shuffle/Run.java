@@ -91,7 +91,7 @@ public final class Run {
                     .sum();
             this.place = new Encoded(starts, pages);
         } else {
-            Batch all = indexed.inOrder();
+            Batch all = trimmed(indexed.inOrder());
             this.bytes = Batches.bytes(all);
             this.retainedBytes = bytes;
             this.place = new InMemory(all);
@@ -112,6 +112,22 @@ public final class Run {
                                 .mapToLong(Run::textBytes)
                                 .sum()
                         <= MOST_TEXT_GROWTH * looseBytes;
+    }
+
+    /** A run outlives the others that share its dictionaries, and is charged only for its part of them. */
+    private static Batch trimmed(Batch rows) {
+        return new Batch(
+                rows.size(),
+                rows.columns().stream()
+                        .map(column -> isWorthTrimming(column) ? Batches.trimmed(column) : column)
+                        .toList());
+    }
+
+    /** Not if many rows share a long text, of which each might get a copy. */
+    private static boolean isWorthTrimming(Vector column) {
+        return column instanceof TextVector text
+                && text.dictionary().size() > 2L * text.size()
+                && textBytes(text) < text.dictionary().usedBytes();
     }
 
     private static long textBytes(Vector column) {

@@ -7,6 +7,7 @@ import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillFile;
+import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.spill.Spill;
 import dev.tideline.dataflow.host.Host;
@@ -44,6 +45,28 @@ class LargeRunsTest {
         checkRanges(run, rows);
         run.moveTo(new Spill(budget));
         checkRanges(run, rows);
+    }
+
+    @Test
+    void aFewRowsOfALargeDictionaryAreChargedForAllThatTheyKeepAlive() throws IOException {
+        Batch table = Batch.ofRows(
+                List.of(Type.TEXT),
+                IntStream.range(0, 40_000)
+                        .mapToObj(row -> List.of("%128d".formatted(row)))
+                        .toList());
+        Batch few = Batches.slice(table, 5000, 4000);
+        Run run = new Run(RowIndex.InOrder.of(List.of(few)), 1 << 20);
+
+        List<Page> pages = new ArrayList<>();
+        assertThat(run.read(new Selection.All(), 0, 1 << 20, pages::add)).isEqualTo(Run.END);
+
+        TextVector kept = (TextVector)
+                Batches.concatenate(pages.stream().map(Page::rows).toList()).column(0);
+        assertThat(kept.dictionary().usedBytes()).isLessThanOrEqualTo(run.retainedBytes());
+        assertThat(IntStream.range(0, kept.size()).mapToObj(kept::get))
+                .isEqualTo(IntStream.range(0, few.size())
+                        .mapToObj(few.column(0)::get)
+                        .toList());
     }
 
     /** The rows take under 1 MB together, but each of their pages has a copy of the text. */
