@@ -258,6 +258,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Regular expressions extracted other text](regexp-extracts-other-text.md): RE2 takes the first alternative, and PostgreSQL the longest.
 - [Doubles stood in for two kinds of decimal](doubles-stand-in-for-decimals.md): `exp`, and literals of more than 38 digits.
 - [Tiny decimals lost digits, and huge ones overflowed](tiny-and-huge-decimals.md): an expression had one scale for all its rows.
+- [What the type NUMERIC broke](what-numeric-broke.md): Parquet exports, `USING KEY`, inserts into old tables, and writes during an upgrade.
+- [A cast of a constant declared no scale](cast-of-a-constant-declared-no-scale.md): folding lost its mark.
 - [Copies of a recursion took each other's rounds](copies-of-a-recursion-took-each-others-rounds.md): they share an id.
 - [An infinite RANGE offset gave infinite keys an empty frame](infinite-range-offset.md): infinity less infinity is NaN.
 - [Rare forms of SQL gave wrong answers](rare-forms-give-wrong-answers.md): nine small causes, in functions and in the binder.

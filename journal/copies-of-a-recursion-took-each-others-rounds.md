@@ -8,6 +8,6 @@
 
 **Fix.** When a copy is wired, the one that was being wired before it gets its place back.
 
-**Test.** Seed 197 of `QueryFuzzTest`.
+**Test.** `RecursionCopiesTest`, with the shape of that query, which was seed 197 of `QueryFuzzTest`, and with one copy put inside another by hand.
 
 **Cost.** None.

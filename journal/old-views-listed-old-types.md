@@ -6,10 +6,10 @@
 
 **Cause.** The catalog keeps a view's text with the types that it had when it was made.
 
-**Fix.** When a voter starts, and every node has been upgraded, `StaleViews` works out each view's types again. One that differs is dropped and made again, with the views that are built on it, in one ordinary transaction.
+**Fix.** When a voter starts, `StaleViews` works out each view's types again. One that differs is dropped and made again, with the views that are built on it, in one ordinary transaction.
 At first all shared one transaction. An independent review showed that a single view whose text is now refused, such as one with `a = b = c`, then kept every other from being renewed.
 Such a view still answers, but it and the views that it is built on keep their old types until it is made again by hand.
 
 **Tests.** `OldFolderTest`, in `assertViewHasTodaysTypes`, and `StaleViewsTest`.
 
-**Cost.** Each voter binds every view once at its start, in the background, so the old types may show for some seconds after the last node has been upgraded. With thousands of views it is minutes: a busy machine renewed about twenty a second. A block that changes such a view just then gets `40001`.
+**Cost.** Each voter binds every view once at its start, in the background, so the old types may show for some seconds. With thousands of views it is minutes: a busy machine renewed about twenty a second. A block that changes such a view just then gets `40001`.

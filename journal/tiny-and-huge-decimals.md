@@ -21,6 +21,7 @@ digits at the next subquery or aggregate. An error for lost digits would fail th
 
 **Cost.**
 - Speed: arithmetic on a `NUMERIC`, each group's average, and a column that is compared with one go row by row. A comparison with a constant does not.
-- Formats: the type is revision 3, so a table or view with such a column cannot be made until every node has been upgraded. A Parquet export has it as text, since Parquet's decimals have one scale.
+- Formats: the type is revision 3.
 - `round(ratio, 2)` is still a `DECIMAL(38,2)`, and fails with 22003 from 10^36.
-- `USING KEY` refuses a step that divides a best value which is a `NUMERIC`.
+
+An independent review found [what the new type broke](what-numeric-broke.md).

@@ -25,7 +25,10 @@ public enum OutputFormat {
             case TABLE -> new TableWriter(columns, out);
             case CSV -> csv(columns, out);
             case JSON -> new JsonWriter(columns, distinctNames(columns), out);
-            case PARQUET -> new ParquetWriter(columns, distinctNames(columns), out);
+            case PARQUET ->
+                columns.stream().anyMatch(column -> column.type().isNumeric())
+                        ? new MeasuredParquetWriter(columns, distinctNames(columns), out)
+                        : new ParquetWriter(columns, distinctNames(columns), out);
         };
     }
 

@@ -1,6 +1,7 @@
 package dev.tideline.cli.output;
 
 import java.io.IOException;
+import java.util.List;
 
 /** Writes one result in some {@link OutputFormat}. */
 public interface RowWriter {
@@ -12,4 +13,9 @@ public interface RowWriter {
 
     /** Called only if the result is final. */
     default void finish() throws IOException {}
+
+    /** What the reader of a finished result should know about it. */
+    default List<String> notices() {
+        return List.of();
+    }
 }

@@ -27,7 +27,7 @@ final class Results implements StreamingClient.Listener, AutoCloseable {
     private final OutputFormat format;
     private final OutputStream out;
     private final BooleanSupplier moreIsReady;
-    private final ByteArrayOutputStream held = new ByteArrayOutputStream();
+    private final Held held = new Held();
     private RowWriter writer;
     private long firstRowMillis;
     private volatile long startNanos = System.nanoTime();
@@ -89,6 +89,7 @@ final class Results implements StreamingClient.Listener, AutoCloseable {
         String verdict = givesRows ? "FINAL: " + tag : tag;
         if (writer != null) {
             write(writer::finish);
+            writer.notices().forEach(this::notice);
             String first = rows == 0 ? "" : ", the first after " + firstRowMillis + " ms";
             verdict = "FINAL: " + LiveLine.rows(rows) + " in " + elapsedMillis() + " ms" + first;
         }
@@ -172,5 +173,15 @@ final class Results implements StreamingClient.Listener, AutoCloseable {
 
     private long elapsedMillis() {
         return (System.nanoTime() - startNanos) / 1_000_000;
+    }
+
+    /** Output that has yet to be written. A writer that gives more at once than a heap holds flushes it in between. */
+    private final class Held extends ByteArrayOutputStream {
+        @Override
+        public void flush() {
+            if (size() >= MOST_HELD_BYTES) {
+                Results.this.flush();
+            }
+        }
     }
 }

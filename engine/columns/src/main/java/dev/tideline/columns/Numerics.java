@@ -130,7 +130,7 @@ public final class Numerics {
      */
     public static BigDecimal quotientOfNumeric(BigDecimal dividend, BigDecimal divisor, int leastScale) {
         int scale = Math.max(leastScale, dividend.stripTrailingZeros().scale());
-        int further = Math.min(scale + divisor.precision(), MOST_SCALE);
+        int further = Math.min(scale + divisor.precision(), MOST_ROUNDED_SCALE);
         BigDecimal longer = dividend.divide(divisor, further, RoundingMode.DOWN);
         return longer.multiply(divisor).compareTo(dividend) == 0 ? longer : quotient(dividend, divisor, scale);
     }

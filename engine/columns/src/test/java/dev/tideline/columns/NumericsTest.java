@@ -39,6 +39,16 @@ class NumericsTest {
         }
     }
 
+    /** Otherwise a recursion that halves its way to a limit takes 16,000 rounds, on ever longer numbers. */
+    @Test
+    void halvingAddsDigitsOnlyAsFarAsAQuotientGoes() {
+        BigDecimal number = BigDecimal.ONE;
+        for (int round = 0; round < 3400; round++) {
+            number = Numerics.quotientOfNumeric(number, BigDecimal.TWO, 18).add(BigDecimal.ONE);
+        }
+        assertThat(number).isEqualByComparingTo("2");
+    }
+
     @Test
     void onlyOneTextStandsForANumber() {
         assertThat(new String[] {"", "1.5", "PP00", "PP0010", "PP0001", "MP008", "MP009~", "Pooo1", "P0001", "N0"})
@@ -53,7 +63,7 @@ class NumericsTest {
     }
 
     @Test
-    void anEarlierBuildIsNeverGivenTheTypeToStore() {
+    void theTypeSaysWhichRevisionAddedIt() {
         assertThat(Codec.of(Type.class).revisionNeeded(Type.numeric(18))).isEqualTo(3);
         assertThat(Codec.of(Type.class).revisionNeeded(Type.decimal(38, 18))).isZero();
     }

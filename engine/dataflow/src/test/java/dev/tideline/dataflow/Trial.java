@@ -104,11 +104,18 @@ final class Trial {
     }
 
     Certificate certify(String sql) {
-        Plan plan = new Planner(Evaluator::fold)
+        return Certifier.certify(Rewriter.rewrite(bind(sql), snapshot), snapshot, false);
+    }
+
+    Plan bind(String sql) {
+        return new Planner(Evaluator::fold)
                 .plan(
                         (Statement.Query) Statements.parse(sql),
                         new Planner.Context(dataset::table, List.of(), Instant.EPOCH));
-        return Certifier.certify(Rewriter.rewrite(plan, snapshot), snapshot, false);
+    }
+
+    Snapshot snapshot() {
+        return snapshot;
     }
 
     PhysicalPlan plan(Certificate certificate) {

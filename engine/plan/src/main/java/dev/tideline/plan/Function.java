@@ -31,6 +31,8 @@ public enum Function {
     DIVIDE,
     MODULO,
     NEGATE,
+    /** A DIVIDE that gives a NUMERIC, rounded at a place that the dividend's own digits have no say in. So it keeps order. */
+    ORDERLY_DIVIDE,
 
     /** Converts its argument to the call's type. */
     CAST,

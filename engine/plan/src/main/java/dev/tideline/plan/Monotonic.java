@@ -55,6 +55,7 @@ public final class Monotonic {
             case MULTIPLY -> first instanceof Literal ? scaled(call, last, first) : scaled(call, first, last);
             // A NUMERIC's own digits decide where its quotient is rounded.
             case DIVIDE -> first.type().isNumeric() ? Optional.empty() : scaled(call, first, last);
+            case ORDERLY_DIVIDE -> scaled(call, first, last);
             case FLOOR, CEIL, ROUND, TRUNC ->
                 // Rounding to the left of the point could make a finite double infinite.
                 keepsIf(

@@ -116,8 +116,10 @@ public final class Planner {
     /** The columns of the table that the statement makes. */
     public List<Column> columns(Statement.CreateTableAs create, Context context) {
         Statement.Query query = create.query();
+        DeclaredScales scales = new DeclaredScales();
+        Planner marking = new Planner(scales.watching(folder));
         return DeepStack.call(
-                () -> DeclaredScales.columns(plan(query, context, new Parameters(query, context.parameters()), true)));
+                () -> scales.columns(marking.plan(query, context, new Parameters(query, context.parameters()), true)));
     }
 
     public ViewDescription describe(Statement.CreateView view, Context context) {

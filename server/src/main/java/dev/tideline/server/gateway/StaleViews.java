@@ -3,14 +3,12 @@ package dev.tideline.server.gateway;
 import static java.util.stream.Collectors.joining;
 
 import dev.tideline.catalog.Catalog;
-import dev.tideline.catalog.state.Revisions;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.wire.Versions;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.session.Client;
 import dev.tideline.server.session.Database;
@@ -22,7 +20,6 @@ import dev.tideline.sql.Statement.CopyFormat;
 import dev.tideline.sql.Statements;
 import java.io.IOException;
 import java.io.InputStream;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -42,8 +39,6 @@ public final class StaleViews {
     private static final Map<String, String> SETTINGS =
             Map.of("default_transaction_isolation", "repeatable read", "statement_timeout", "10s");
 
-    private static final Duration UPGRADE_LOOK = Duration.ofMillis(500);
-
     private final Session session;
     private final Supplier<Map<String, StoredView>> views;
 
@@ -56,14 +51,6 @@ public final class StaleViews {
     public static void renew(Database database, Catalog catalog) {
         if (!catalog.local().voters().contains(catalog.self())
                 || catalog.local().views().isEmpty()) {
-            return;
-        }
-        try {
-            // Today's types may be ones that the catalog refuses until every node can read them.
-            while (!Revisions.allHave(catalog.local(), Versions.REVISION)) {
-                Thread.sleep(UPGRADE_LOOK);
-            }
-        } catch (InterruptedException _) {
             return;
         }
         renew(database, () -> catalog.local().views());

@@ -22,9 +22,11 @@ public final class Revisions {
 
     /** Empty if the command may be logged. */
     public static Optional<Outcome> refusal(CatalogState state, Command command) {
-        return allHave(state, Versions.REVISION)
-                ? Optional.empty()
-                : refusal(state, Entry.COMMANDS.revisionNeeded(command));
+        if (allHave(state, Versions.REVISION)) {
+            return Optional.empty();
+        }
+        int needed = Entry.COMMANDS.revisionNeeded(command);
+        return needed == Versions.REVISION_OF_WIRE ? Optional.empty() : refusal(state, needed);
     }
 
     static Optional<Outcome> refusal(CatalogState state, int needed) {

@@ -64,6 +64,15 @@ class MemberRulesTest {
     }
 
     @Test
+    void aNumericColumnDoesNotWaitForNodesThatHaveBeenDownSinceTheUpgrade() {
+        apply(new Command.SetRevision(3, 2));
+        apply(new Command.SetRevision(4, 1));
+        List<Column> columns = List.of(new Column("mean", Type.numeric(18), true));
+        assertThat(Revisions.refusal(state, new Command.CreateTable("means", columns, List.of(), 1)))
+                .isEmpty();
+    }
+
+    @Test
     void oneSeedStays() {
         for (int seed = 0; seed < 4; seed++) {
             apply(new Command.Join("later", 6 + seed));

@@ -19,5 +19,8 @@ public final class Versions {
     /** Rises when something is added to what is stored. See {@link Since}. */
     public static final int REVISION = 3;
 
+    /** This revision came with a new {@link #WIRE}. No earlier build can join the cluster, so its additions wait for nobody. */
+    public static final int REVISION_OF_WIRE = 3;
+
     private Versions() {}
 }

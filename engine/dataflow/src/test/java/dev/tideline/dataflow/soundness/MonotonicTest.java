@@ -9,11 +9,13 @@ import dev.tideline.columns.Values;
 import dev.tideline.columns.text.ValueText;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.Monotonic;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -113,6 +115,14 @@ class MonotonicTest {
         Object ofGreater = apply(third, type, ValueText.parse(type, "10"));
         assertThat(Values.compare(ofGreater, ofLesser)).isNegative();
         assertThat(isInTable(third)).isFalse();
+
+        Expression orderly =
+                new Expression.Call(Function.ORDERLY_DIVIDE, ((Expression.Call) third).arguments(), third.type());
+        assertThat(isInTable(orderly)).isTrue();
+        assertThat(Stream.of("-10", "2.99999999999999999999999", "3", "9.9999999999999999999998", "10")
+                        .map(text -> apply(orderly, type, ValueText.parse(type, text)))
+                        .toList())
+                .isSortedAccordingTo(Values::compare);
     }
 
     private static boolean isInTable(Expression function) {

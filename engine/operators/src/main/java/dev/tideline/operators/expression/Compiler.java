@@ -43,7 +43,7 @@ final class Compiler {
             case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, NOT_DISTINCT ->
                 ComparisonEvaluator.of(call, arguments.get(0), arguments.get(1));
             case IN -> new Membership(call, arguments.getFirst());
-            case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, ORDERLY_DIVIDE, MODULO ->
                 call.type().equals(Type.DOUBLE)
                         ? new DoubleArithmetic(call.function(), arguments.get(0), arguments.get(1))
                         : new ExactArithmetic(call, arguments.get(0), arguments.get(1));

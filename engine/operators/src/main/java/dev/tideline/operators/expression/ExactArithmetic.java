@@ -85,14 +85,17 @@ final class ExactArithmetic extends Evaluator {
     private Object exactly(Object[] operands) {
         BigDecimal first = Exact.number(operands[0], leftType);
         BigDecimal second = Exact.number(operands[1], rightType);
-        if (second.signum() == 0 && (function == Function.DIVIDE || function == Function.MODULO)) {
+        if (second.signum() == 0
+                && (function == Function.DIVIDE
+                        || function == Function.ORDERLY_DIVIDE
+                        || function == Function.MODULO)) {
             throw Exact.divisionByZero();
         }
         BigDecimal result = switch (function) {
             case ADD -> first.add(second);
             case SUBTRACT -> first.subtract(second);
             case MULTIPLY -> first.multiply(second);
-            case DIVIDE -> quotient(first, second);
+            case DIVIDE, ORDERLY_DIVIDE -> quotient(first, second);
             default -> first.remainder(second);
         };
         return Exact.box(result, type);
@@ -103,7 +106,7 @@ final class ExactArithmetic extends Evaluator {
             return dividend.divide(divisor, type.scale(), type.isInteger() ? RoundingMode.DOWN : RoundingMode.HALF_UP);
         }
         int leastScale = Math.max(type.scale(), divisor.scale());
-        return leftType.isNumeric()
+        return leftType.isNumeric() && function == Function.DIVIDE
                 ? Numerics.quotientOfNumeric(dividend, divisor, leastScale)
                 : Numerics.quotient(dividend, divisor, leastScale);
     }

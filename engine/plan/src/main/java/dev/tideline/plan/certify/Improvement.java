@@ -33,6 +33,11 @@ public final class Improvement {
                 .orElse(true);
     }
 
+    /** How each column of a part of the recursion's step moves as the found value gets better. */
+    public static List<Motion> motions(Plan.Recursion recursion, Plan part) {
+        return new Improvement(recursion, recursion.best().orElseThrow()).outputs(part);
+    }
+
     private boolean holds() {
         List<Motion> outputs = outputs(recursion.step());
         return keepsRows

@@ -38,6 +38,7 @@ final class OrderCheck {
             case SUBTRACT -> constant && !onLeft ? Motion.FALLING : risesIf(constant);
             case MULTIPLY -> sign == 0 ? risesIf(Checker.exact(call)) : bySign;
             case DIVIDE -> onLeft && !arguments.getFirst().type().isNumeric() ? bySign : Motion.UNKNOWN;
+            case ORDERLY_DIVIDE -> onLeft ? bySign : Motion.UNKNOWN;
             case FLOOR, CEIL, ROUND, TRUNC ->
                 risesIf(arguments.size() == 1
                         || onLeft && (sign >= 0 || constant && Checker.exact(arguments.getFirst())));

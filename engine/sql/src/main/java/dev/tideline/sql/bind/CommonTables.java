@@ -154,7 +154,8 @@ final class CommonTables {
                 boolean distinct = !operator.isAll() || best.isPresent();
                 SetOperations.refuseIntervals(columns, distinct);
                 Plan checked = Linearity.checked(sides.getLast(), id, name, distinct);
-                Plan.Recursion recursion = new Plan.Recursion(id, sides.getFirst(), checked, distinct, columns, best);
+                Plan.Recursion recursion = BestValueRounding.settle(
+                        new Plan.Recursion(id, sides.getFirst(), checked, distinct, columns, best));
                 if (!Improvement.holds(recursion)) {
                     throw new SqlException(
                             SqlState.INVALID_RECURSION,

@@ -118,12 +118,11 @@ public final class Coercions {
     /** The term as INSERT stores it. */
     public static Expression store(TypedExpression term, Column column) {
         Expression value = typed(ZonedTimes.plain(term), column.type());
-        // A quotient's last digits come from rounding, so a column with the scale that it is printed with may round
-        // them.
-        boolean isQuotient = value.type().scale() >= Numerics.QUOTIENT_SCALE;
-        boolean mayRound = value.type().layout() == Type.Layout.DOUBLE
-                || value.type().isNumeric() && !isQuotient
-                || value.type().scale() > column.type().scale();
+        int kept = column.type().scale();
+        // Earlier builds gave quotients, powers and ::numeric columns of 16 digits or more, and rounded them there.
+        boolean mayRound = value.type().isNumeric()
+                ? kept < Types.SAFE_SCALE || value.type().scale() > Math.max(kept, Numerics.QUOTIENT_SCALE)
+                : value.type().layout() == Type.Layout.DOUBLE || value.type().scale() > kept;
         return mayRound && column.refusesRounding()
                 ? new Call(Function.EXACT_CAST, List.of(value), column.type())
                 : assign(TypedExpression.of(value), column);

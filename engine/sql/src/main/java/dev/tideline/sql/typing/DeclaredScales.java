@@ -4,12 +4,17 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -17,7 +22,20 @@ import java.util.stream.IntStream;
  * table that is made from the query rounds later values to those. The others are plain NUMERICs in PostgreSQL, which never round.
  */
 public final class DeclaredScales {
-    private DeclaredScales() {}
+    /** The very literals that marked casts were folded into. */
+    private final Set<Expression> constants = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    /** Folds as the given folder does, and remembers which constants were marked. */
+    public UnaryOperator<Expression> watching(UnaryOperator<Expression> folder) {
+        return expression -> {
+            Expression folded = folder.apply(expression);
+            if (folded instanceof Literal(Object value, Type type) && isDeclared(expression, _ -> false)) {
+                folded = new Literal(value, type);
+                constants.add(folded);
+            }
+            return folded;
+        };
+    }
 
     /** Marks the result of a cast that was written with a scale. Nothing else makes a cast to a value's own type. */
     static Expression mark(Expression cast) {
@@ -25,7 +43,7 @@ public final class DeclaredScales {
     }
 
     /** The columns of a table that is made from a plan whose casts are marked. */
-    public static List<Column> columns(Plan plan) {
+    public List<Column> columns(Plan plan) {
         List<Boolean> declared = declared(plan);
         List<Column> columns = new ArrayList<>();
         for (Column column : plan.columns()) {
@@ -36,16 +54,15 @@ public final class DeclaredScales {
         return columns;
     }
 
-    private static List<Boolean> declared(Plan plan) {
-        List<List<Boolean>> inputs =
-                plan.inputs().stream().map(DeclaredScales::declared).toList();
+    private List<Boolean> declared(Plan plan) {
+        List<List<Boolean>> inputs = plan.inputs().stream().map(this::declared).toList();
         int width = plan.columns().size();
         List<Boolean> leading = switch (plan) {
             case Plan.Scan scan ->
                 scan.columns().stream().map(column -> !column.refusesRounding()).toList();
             case Plan.Project project ->
                 project.expressions().stream()
-                        .map(value -> isDeclared(value, inputs.getFirst()))
+                        .map(value -> isDeclared(value, inputs.getFirst()::get))
                         .toList();
             case Plan.Grouped grouped ->
                 grouped.keys().stream().map(inputs.getFirst()::get).toList();
@@ -62,9 +79,9 @@ public final class DeclaredScales {
         return all;
     }
 
-    private static boolean isDeclared(Expression value, List<Boolean> input) {
+    private boolean isDeclared(Expression value, IntPredicate input) {
         if (!(value instanceof Call call)) {
-            return value instanceof Reference reference && input.get(reference.column());
+            return value instanceof Reference reference ? input.test(reference.column()) : constants.contains(value);
         }
         return switch (call.function()) {
             case CAST -> call.arguments().getFirst().type().equals(call.type());

@@ -215,6 +215,55 @@ class ValuesTest {
         }
     }
 
+    @Test
+    void aCastOfAConstantDeclaresAScaleToo() throws SQLException {
+        twins.execute("""
+                CREATE TABLE blank AS SELECT 0::numeric(9,2) AS zero, NULL::numeric(9,2) AS nothing, '1.5'::numeric(9,2) AS quoted,
+                  1.25::numeric(9,2) + 0 AS computed, 0.00 AS bare FROM loans""");
+        twins.execute("INSERT INTO blank (zero, nothing, quoted) VALUES (1.005, 2 / 3.0, '0.125')");
+        assertThat(twins.difference("SELECT * FROM blank")).isEmpty();
+        assertThat(Stream.of("computed", "bare")
+                        .map(column -> error("INSERT INTO blank (" + column + ") VALUES (1.005)")))
+                .containsOnly("22003");
+    }
+
+    /** Earlier builds gave such columns to quotients, powers and ::numeric. */
+    @Test
+    void aColumnWithTheDigitsOfAQuotientRoundsOne() throws SQLException {
+        cluster.execute(
+                0,
+                "CREATE TABLE grown AS SELECT 0.000000000000000001 AS power, 0.0000000000000001 AS cast_, 0.01 AS cents,"
+                        + " 0::numeric(9,2) AS declared WHERE false",
+                "INSERT INTO grown SELECT power(0.3, years * 3.1), (1 / 300::float8 * years)::numeric, NULL,"
+                        + " power(1.005, years - 1) FROM loans");
+        assertThat(cluster.query(0, "SELECT * FROM grown"))
+                .containsExactly("0.000572996249399938|0.0066666666666667|NULL|1.01");
+        assertThat(error("INSERT INTO grown (cast_) SELECT years / 7.0 * 0.25 FROM loans"))
+                .isNull();
+        assertThat(error("INSERT INTO grown (cast_) VALUES (1e-50)")).isEqualTo("22003");
+        assertThat(error("INSERT INTO grown (cents) SELECT power(0.5, years + 1) FROM loans"))
+                .isEqualTo("22003");
+    }
+
+    /** Each has a cycle, on which the value improves by ever less. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "min; 64.0; v / 2 + 1; true; 2",
+                "max; 1.0; (v / 3 + 5) / 2; v / 7 > 0.1; 3",
+                "max; 0::numeric; v * 0.9 + 1; true; 10",
+                "max; 1e-30; v / -2 / -1 + 1e-30; true; 2e-30"
+            })
+    void aBestValueMayBeDividedOrShrunk(String best, String start, String step, String condition, double limit) {
+        Answer answer = Answer.of(twins.tideline(), """
+                WITH RECURSIVE r (place, v) USING KEY (place, %s(v)) AS (
+                  SELECT 0, %s UNION SELECT dst, %s FROM r JOIN (VALUES (0, 1), (1, 0)) legs (src, dst) ON src = place WHERE %s)
+                SELECT count(*)::text FROM r WHERE abs(v / %s - 1) < 1e-15""".formatted(best, start, step, condition, limit));
+        assertThat(answer.error()).isNull();
+        assertThat(answer.rows()).containsExactly(List.of("2"));
+    }
+
     /** We may refuse what PostgreSQL reads, but must agree with it on enough of the queries to mean something. */
     private static void assertSameOrRefused(Function<RandomSpellings, String> queries, int leastSame) {
         List<String> wrong = new ArrayList<>();
