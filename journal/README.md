@@ -148,6 +148,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A power cut made every voter discard its log](power-cut-sets-every-log-aside.md): a hole in an unsynced batch passed for damage.
 - [One voter's folder from an earlier cluster destroyed the catalog](folder-of-earlier-cluster-destroys-catalog.md): nothing in Raft named the catalog.
 - [A node of an earlier cluster that still ran stopped the new one](running-node-of-earlier-cluster-stops-the-new-one.md): nor did gossip.
+- [A voter that could not apply an entry sometimes never closed](voter-never-closes-after-a-bad-entry.md): Ratis spun if it was told while closing.
 - [A voter counted as caught up before it had synced](voter-is-caught-up-before-its-sync.md): found by putting torn writes into the model.
 - [A voter that is restored with its memory passes no fence](voter-restored-with-its-memory.md): still open, since nothing can tell.
 - [The last release opened upgraded folders, and read them otherwise](last-release-opens-upgraded-folders.md)

@@ -5,19 +5,30 @@ import static dev.tideline.catalog.CatalogCluster.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.catalog.copy.Bookmark;
+import dev.tideline.catalog.copy.Fork;
+import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.fence.Position;
+import dev.tideline.catalog.raft.Voter;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.columns.SqlException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +46,7 @@ class UnreadableCatalogTest {
             cluster.create(0, "precious");
             await(() ->
                     IntStream.of(VOTERS).allMatch(node -> cluster.tables(node).contains("precious")));
+            awaitCommitOnDisk(cluster.node(0), cluster.node(0).local().version());
             cluster.stopAll();
             byte[] command =
                     Entry.of(CatalogCluster.table("precious"), 0).getFirst().bytes();
@@ -42,6 +54,47 @@ class UnreadableCatalogTest {
                 garbleKeepingChecksums(log, command);
             }
             assertRefusedAndUntouched(cluster);
+        }
+    }
+
+    /** Ratis applies what is committed before it closes. It is held up here, so that it meets the entry only then. */
+    @Test
+    void aVoterThatCannotApplyAnEntryWhileItIsClosingStillCloses() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            int leader = cluster.leader(0);
+            var voter = (Voter) Internals.get(cluster.node((leader + 1) % 5), "voter");
+            Object run = Internals.get(voter, "run");
+            var machine = (StateMachine) Internals.get(run, "machine");
+            var division = (RaftServer.Division) Internals.get(run, "division");
+            var refusing = new LocalCatalog(Bookmark.NONE);
+            refusing.met(new Fork(Position.EMPTY, Position.EMPTY, true));
+            long entry;
+            synchronized (machine) {
+                RaftLog log = division.getRaftLog();
+                cluster.node(leader).submit(new Command.Nothing());
+                await(() -> lastCommand(log) > machine.getLastAppliedTermIndex().getIndex());
+                entry = lastCommand(log);
+                Internals.set(machine, "target", refusing);
+                ((LocalCatalog) Internals.get(run, "copy")).met(refusing.fork());
+                await(() -> !division.getInfo().isAlive());
+                Thread.sleep(500);
+            }
+
+            await(() -> !voter.hasCaughtUp());
+            assertThat(machine.getLastAppliedTermIndex().getIndex()).isLessThan(entry);
+        }
+    }
+
+    /** The index of the last that is committed. */
+    private static long lastCommand(RaftLog log) {
+        try {
+            long index = log.getLastCommittedIndex();
+            while (index > 0 && !log.get(index).hasStateMachineLogEntry()) {
+                index--;
+            }
+            return index;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -72,6 +125,32 @@ class UnreadableCatalogTest {
             assertThatThrownBy(() -> cluster.node(0).read(Duration.ofSeconds(7)))
                     .isInstanceOf(SqlException.class);
         }
+    }
+
+    /**
+     * A copy may hear of a commit before the voter's log does. A voter whose log did not say so could not know what the others
+     * had stopped at, and would only wait for them. Ratis logs how far it has committed in entries of their own.
+     */
+    private static void awaitCommitOnDisk(ReplicatedCatalog node, long version) throws Exception {
+        RaftLog log = ((RaftServer.Division) Internals.get(node, "voter", "run", "division")).getRaftLog();
+        while (commandsRecordedAsCommitted(log) < version) {
+            node.submit(new Command.Nothing());
+            Thread.sleep(50);
+        }
+    }
+
+    private static long commandsRecordedAsCommitted(RaftLog log) throws IOException {
+        List<LogEntryProto> synced = new ArrayList<>();
+        for (long index = 0; index <= Math.min(log.getFlushIndex(), log.getLastCommittedIndex()); index++) {
+            synced.add(log.get(index));
+        }
+        long committed = synced.stream()
+                .mapToLong(entry -> entry.getMetadataEntry().getCommitIndex())
+                .max()
+                .orElse(0);
+        return synced.stream()
+                .filter(entry -> entry.hasStateMachineLogEntry() && entry.getIndex() <= committed)
+                .count();
     }
 
     private void runUntilEveryVoterHasASnapshot(CatalogCluster cluster) throws InterruptedException {

@@ -7,7 +7,6 @@ import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Lineage;
 import dev.tideline.columns.Heap;
-import dev.tideline.columns.wire.MalformedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -45,6 +44,7 @@ class CatalogMachine extends BaseStateMachine {
     private final Consumer<Throwable> onFailure;
     private volatile LocalCatalog target = new LocalCatalog(Bookmark.NONE);
     private volatile byte[] configuration;
+    private volatile Exception stoppedBy;
     private long noSnapshotBeforeNanos = System.nanoTime();
     private volatile Applied applied = new Applied(RaftLog.INVALID_LOG_INDEX, 0);
 
@@ -156,19 +156,25 @@ class CatalogMachine extends BaseStateMachine {
         return snapshots;
     }
 
-    /** Replies with the version that the entry made. */
+    /**
+     * Replies with the version that the entry made. After one that cannot be applied, no other is, and the run ends. Ratis is
+     * not told so by an exception: if it were closing just then, it would spin for ever.
+     */
     @Override
     public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
-        byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
         long version = applied.version() + 1;
         try {
-            if (!target.applyLogged(version, bytes)) {
-                throw new UncheckedIOException(refused(target));
+            byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
+            if (stoppedBy == null && !target.applyLogged(version, bytes)) {
+                stoppedBy = refused(target);
             }
-        } catch (MalformedException unreadable) {
-            onFailure.accept(unreadable);
-            throw unreadable;
+        } catch (RuntimeException failure) {
+            stoppedBy = failure;
+            onFailure.accept(failure);
+        }
+        if (stoppedBy != null) {
+            return CompletableFuture.failedFuture(stoppedBy);
         }
         applied = new Applied(entry.getIndex(), version);
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
@@ -177,8 +183,10 @@ class CatalogMachine extends BaseStateMachine {
 
     @Override
     public void notifyTermIndexUpdated(long term, long index) {
-        applied = new Applied(index, applied.version());
-        updateLastAppliedTermIndex(term, index);
+        if (stoppedBy == null) {
+            applied = new Applied(index, applied.version());
+            updateLastAppliedTermIndex(term, index);
+        }
     }
 
     /** Also called, out of turn, with the leader's latest when a snapshot arrives. */
@@ -232,8 +240,10 @@ class CatalogMachine extends BaseStateMachine {
 
     @Override
     public void notifyLeaderReady() {
-        agreesThrough(Long.MAX_VALUE);
-        onLeaderReady.run();
+        if (stoppedBy == null) {
+            agreesThrough(Long.MAX_VALUE);
+            onLeaderReady.run();
+        }
     }
 
     @Override

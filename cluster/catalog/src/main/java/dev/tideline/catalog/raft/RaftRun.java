@@ -147,7 +147,7 @@ final class RaftRun implements AutoCloseable {
     }
 
     boolean leads() {
-        return division.getInfo().isLeaderReady();
+        return failure.get() == null && division.getInfo().isLeaderReady();
     }
 
     /** Blocks until the heir has been elected, or for two seconds. */
