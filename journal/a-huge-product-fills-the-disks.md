@@ -2,7 +2,8 @@
 
 2027-01-05. Fixed for small tables, and **open** if one is large.
 
-**How it shows.** A cursor over a product of billions of rows gets none. The workers write until the disks have only their last gigabyte, and the query gets 53200. A `LIMIT` avoids it.
+**How it shows.** A cursor over a product of billions of rows gets none. The workers write until the disks have only their last gigabyte, and the query gets 53200.
+A `LIMIT` on the product spares the disks, but each task still makes all its rows: `LIMIT 5` over 100,000 x 1,000 x 1,000 rows gave none in 8 s. A `LIMIT` on each large table avoids it.
 
 **Cause.** A task's rows leave only when it ends. A product of small tables began on the gateway, but [moved to the workers](what-a-busy-machine-showed.md#a-product-that-filled-the-disk) for either of two reasons:
 it had sent too many rows to remember while its joins might still grow, or an inner product reached the next join before that one's other table had, and so had to be kept.
