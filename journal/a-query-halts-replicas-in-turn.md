@@ -33,4 +33,4 @@ Tests: `LargeRunsTest.pagesThatShareALongTextAreWrittenAndReadAFewAtATime`, `Hea
 ## Still open
 - A heap that is filled by code that passes none of those places still halts its node. No statement is known to do that. `OpenMemoryIssuesTest` shows it with a loop of its own, and is expected to fail.
 - Raft starts threads for elections. With real nodes forbidden any new thread, queries were answered, but each voter halted at its next election. That stays: starting Raft again without
-  threads could fail in ways that pass for damaged files. It has no test, since a process of the superuser cannot be limited so.
+  threads could fail in ways that pass for damaged files. A process of the superuser cannot be limited so, and so `OpenMemoryIssuesTest` has a thread of its own refused in the same way. It is expected to fail.

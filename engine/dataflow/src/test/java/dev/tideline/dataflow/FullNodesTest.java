@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -105,6 +106,20 @@ class FullNodesTest {
         Client client =
                 crowdOutAfterItsFirstRows(trial, () -> trial.cluster.node(0).turnAwayAQuery());
         assertThat(client.error().state()).isEqualTo(SqlState.RESOURCE_LIMIT);
+    }
+
+    /** A known issue, and so skipped for as long as it shows: no query should fail for another beside it. */
+    @Test
+    void evenThenItShouldGetItsAnswer() {
+        Trial trial = new Trial().table("t", 200_000, 400).on(SIZES, NODES, BUDGET, _ -> List.of(1));
+        Client client =
+                crowdOutAfterItsFirstRows(trial, () -> trial.cluster.node(0).turnAwayAQuery());
+        assertThat(client.error())
+                .as("paused-cursor-gets-53200 no longer shows. Remove its line in the README.")
+                .isNotNull();
+        assertThat(client.error().state()).isEqualTo(SqlState.RESOURCE_LIMIT);
+        Assumptions.abort(
+                "Known issue paused-cursor-gets-53200: " + client.error().getMessage());
     }
 
     private static Client crowdOutAfterItsFirstRows(Trial trial, Runnable everySecond) {

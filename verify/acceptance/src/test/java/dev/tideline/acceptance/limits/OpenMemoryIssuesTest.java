@@ -26,13 +26,25 @@ class OpenMemoryIssuesTest {
     @Test
     @KnownIssue(name = "a-query-halts-replicas-in-turn", failsWith = "halted")
     void aNodeOutlastsWorkThatFillsItsHeapWithoutAnyCheck() throws Exception {
+        assertOutlasts("fullHeap");
+    }
+
+    /** Raft's timer starts an election's thread, and catches nothing if that is refused. A thread here does the same. */
+    @Test
+    @KnownIssue(name = "a-query-halts-replicas-in-turn", failsWith = "halted")
+    void aNodeOutlastsALibraryThatIsRefusedAThread() throws Exception {
+        assertOutlasts("noThread");
+    }
+
+    private static void assertOutlasts(String trouble) throws Exception {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx64m",
                         "-XX:+UseSerialGC",
                         "-cp",
                         System.getProperty("java.class.path"),
-                        OpenMemoryIssuesTest.class.getName())
+                        OpenMemoryIssuesTest.class.getName(),
+                        trouble)
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         try {
@@ -63,8 +75,14 @@ class OpenMemoryIssuesTest {
     }
 
     /** A node's heap, and what a task does with an error from it. */
-    public static void main(String[] arguments) {
+    public static void main(String[] arguments) throws InterruptedException {
         Heap.guard();
+        if (arguments[0].equals("noThread")) {
+            Thread.ofPlatform()
+                    .start(() -> Thread.ofPlatform().stackSize(1L << 50).start(() -> {}))
+                    .join();
+            return;
+        }
         Heap.survive(new OutOfMemoryError());
         try {
             while (true) {
