@@ -244,7 +244,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [ROLLUP merged columns that are alike](rollup-merges-columns-that-are-alike.md)
 - [CASE ran its subquery once for each WHEN](case-runs-its-subquery-for-each-when.md)
 - [A condition with a subquery guarded nothing](condition-with-a-subquery-guards-nothing.md)
-- [A subquery failed on rows that nobody asks for](subquery-fails-on-rows-nobody-asks-for.md) (open for some forms in a recursion)
+- [A subquery failed on rows that nobody asks for](subquery-fails-on-rows-nobody-asks-for.md) (open for some forms in a recursion, and in a long chain)
 - [Some valid SQL was refused as if it were wrong](valid-sql-is-called-wrong.md)
 - [Some invalid SQL was accepted](invalid-requests-are-accepted.md)
 - [random() was drawn once for all outer rows](random-is-drawn-once-for-all-rows.md)
@@ -272,7 +272,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Parsing could not be stopped](parsing-cannot-be-stopped.md): long numbers, words, lists and brackets took the square of their length.
 - [Resident memory kept rising](nodes-outgrow-their-memory.md): the heap was being used for the first time, and what lay outside it had too little room.
 - [A deep expression outlasted its cancel](deep-expression-outlasts-its-cancel.md): its text was copied at every level.
-- [Deep statements outgrew a node's memory](deep-statements-outgrow-node-memory.md): each session kept the 8 MB of stack that one had touched.
+- [Deep statements outgrew a node's memory](deep-statements-outgrow-node-memory.md): each session kept the 8 MB of stack that one had touched (open for two very large shapes).
 
 ### Statements that never ended
 - [A node's first query could freeze it](first-query-freezes-gateway.md): two threads initialised a circle of classes from both ends.

@@ -29,3 +29,6 @@ Four more walks of the plan ran on the session's stack, so whether a statement w
 The test is `AbsurdStatementsTest.longChainsAreAnswered`. The cost is that each compute thread, and the network's, may keep 8 MB.
 
 The limit of 500 reads of tables stays, since each is a stage on every node. PostgreSQL itself took over a minute for a chain of 1,000 `WITH` queries, and gave up on 3,000 nested subqueries.
+
+**What stays open.** That limit, and about 400 nested derived tables that each compute and filter: every condition is written out over the table's columns, so the plan grows with the square of the depth.
+`AbsurdStatementsTest.tablesMayBeReadInManyPlaces` and `derivedTablesThatComputeAndFilterMayNestDeeply` are expected to fail.

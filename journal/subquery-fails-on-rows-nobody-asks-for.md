@@ -1,6 +1,6 @@
 # A subquery failed on rows that nobody asks for
 
-2027-01-05. Fixed, but for some forms in a recursion.
+2027-01-05. Fixed, but for some forms in a recursion, and in a long chain.
 
 **How it showed.** These failed with 22012 if some `x` was 0, though PostgreSQL never meets that row:
 
@@ -33,6 +33,14 @@ give different rows (a `LIMIT`, ties), the careful plan is used from the start, 
 **Cost.** A query that does fail in a value runs twice, if it has a subquery or a joined view that could fail. One that streams a large result beside such a subquery starts over once, and one with a `LIMIT` or a sealed sort
 may read its outer rows twice. A plan whose subqueries the statistics clear is as it was.
 
+**What an independent review found.** No row was lost or doubled in 1,200 simulated runs with faults, repeated rows, slow clients and stored results. `FallingBackTest` keeps some of them. Three things were wrong.
+
+- A query that `EXPLAIN` called sealed moved to a careful plan with a barrier once it had sent 64 MB, though nothing had failed, and then waited for a late outer partition.
+  Now such a query starts on the careful plan, and is labelled so. If it only joins a grouped view, which PostgreSQL works out in full, it keeps its label and moves only after an error, which stands if it comes after 64 MB.
+- Nearly one in five TPC-DS queries took the careful plan from the start, for their sealed `ORDER BY` and `LIMIT`. One read tables in 244 places in place of 6.
+  Now a sorted result of at most 1,000 rows that has a barrier anyway is held back until its last row, and so can always start over. The cost is that its first rows come no sooner than that.
+- After starting over, `EXPLAIN ANALYZE` showed the first plan's steps, without figures (`UnaskedRowsTest.explainAnalyzeShowsThePlanThatGaveTheRows`).
+
 **What stays open.** `FailingRowsApart` reaches a subquery's conditions and values, but not a total that overflows, or what lies beneath a join or another subquery in it
 (`UnaskedRowsTest.aNestedSubqueryInARecursiveTermMeetsOnlyTheRowsThatAreAskedFor`, which is expected to fail). Nothing is done inside a recursion with `USING KEY`, where timing decides which rows ask.
-Nor for the later ones of about seven subqueries that can fail and that each depend on the one before, since each doubles the careful plan.
+Nor for the later ones of about seven subqueries that can fail and that each depend on the one before, since each doubles the careful plan. `UnaskedRowsTest` has a test for each of these too.

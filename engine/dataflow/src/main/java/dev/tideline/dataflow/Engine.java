@@ -120,6 +120,7 @@ public final class Engine {
     /** A query whose steps outgrow the gateway may start over, knowing that they are large. */
     private void run(Request request, RunningQuery results, Replanning.Past past) {
         QueryId id = new QueryId(host.self(), request.number, host.random());
+        results.follow(request.certificate);
         Analysis analysis =
                 request.options.measured() ? new Analysis(request.certificate.plan(), host::nanos) : Analysis.OFF;
         Query query = new Query(id, jobRegistry, request.options, gatewayRoom, results, analysis, () -> {

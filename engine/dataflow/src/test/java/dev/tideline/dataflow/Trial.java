@@ -25,6 +25,7 @@ import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
+import dev.tideline.sql.bind.Repeatable;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
@@ -105,6 +106,11 @@ final class Trial {
 
     Certificate certify(String sql) {
         return Certifier.certify(Rewriter.rewrite(bind(sql), snapshot), snapshot, false);
+    }
+
+    /** As a gateway makes them, with a careful plan to fall back on. */
+    QueryPlans plans(String sql) {
+        return QueryPlans.of(bind(sql), snapshot, Repeatable::of, false, false);
     }
 
     Plan bind(String sql) {

@@ -213,7 +213,10 @@ public final class Gateway implements Database {
             }
             Rows.Running run = rows.running().orElseThrow();
             Explain explain = new Explain(
-                    run.certificate(), run.query().plan(), hints, run.query().analysis()::figures);
+                    run.query().certificate(),
+                    run.query().plan(),
+                    hints,
+                    run.query().analysis()::figures);
             return DeepStack.call(() -> lines(explain, Optional.of(execution.summary()), json));
         }
     }

@@ -5,17 +5,13 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.MemoryAdmission;
-import dev.tideline.dataflow.execution.Fallback;
+import dev.tideline.dataflow.QueryPlans;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.plan.Plan;
-import dev.tideline.plan.PlanSize;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
-import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.explain.Explain;
-import dev.tideline.plan.rewrite.CarefulSubqueries;
 import dev.tideline.plan.rewrite.Horizons;
-import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.queue.QuerySize;
 import dev.tideline.server.session.Database.Caller;
@@ -29,7 +25,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Takes plans through the rewriter and the certifier to the engine. */
@@ -123,29 +118,11 @@ final class Queries {
                 settings.showsBounds());
     }
 
-    private record Certified(Certificate certificate, Fallback fallback) {}
-
-    private Certified certify(Plan plan, StatementSnapshot view, Caller caller, boolean measured) {
+    private QueryPlans certify(Plan plan, StatementSnapshot view, Caller caller, boolean measured) {
         Plan filled = filledIn(plan, view, caller);
         Snapshot snapshot = view.taken();
-        Function<Plan, Certificate> certifier = rewritten -> Certifier.certify(
-                measured ? Plans.unshared(rewritten) : rewritten,
-                snapshot,
-                caller.settings().allBarriers());
-        return DeepStack.call(() -> {
-            Plan rewritten = Rewriter.rewrite(filled, snapshot);
-            PlanSize.check(rewritten);
-            Certificate usual = certifier.apply(rewritten);
-            CarefulSubqueries careful =
-                    CarefulSubqueries.of(filled, snapshot, Repeatable::of).orElse(null);
-            if (careful == null) {
-                return new Certified(usual, Fallback.NONE);
-            }
-            boolean late = careful.mayBeNeededLate(usual);
-            return late && !careful.canResume()
-                    ? new Certified(careful.plan().map(certifier).orElse(usual), Fallback.NONE)
-                    : new Certified(usual, new Fallback(() -> DeepStack.call(careful::plan), late));
-        });
+        boolean allBarriers = caller.settings().allBarriers();
+        return DeepStack.call(() -> QueryPlans.of(filled, snapshot, Repeatable::of, allBarriers, measured));
     }
 
     private Execution start(
@@ -158,7 +135,7 @@ final class Queries {
         Execution execution = new Execution(text, caller, view, log, queue);
         try {
             Plan plan = planning.get();
-            Certified whole = certify(plan, view, caller, measured);
+            QueryPlans whole = certify(plan, view, caller, measured);
             Snapshot snapshot = view.taken();
 
             execution.awaitTurn(
@@ -166,12 +143,12 @@ final class Queries {
             MemoryAdmission admission =
                     caller.settings().waitsForMemory() ? execution::roomFor : MemoryAdmission.AT_ONCE;
             Plan bounded = Horizons.set(plan, steps -> {
-                Certified trial = certify(steps, view, caller, false);
+                QueryPlans trial = certify(steps, view, caller, false);
                 QueryOptions plain = options(caller.settings(), false, Optional.empty());
                 return execution.onlyRow(engine.start(
                         execution.id(), trial.certificate(), snapshot, plain, admission, trial.fallback()));
             });
-            Certified certified = bounded == plan ? whole : certify(bounded, view, caller, measured);
+            QueryPlans certified = bounded == plan ? whole : certify(bounded, view, caller, measured);
             Certificate certificate = certified.certificate();
             QueryOptions options = options(
                     caller.settings(),

@@ -15,6 +15,7 @@ import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
 import dev.tideline.plan.placement.LargeSteps;
 import dev.tideline.plan.rewrite.DeferStepErrors;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -75,8 +76,10 @@ public final class Replanning {
     /** Whether a recursion runs on the workers. It could not spill if it were brought back to the gateway. */
     private boolean hasRounds;
 
-    /** Starts over on a {@link Fallback} that resumes. While there is one, sent rows are remembered. */
+    /** What to do while a {@link Fallback} can still resume. While there is one, sent rows are remembered. */
     private Optional<Runnable> resumeOnFallback = Optional.empty();
+
+    private boolean holdsRowsBack;
 
     /** Starts over with {@link DeferStepErrors}, if that would change anything. */
     private Runnable deferErrors = () -> {};
@@ -217,8 +220,23 @@ public final class Replanning {
                 },
                 out::finish);
         return point.isOrdered()
-                ? past.sent().skipInOrder(recording)
+                ? past.sent().skipInOrder(holdsRowsBack ? atTheEnd(recording) : recording)
                 : past.sent().subtract(node.columns(), query.budget(), recording);
+    }
+
+    private Sink atTheEnd(Sink out) {
+        List<Batch> held = new ArrayList<>();
+        MemoryBudget memory = query.budget().child();
+        return Sink.of(
+                batch -> {
+                    memory.reserve(Batches.bytes(batch));
+                    held.add(batch);
+                },
+                () -> {
+                    memory.close();
+                    held.forEach(out::accept);
+                    out.finish();
+                });
     }
 
     /** A LIMIT's input, which begins with the rows that it took in earlier runs. */
@@ -289,7 +307,12 @@ public final class Replanning {
             }
         };
         query.ifValueFails(fallBack);
-        resumeOnFallback = Optional.of(fallBack).filter(_ -> fallback.resumes());
+        holdsRowsBack = fallback.earlyRows() == Fallback.EarlyRows.HELD_BACK;
+        resumeOnFallback = switch (fallback.earlyRows()) {
+            case NONE, HELD_BACK -> Optional.empty();
+            case REMEMBERED -> Optional.of(fallBack);
+            case REMEMBERED_WHILE_FEW -> Optional.of(() -> {});
+        };
     }
 
     boolean trustsDisk() {

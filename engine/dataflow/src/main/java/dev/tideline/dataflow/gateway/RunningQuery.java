@@ -9,6 +9,7 @@ import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.outlook.Outlook;
 import dev.tideline.dataflow.outlook.OutlookKeeper;
 import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.physical.PhysicalPlan;
 import java.time.Duration;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class RunningQuery implements AutoCloseable {
     private volatile Analysis analysis = Analysis.OFF;
     private volatile List<Segment> written = List.of();
     private PhysicalPlan plan;
+    private volatile Certificate certificate;
     private Runnable stopWork;
 
     private boolean complete;
@@ -197,6 +199,15 @@ public final class RunningQuery implements AutoCloseable {
     public synchronized void follow(PhysicalPlan latest) {
         plan = latest;
         notifyAll();
+    }
+
+    /** What it runs, or last ran if it has started over on other steps. */
+    public Certificate certificate() {
+        return certificate;
+    }
+
+    public void follow(Certificate latest) {
+        certificate = latest;
     }
 
     /** Knows nothing unless the query is measured. */

@@ -3,6 +3,9 @@ package dev.tideline.dataflow.simulation;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.dataflow.MemoryAdmission;
+import dev.tideline.dataflow.QueryPlans;
+import dev.tideline.dataflow.execution.Fallback;
 import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.RunningQuery;
@@ -27,8 +30,14 @@ public final class Client {
     /** The client looks for rows only so often, which holds the query back if they pile up. */
     public Client(
             SimulatedCluster cluster, int gateway, Certificate certificate, QueryOptions options, long readEveryNanos) {
+        this(cluster, gateway, new QueryPlans(certificate, Fallback.NONE), options, readEveryNanos);
+    }
+
+    public Client(SimulatedCluster cluster, int gateway, QueryPlans plans, QueryOptions options, long readEveryNanos) {
         this.cluster = cluster;
-        this.query = cluster.node(gateway).engine().start(certificate, cluster.snapshot, options);
+        this.query = cluster.node(gateway)
+                .engine()
+                .start(0, plans.certificate(), cluster.snapshot, options, MemoryAdmission.AT_ONCE, plans.fallback());
         read(readEveryNanos);
     }
 

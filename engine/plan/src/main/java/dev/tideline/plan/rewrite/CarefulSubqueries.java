@@ -68,6 +68,16 @@ public final class CarefulSubqueries {
         return Plans.hasOneAnswer(original) && !Plans.isSorted(original);
     }
 
+    /** Whether it only spares the errors of derived tables under inner joins, which PostgreSQL may raise too. */
+    public boolean isOnlyForJoinedViews() {
+        return hasOnlyJoinedViews(original);
+    }
+
+    private boolean hasOnlyJoinedViews(Plan step) {
+        return !(step instanceof Plan.Join join && join.kind() != JoinKind.INNER && suits(join))
+                && step.inputs().stream().allMatch(this::hasOnlyJoinedViews);
+    }
+
     /** Whether the usual plan may have sent rows by the time that a subquery fails. */
     public boolean mayBeNeededLate(Certificate usual) {
         return failsAfterARow(usual, false);
@@ -82,8 +92,10 @@ public final class CarefulSubqueries {
             return false;
         }
         // Does each row that it gives follow a row, or the end, of every input?
-        boolean hearsFromAll = !(certified.release() instanceof Release.ByFrontier)
-                && (step instanceof Plan.Unary || step instanceof Plan.Join join && join.kind() != JoinKind.FULL);
+        boolean hearsFromAll = step instanceof Plan.Unary
+                || step instanceof Plan.Join join
+                        && join.kind() != JoinKind.FULL
+                        && !(certified.release() instanceof Release.ByFrontier);
         return certified.inputs().stream()
                 .anyMatch(input -> hearsFromAll
                         ? failsAfterARow(input, isJoined || step instanceof Plan.Join)

@@ -4,6 +4,7 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static dev.tideline.acceptance.limits.Tables.list;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,6 +83,22 @@ class AbsurdStatementsTest {
                 "SELECT 1" + " UNION SELECT 1".repeat(2999))) {
             assertThat(cluster.query(3, query)).containsExactly("1");
         }
+    }
+
+    @Test
+    @KnownIssue(name = "deep-statements-outgrow-node-memory", failsWith = "more than 500 places")
+    void tablesMayBeReadInManyPlaces() throws SQLException {
+        assertThat(cluster.query(3, "SELECT x FROM one" + " UNION SELECT x FROM one".repeat(500)))
+                .containsExactly("1");
+    }
+
+    /** Each condition is written out over the table's column, so the plan grows with the square of the depth. Long constants show that without filling a heap. */
+    @Test
+    @KnownIssue(name = "deep-statements-outgrow-node-memory", failsWith = "takes over 16 MB")
+    void derivedTablesThatComputeAndFilterMayNestDeeply() throws SQLException {
+        String level = "(SELECT replace(year, '%s', 'b') AS year FROM ".formatted("a".repeat(2000));
+        String nested = level.repeat(150) + "one" + " WHERE year <> '') q".repeat(150);
+        assertThat(cluster.query(3, "SELECT year FROM " + nested)).containsExactly("2026");
     }
 
     /** The filters become one, so only what reads the plan before the rewriter meets its depth. */

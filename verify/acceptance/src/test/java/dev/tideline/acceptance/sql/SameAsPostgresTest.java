@@ -360,13 +360,7 @@ class SameAsPostgresTest {
     void randomQueries(int node, String setting) throws SQLException {
         try (Connection connection = cluster.connect(node)) {
             connection.createStatement().execute("SET " + setting);
-            // PostgreSQL refuses the odd FULL JOIN whose equality it has simplified away.
-            List<String> queries = seeds(node)
-                    .mapToObj(seed -> new RandomQueries(seed).query())
-                    .filter(query -> !"0A000"
-                            .equals(Answer.of(twins.postgres(), "EXPLAIN " + query)
-                                    .error()))
-                    .toList();
+            List<String> queries = thosePostgresTakes(seeds(node).mapToObj(seed -> new RandomQueries(seed).query()));
             assertThat(queries).hasSizeGreaterThan(COUNT * 99 / 100);
             assertThat(differences(new Twins(twins.postgres(), connection), queries.stream()))
                     .isEmpty();
@@ -375,9 +369,17 @@ class SameAsPostgresTest {
 
     @Test
     void randomWindows() {
-        assertThat(differences(
-                        twins, seeds(0).limit(COUNT / 3).mapToObj(seed -> new RandomQueries(seed).windowQuery())))
-                .isEmpty();
+        List<String> queries =
+                thosePostgresTakes(seeds(0).limit(COUNT / 3).mapToObj(seed -> new RandomQueries(seed).windowQuery()));
+        assertThat(queries).hasSizeGreaterThan(COUNT / 3 * 99 / 100);
+        assertThat(differences(twins, queries.stream())).isEmpty();
+    }
+
+    /** It refuses the odd FULL JOIN whose equality it has simplified away. */
+    private static List<String> thosePostgresTakes(Stream<String> queries) {
+        return queries.filter(query -> !"0A000"
+                        .equals(Answer.of(twins.postgres(), "EXPLAIN " + query).error()))
+                .toList();
     }
 
     /** PostgreSQL has no USING KEY, so it lists every path up to a cost that no best one reaches. */

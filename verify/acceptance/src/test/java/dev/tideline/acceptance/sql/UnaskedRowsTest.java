@@ -30,6 +30,7 @@ class UnaskedRowsTest extends SharedCluster {
             k, repeat(note, 8) FROM asking o WHERE k IN (SELECT k * 1 / x FROM asked i WHERE i.k = o.k); 100000
             k, (SELECT max(10 / x) FROM asked i WHERE i.k = o.k) FROM asking o; 100000
             k, (SELECT max(10 / x) FROM asked i WHERE i.k = o.k) FROM asking o ORDER BY k; 100000
+            k, (SELECT max(10 / x) FROM asked i WHERE i.k = o.k / 2) FROM asking o ORDER BY k LIMIT 900; 900
             k, CASE WHEN k % 2 = 0 THEN (SELECT max(10 / x) FROM asked i WHERE i.k = o.k) END FROM asking o LIMIT 99000; 99000
             """)
     void everyRowComesOnce(String query, int rows) throws SQLException {
@@ -54,6 +55,13 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
+    void explainAnalyzeShowsThePlanThatGaveTheRows() throws SQLException {
+        List<String> lines = CLUSTER.query(0, """
+                EXPLAIN ANALYZE SELECT k FROM asking o WHERE EXISTS (SELECT 1 FROM asked i WHERE i.k = o.k AND 10 / x > 1)""");
+        assertThat(lines.get(1)).contains("= 100,000 rows");
+    }
+
+    @Test
     @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void aNestedSubqueryInARecursiveTermMeetsOnlyTheRowsThatAreAskedFor() throws SQLException {
         assertThat(CLUSTER.query(0, """
@@ -61,5 +69,26 @@ class UnaskedRowsTest extends SharedCluster {
                   SELECT 1 UNION ALL SELECT n + 1 FROM r
                   WHERE n < (SELECT max((SELECT max(10 / x) FROM asked i WHERE i.k = o.k)) FROM asked o WHERE k = n))
                 SELECT max(n) FROM r""")).containsExactly("10");
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void soDoesASubqueryUnderUsingKey() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                WITH RECURSIVE r (n, cost) USING KEY (n, min(cost)) AS (
+                  SELECT 1, 0 UNION SELECT n + 1, cost + 1 FROM r
+                  WHERE n < (SELECT max(10 / x) FROM (VALUES (1, 1), (2, 1), (99, 0)) v (k, x) WHERE k = n))
+                SELECT max(n) FROM r""")).containsExactly("3");
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void soDoesTheLastOfManySubqueries() throws SQLException {
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE links AS SELECT n AS k, CASE WHEN n = 50 THEN 0 ELSE 1 END AS x FROM generate_series(1, 50) g (n)");
+        String link = "SELECT (SELECT max(i.k / x + 1) FROM links i WHERE i.k = o.k) AS k FROM (";
+        assertThat(CLUSTER.query(0, link.repeat(12) + "SELECT 1 AS k" + ") o".repeat(12)))
+                .containsExactly("13");
     }
 }

@@ -1,0 +1,68 @@
+package dev.tideline.dataflow;
+
+import dev.tideline.columns.DeepStack;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.dataflow.execution.Fallback;
+import dev.tideline.dataflow.execution.Fallback.EarlyRows;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.PlanSize;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.certificate.Wait;
+import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.rewrite.CarefulSubqueries;
+import dev.tideline.plan.rewrite.Rewriter;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** The plan on which a query starts, and the one that it moves to if a subquery fails on a row that nobody asks for. */
+public record QueryPlans(Certificate certificate, Fallback fallback) {
+    private static final long MOST_ROWS_HELD_BACK = 1000;
+
+    /**
+     * @param plan not yet rewritten
+     * @param repeatable settles a plan's choices among rows, so that it can be read twice
+     * @param measured for EXPLAIN ANALYZE, which tells steps apart by identity
+     */
+    public static QueryPlans of(
+            Plan plan, Snapshot snapshot, UnaryOperator<Plan> repeatable, boolean allBarriers, boolean measured) {
+        UnaryOperator<Plan> apart = steps -> measured ? Plans.unshared(steps) : steps;
+        Plan rewritten = Rewriter.rewrite(plan, snapshot);
+        PlanSize.check(rewritten);
+        Certificate usual = Certifier.certify(apart.apply(rewritten), snapshot, allBarriers);
+        CarefulSubqueries careful =
+                CarefulSubqueries.of(plan, snapshot, repeatable).orElse(null);
+        if (careful == null) {
+            return new QueryPlans(usual, Fallback.NONE);
+        }
+        Supplier<Optional<Plan>> slower =
+                () -> DeepStack.call(() -> careful.plan().map(apart));
+        if (!careful.mayBeNeededLate(usual)) {
+            return new QueryPlans(usual, new Fallback(slower, EarlyRows.NONE));
+        }
+        if (usual.waits() == Wait.BARRIER && Plans.isSorted(rewritten) && givesFewRows(rewritten)) {
+            return new QueryPlans(usual, new Fallback(slower, EarlyRows.HELD_BACK));
+        }
+        if (usual.waits() == Wait.BARRIER && careful.canResume()) {
+            return new QueryPlans(usual, new Fallback(slower, EarlyRows.REMEMBERED));
+        }
+        Optional<Certificate> other = slower.get().map(steps -> Certifier.certify(steps, snapshot, allBarriers));
+        boolean waitsLonger = other.isPresent() && other.get().waits().compareTo(usual.waits()) > 0;
+        // A query may change plans for no error only if its label stays true.
+        return careful.canResume() && (!waitsLonger || careful.isOnlyForJoinedViews())
+                ? new QueryPlans(
+                        usual,
+                        new Fallback(slower, waitsLonger ? EarlyRows.REMEMBERED_WHILE_FEW : EarlyRows.REMEMBERED))
+                : new QueryPlans(other.orElse(usual), Fallback.NONE);
+    }
+
+    private static boolean givesFewRows(Plan plan) {
+        return switch (plan) {
+            case Plan.Project project -> givesFewRows(project.input());
+            case Plan.Limit limit -> limit.count() <= MOST_ROWS_HELD_BACK;
+            case Plan.Sort sort -> sort.limit() != Plan.Sort.ALL && sort.limit() <= MOST_ROWS_HELD_BACK;
+            default -> false;
+        };
+    }
+}
