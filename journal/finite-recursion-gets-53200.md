@@ -34,3 +34,8 @@ Test: `RoundsTest.whatTheGatewayKeepsGrowsNoFasterThanTheRounds`.
 Beyond that a finite recursion that cannot run ahead still gets 53200. A heap dump shows 8 KB for each round, in its two passes and the pieces that they made. Any round may have to be done again,
 so the gateway cannot forget one. The cure is to fold old rounds into a checkpoint with copies on several nodes, and was not built. A larger gateway helps, and so does an `ORDER BY`
 for a `LIMIT` in the step. `ManyRoundsTest`, which is a long test, shows it and is expected to fail.
+
+A recursion still cannot leave the gateway once it has sent rows that depend on how a window there numbered its ties, and gets 53200 if its rows do not fit. Windows on workers settle their ties by the whole row.
+To do so on the gateway too should mend it, and was not tried. `OpenRecursionIssuesTest` shows it and is expected to fail.
+
+No test shows a finite recursion that needs the last quarter of a disk. Its error is that of any query with no room, and a size that only the quarter stops was not found on real nodes.

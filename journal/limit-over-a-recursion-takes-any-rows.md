@@ -20,6 +20,10 @@ and the query then runs with the least depth that is enough. If a trial meets an
 | Have joins report that no earlier row can come | Every join, on the gateway and on workers, would need it, and a correlated subquery reads the recursion twice. |
 | Start over with a greater depth when the `LIMIT` is short | Other branches of the query may have sent rows by then. |
 
+**A trial could go far too deep.** An independent review found that a graph with one edge from its start, and five from each place after, never gave its first ten rows. Two levels of one row
+made the next trial twenty levels deeper. Each such stride is now first tried under a `LIMIT`, and halved while that fills. `FirstRowsTest.aLimitEndsARecursionThatBeginsToBranchLate` shows it.
+It costs a recursion that is not plain counting one more run for each trial.
+
 **Tests.** `FirstRowsTest`, `sql/sequences.sql`, and `Idioms` in the query fuzzer.
 
 **Cost.** Such a query waits for its sort, and reads its other tables once more for each trial: one if every level gives a row, and about nine to search a million levels. A `LIMIT` over a series
@@ -33,4 +37,4 @@ of more than 4,096 numbers sorts it. A statement with any such source is bound t
 Counting for ever in a correlated `EXISTS` or `LIMIT` never ended, and is now refused with `0A000`.
 
 **Found on the way.** The fuzzer's new recursions met an internal error in rounds (seed 197). The plan that [spares a subquery the rows nobody asks for](subquery-fails-on-rows-nobody-asks-for.md)
-could put a copy of a recursion inside itself, and both had one id. `Askers` now leaves such a recursion whole, and `WorkerStages` keeps nested rounds apart.
+could put a copy of a recursion inside itself, and both had one id. `Askers` now leaves such a recursion whole (`CopiedRecursionTest`), and `WorkerStages` keeps nested rounds apart.

@@ -10,4 +10,8 @@
 
 **Test.** `LostSegmentTest.aLongRecursionDoesNotPutTheErrorOffForLong`.
 
-**Cost.** A recursion that needs longer than the deadline and five seconds fails with fewer of the rows that it could have proved.
+**Cost.** A recursion that needs longer than the deadline and five seconds fails with fewer of the rows that it could have proved. So does one whose client is that far behind.
+
+**What remains.** That cost breaks promise 5, by which the client gets all that the other partitions prove. Promise 20 has the query fail at its deadline, and no query that outlasts the deadline can keep both.
+The error wins, since a client that has it can ask again with a longer deadline, and one that waits cannot tell a long recursion from an endless one.
+`OpenRecursionIssuesTest.aLongRecursionGivesAllThatTheOtherPartitionsProve` shows it, and is expected to fail.

@@ -12,6 +12,10 @@ Branches share the columns for keys of one kind, so a chain may be of any length
 
 A first fix did this only where the other side was sorted too, or a single row, so that whole tables would go on streaming. That left two headings in a row unordered.
 
+**A LIMIT read whole tables.** An independent review found that `SELECT * FROM readings UNION ALL VALUES (...), (...) LIMIT 10`, which used to end at its tenth row, now sorted all of `readings`.
+Any rows of an unsorted branch will do, so such a branch gets the `LIMIT` too, with any `WHERE` from between (`UnsortedBranches`). It does not if a join lies between, or a branch is a recursion, or the `LIMIT` is read twice.
+`FirstRowsTest.aLimitOverAUnionDoesNotReadAllOfAnUnsortedBranch` shows it.
+
 **Tests.** `sql/sequences.sql`, `FirstRowsTest.aSortedSubqueryKeepsItsOrderBesideManyUnsortedRows`, and `Idioms` in the query fuzzer.
 
 **Cost.** Such a union waits for a sort of all its branches, the unsorted ones too. A union with no order in any branch streams as before.

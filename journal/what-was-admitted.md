@@ -46,7 +46,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | A huge product that has moved to the workers writes until the disk is full, though its client wants few rows. | [Fixed](a-huge-product-fills-the-disks.md) for small tables, but **open** with a large one: `UnforeseenSizesTest`. |
 | An endless recursion goes on until the disks are nearly full. | Fixed. It can be cancelled, as in PostgreSQL, and [leaves room for saved data and for other queries](finite-recursion-gets-53200.md). |
 | A look at a frontier has no budget of time, and a new timer could starve scans. | No broken promise. The first costs time and can be cancelled, and the second is a warning about code that is not yet written. |
-| A long recursion in waves got its 58000 well after the deadline. | [Fixed](long-recursion-misses-its-deadline.md). |
+| A long recursion in waves got its 58000 well after the deadline. | [Fixed](long-recursion-misses-its-deadline.md), but it then lacks rows that it could have proved, which is **open**: `OpenRecursionIssuesTest`. |
 | The rows of a burst that ran ahead are not sent before that error. | No broken promise. Rows before an error must be true, and need not be all. |
 | A slow holder of a large result, or a slow gateway, slows the query. One simulated seed is ten times slower than it was. A prompt node may be shunned. | No broken promise. These cost only time. |
 | A node whose disk hangs never came up. | [Fixed](node-with-a-hung-disk-never-starts.md) for reads of files. If even listing a folder hangs, it counts as a node that is down. |
@@ -60,7 +60,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | One group's `string_agg` must fit in memory, and so must one over a frame. | **[Open](one-string-agg-must-fit.md)**: `OneLargeGroupTest`, for the group. |
 | Rows that the gateway keeps to broadcast or scatter cannot spill, and fail a query that cannot start over. | [Fixed](a-broadcast-that-cannot-start-over.md), but **open** for long texts: `UnforeseenSizesTest`. |
 | A query that others crowd out after it has sent 64 MB gets 53200. | Fixed for [scans](streaming-scan-is-crowded-out.md) and [broadcasts](broadcast-joins-deadlock-on-memory.md). One that holds memory itself [now waits](paused-cursor-gets-53200.md). **Open** if another query is waiting for that memory too, as `FullNodesTest` shows. |
-| Recursions were limited in rows and rounds, and in the rows that they ran ahead. | Fixed: [the counts](finite-recursion-gets-53200.md), [wide waves](wide-wave-fails-recursion.md) and [long chains](long-series-gets-53200.md). So is one that had to stay on the gateway because of an unordered `LIMIT`. **Open** for over ten thousand rounds on a small gateway: `ManyRoundsTest`. |
+| Recursions were limited in rows and rounds, and in the rows that they ran ahead. | Fixed: [the counts](finite-recursion-gets-53200.md), [wide waves](wide-wave-fails-recursion.md) and [long chains](long-series-gets-53200.md). So is one that had to stay on the gateway because of an unordered `LIMIT`. **Open** for over ten thousand rounds on a small gateway (`ManyRoundsTest`), and after a window has numbered ties (`OpenRecursionIssuesTest`). |
 | An idle cursor's unread rows were limited to 16 times the memory. | [Fixed](paused-cursor-gets-53200.md), but **open** for the two cases that the entry lists. |
 | A large allocation gets 53200 if no room can be made, and a full heap can fail bystanders. | [Fixed](queries-side-by-side-get-53200.md). |
 | A join's hot key fills one node's disk, while the others have room. | [Fixed](gateway-needs-its-own-disk.md). Its reducer goes on on the other nodes' disks. |

@@ -38,6 +38,9 @@ public final class Horizons {
     private static final int GROWTH = 4;
     private static final int FEW_LEVELS = 16;
 
+    /** A stride that gives this many times the rows that it aimed for was too long. */
+    private static final int OVERSHOOT = 16;
+
     private Horizons() {}
 
     /** Takes a plan that has not been rewritten. Returns the very same one if no LIMIT in it sorts by depth. */
@@ -95,6 +98,9 @@ public final class Horizons {
         long horizon = recursion.isChain() ? wanted - 1 : Math.min(wanted - 1, 1);
         while (wanted > 0) {
             try {
+                while (horizon > tooFew.depth + 1 && overshoots(recursion, horizon, tooFew, trials)) {
+                    horizon = tooFew.depth + (horizon - tooFew.depth) / 2;
+                }
                 Extent taken = taken(search, horizon, trials);
                 if (taken.rows == wanted) {
                     // Earlier branches of a union may have keys of their own in the same column.
@@ -115,6 +121,15 @@ public final class Horizons {
             horizon = horizon < failsAt ? horizon : tooFew.depth + Math.ceilDiv(failsAt - tooFew.depth, 2);
         }
         return 0;
+    }
+
+    /** A recursion may begin to branch at any level, so each stride is first tried under a LIMIT, which ends it early. */
+    private static boolean overshoots(Plan.Recursion recursion, long horizon, Extent before, Trials trials) {
+        long most = OVERSHOOT * Math.max((long) FEW_ROWS, GROWTH * before.rows);
+        Plan capped = new Plan.Limit(recursion, 0, most);
+        return !recursion.isChain()
+                && before.depth >= 0
+                && extent(capped, Plans.width(capped) - 1, horizon, recursion, trials).rows == most;
     }
 
     private static boolean anyIsFull(List<Plan.Sort> limits, long horizon, Trials trials) {

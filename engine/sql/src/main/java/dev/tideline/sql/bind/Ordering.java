@@ -82,10 +82,23 @@ record Ordering(SqlNodeList keys, SqlNode offset, SqlNode limit) {
         List<WindowStep.Key> order = keys(sortValues);
         if (order.isEmpty()) {
             order = rows.order().keysFor(ImpliedOrder.Reach.LIMITS);
+            rows = withoutSpareRows(rows, order, rowsNeeded(skipped, kept));
         } else if (rows.order().startsWith(order)) {
             order = rows.order().keys();
         }
         return new Result(arranged(rows, order, skipped, kept), result.fields());
+    }
+
+    private static Relation withoutSpareRows(Relation rows, List<WindowStep.Key> order, long count) {
+        List<Expression> keys = order.stream().map(WindowStep.Key::value).toList();
+        return count == Plan.Sort.ALL
+                        || rows.isCorrelated()
+                        || keys.isEmpty()
+                        || !keys.stream().allMatch(key -> key instanceof Reference && rows.covers(key))
+                        || rows.binding().naturalOrders().hasDepth(order)
+                ? rows
+                : rows.withPlan(UnsortedBranches.limited(
+                        rows.plan(), keys.stream().map(rows::position).toList(), count));
     }
 
     /** One row if there is any, so that EXISTS ends a recursion as a LIMIT would. */

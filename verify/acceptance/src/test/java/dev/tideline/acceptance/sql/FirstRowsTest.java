@@ -8,6 +8,8 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which rows come first where no ORDER BY says so. {@code sql/sequences.sql} has the forms that PostgreSQL answers under any plan. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -60,6 +62,30 @@ class FirstRowsTest extends SharedCluster {
                 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT (n + d) % 5 FROM r, (VALUES (1), (2)) v (d)),
                     few AS (SELECT n FROM r LIMIT 3)
                 SELECT count(*), sum(a.n) FROM few a, few b""")).containsExactly("9|18");
+    }
+
+    /** The first levels have one row each, and say nothing of those to come. */
+    @Test
+    void aLimitEndsARecursionThatBeginsToBranchLate() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r JOIN first_scores ON k = 1 OR n > 3)
+                SELECT n FROM r WHERE n - 2 IN (SELECT k FROM first_scores) LIMIT 3""")).containsExactly("3", "4", "5");
+    }
+
+    /** The long branch would take days to read. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+                    VALUES (-1), (-2) UNION ALL %s; true; -1 -2 0 0
+                    %s UNION ALL VALUES (-1), (-2); true; 0 0 0 0
+                    (SELECT -k FROM first_scores ORDER BY k LIMIT 3) UNION ALL %s UNION ALL SELECT 9; n NOT IN (-2, 0); -1 -3 1 1
+                    """)
+    void aLimitOverAUnionDoesNotReadAllOfAnUnsortedBranch(String union, String condition, String expected)
+            throws SQLException {
+        String branch = "SELECT %s FROM generate_series(1, 100000000000000) g (x)"
+                .formatted(condition.equals("true") ? "x * 0" : "x % 1000 / 999");
+        assertThat(CLUSTER.query(
+                        0, "SELECT n FROM (%s) u (n) WHERE %s LIMIT 4".formatted(union.formatted(branch), condition)))
+                .containsExactly(expected.split(" "));
     }
 
     @Test
