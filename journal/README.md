@@ -271,6 +271,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Patterns for times stalled every node](time-patterns-stall-every-node.md): their length had no bound.
 - [Parsing could not be stopped](parsing-cannot-be-stopped.md): long numbers, words, lists and brackets took the square of their length.
 - [Resident memory kept rising](nodes-outgrow-their-memory.md): the heap was being used for the first time, and what lay outside it had too little room.
+- [The soak counted files too soon](the-soak-counted-files-too-soon.md)
 - [A deep expression outlasted its cancel](deep-expression-outlasts-its-cancel.md): its text was copied at every level.
 - [Deep statements outgrew a node's memory](deep-statements-outgrow-node-memory.md): each session kept the 8 MB of stack that one had touched (open for two very large shapes).
 

@@ -52,7 +52,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | A node whose disk hangs never came up. | [Fixed](node-with-a-hung-disk-never-starts.md) for reads of files. If even listing a folder hangs, it counts as a node that is down. |
 | A gateway that is paused for over five minutes loses its pins, and its query may get 58000. | [Fixed](paused-gateway-loses-its-snapshot.md), for as long as the disks have room. |
 | After a full stop, one dead voter keeps the cluster down until the override. So does a third that restarts while two are down. | No broken promise. The contract says that a starting node may have to wait. |
-| The soak fails at 5 and 15 minutes, since resident memory still rises, and it imposes no faults. | [Fixed](nodes-outgrow-their-memory.md) for resident memory, which was level through an hour. That run, on a busy machine, **failed** on the count of files, which swung and did not pile up. It still imposes no faults. |
+| The soak fails at 5 and 15 minutes, since resident memory still rises, and it imposes no faults. | [Fixed](nodes-outgrow-their-memory.md) for resident memory, which was level through an hour. That run, on a busy machine, **failed** on the count of files, which it [took too soon](the-soak-counted-files-too-soon.md). That is corrected, but the hour has not been run since. It still imposes no faults. |
 
 ## 53200 and 58000 where the contract allows neither
 | what was admitted | verdict |

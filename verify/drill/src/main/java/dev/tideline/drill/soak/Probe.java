@@ -20,13 +20,18 @@ record Probe(long pid, Path folder, Path log) {
         readings.put(Gauge.RESIDENT, field(status, "VmRSS:", 1));
         readings.put(Gauge.THREADS, field(status, "Threads:", 1));
         readings.put(Gauge.OPEN_FILES, files(process.resolve("fdinfo").toFile()).count());
-        List<File> files = files(folder.toFile()).toList();
-        long raftBytes = bytes(files.stream().filter(file -> file.getName().startsWith("log_")));
-        readings.put(Gauge.FILES, (long) files.size());
-        readings.put(Gauge.RAFT_LOG, raftBytes >> 10);
-        readings.put(Gauge.DISK, (bytes(files.stream()) - raftBytes + Files.size(log)) >> 10);
+        readings.putAll(readFolder());
         readings.put(Gauge.HEAP, liveBytes(histogram) >> 10);
         return readings;
+    }
+
+    Map<Gauge, Long> readFolder() throws IOException {
+        List<File> files = files(folder.toFile()).toList();
+        long raftBytes = bytes(files.stream().filter(file -> file.getName().startsWith("log_")));
+        return Map.of(
+                Gauge.FILES, (long) files.size(),
+                Gauge.RAFT_LOG, raftBytes >> 10,
+                Gauge.DISK, (bytes(files.stream()) - raftBytes + Files.size(log)) >> 10);
     }
 
     private long liveBytes(Path histogram) throws IOException, InterruptedException {

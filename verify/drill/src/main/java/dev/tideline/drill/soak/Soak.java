@@ -22,6 +22,9 @@ public record Soak(Path folder, Duration duration, long seed) {
     private static final int ROUNDS = 60;
     private static final Duration REST = Duration.ofSeconds(1);
 
+    /** A statement keeps every file that is retired while it runs. Deleting them takes three or four beats after it ends. */
+    private static final Duration SWEEP = Duration.ofSeconds(5);
+
     /**
      * A heap has a fixed size, but its pages become resident when they are first used, tens of megabytes at a time. With all
      * of them resident from the start, whatever rises is outside the heap, and the total is the most that the node can come to.
@@ -29,6 +32,8 @@ public record Soak(Path folder, Duration duration, long seed) {
     private static final String WHOLE_HEAP = "-XX:+AlwaysPreTouch";
 
     private record Sample(int node, Map<Gauge, Long> readings) {}
+
+    private record Rest(List<Sample> samples, Duration forSweep) {}
 
     public record Result(boolean passed, String report) {}
 
@@ -63,7 +68,10 @@ public record Soak(Path folder, Duration duration, long seed) {
             for (int round = 0; round < ROUNDS; round++) {
                 Duration due = duration.multipliedBy(round + 1).dividedBy(ROUNDS);
                 Thread.sleep(Duration.between(Instant.now(), start.plus(due)));
-                for (Sample sample : sampleAtRest(cluster, traffic, 1 + 3 * round / ROUNDS)) {
+                Rest rest = sampleAtRest(cluster, traffic, 1 + 3 * round / ROUNDS);
+                // The clients get that time back.
+                start = start.plus(rest.forSweep());
+                for (Sample sample : rest.samples()) {
                     samples.add(sample);
                     table.println(due.toSeconds() + "\t" + sample.node() + "\t"
                             + sample.readings().values().stream()
@@ -76,29 +84,45 @@ public record Soak(Path folder, Duration duration, long seed) {
     }
 
     /** A running query may hold ten times what its node does at rest, which would hide any leak. */
-    private List<Sample> sampleAtRest(LocalCluster cluster, SoakTraffic traffic, int third)
-            throws InterruptedException {
+    private Rest sampleAtRest(LocalCluster cluster, SoakTraffic traffic, int third)
+            throws IOException, InterruptedException {
+        Instant asked = Instant.now();
         traffic.pause();
         try {
+            boolean afterLongStatement = Instant.now().isAfter(asked.plus(REST));
             Thread.sleep(REST);
-            return cluster.nodes().parallelStream()
+            List<Sample> samples = cluster.nodes().parallelStream()
                     .map(node -> sample(cluster, node, third))
                     .toList();
+            if (!afterLongStatement) {
+                return new Rest(samples, Duration.ZERO);
+            }
+            Thread.sleep(SWEEP);
+            for (Sample sample : samples) {
+                Map<Gauge, Long> swept = probe(cluster, sample.node()).readFolder();
+                sample.readings().put(Gauge.FILES, swept.get(Gauge.FILES));
+                sample.readings().put(Gauge.DISK, swept.get(Gauge.DISK));
+            }
+            return new Rest(samples, SWEEP);
         } finally {
             traffic.resume();
         }
     }
 
     private Sample sample(LocalCluster cluster, int node, int third) {
-        long pid = cluster.process(node)
-                .orElseThrow(() -> new IllegalStateException("Node " + node + " has died."))
-                .pid();
         Path histogram = folder.resolve("objects-%d-third-%d.txt".formatted(node, third));
         try {
-            return new Sample(node, new Probe(pid, cluster.dataDirectory(node), cluster.log(node)).read(histogram));
+            return new Sample(node, probe(cluster, node).read(histogram));
         } catch (IOException | InterruptedException e) {
             throw new IllegalStateException("Could not examine node " + node + ".", e);
         }
+    }
+
+    private static Probe probe(LocalCluster cluster, int node) {
+        long pid = cluster.process(node)
+                .orElseThrow(() -> new IllegalStateException("Node " + node + " has died."))
+                .pid();
+        return new Probe(pid, cluster.dataDirectory(node), cluster.log(node));
     }
 
     private static Result judge(LocalCluster cluster, List<Sample> samples, SoakTraffic traffic) {
