@@ -15,3 +15,5 @@ rows a slice at a time, and counts those of over a kilobyte four times.
 **Tests.** `LongRowsTest` and `SegmentMakerTest`.
 
 **Cost.** Sorts of much text spill sooner. Tables of long rows begin with smaller segments.
+
+**What remains.** The worker's heap still peaks at about 1,500 MB of 1,719. On a very busy machine the same statement got 53200 in one run of five. The cause was not traced, and no test shows it at will.
