@@ -28,3 +28,11 @@ Where it cannot be told, the answer is `55000`: for any other that differs from 
 **A race that the second fix missed.** An independent review had the guess and the real block open at once. Each had looked the id up before the other committed, so the catalog, which knows nothing of guesses,
 took the later one for a repeat: it was acknowledged and added nothing. The gateway now judges such a repeat again (`RepeatCheck.confirmRepeat`). The real block gets `40001`, and is saved when it is repeated.
 The guess gets `55000`. The tests are `LoadIdScopeTest.aGuessThatCommitsFirstDoesNotSwallowTheBlockThatFailed` and the one after it.
+
+**Three more, from a check under faults.**
+- A write that was cancelled while it was parsed had not claimed the id, so the next write took it, and one of the two was acknowledged and dropped. So did a write that was sent behind a query that failed.
+  The connection now reports what it left unrun, and the id waits for the first write in that (`UnrunWrites`). Of text over 256 KB, or a message that found no room, nothing is known, so the next write takes the id as a guess.
+- A guess that was saved cleared the connection's id, so the real block then ran with none, and was saved twice if its reply was lost. The id now stays for a block that runs the failed query.
+- A guess that failed became the id's owner, with the same result. The real block is now served as well.
+
+The tests are `LoadIdScopeTest.theBlockThatFailedStillGetsItsIdAfterAGuessIsSaved` and the three after it. The cost is a warning on that connection's later writes, until the id is set or reset.

@@ -48,6 +48,15 @@ final class LoadId {
     /** A digest of that block's last query, or else zero. */
     private long awaitedQuery;
 
+    /** Whether something failed that may have been a write, and that could not be read. */
+    private boolean awaitsUnknown;
+
+    /** Whether the owner only guessed that it was that block, which may then still come. */
+    private boolean ownerGuessed;
+
+    /** The writes of a guess that was saved, or else null. The id is then left only for the block with that query. */
+    private WriteDigest savedGuess;
+
     LoadId(String text) {
         this.text = text;
     }
@@ -67,15 +76,23 @@ final class LoadId {
     }
 
     boolean isWaiting() {
-        return owner != null || awaitedWording != 0 || awaitsBlock;
+        return owner != null || awaitedWording != 0 || awaitsBlock || awaitsUnknown;
     }
 
-    boolean serves(WriteDigest writes, boolean inBlock) {
+    boolean wouldWaitAfter(SqlState why) {
+        return PASSING.contains(why) && !text.isEmpty() && !isWaiting();
+    }
+
+    boolean serves(WriteDigest writes, boolean inBlock, boolean ranAwaitedQuery) {
         if (text.isEmpty()) {
             return false;
         }
         if (owner != null) {
-            return owner.first() == writes.first();
+            return owner.first() == writes.first() || ownerGuessed && ranAwaitedQuery;
+        }
+        if (savedGuess != null) {
+            // The client knows that the guess is saved, so the same words are a new write.
+            return ranAwaitedQuery && savedGuess.first() != writes.first();
         }
         return awaitedWording != 0 ? awaitedWording == writes.firstWording() : inBlock || !awaitsBlock;
     }
@@ -86,7 +103,7 @@ final class LoadId {
 
     /** A block that does not run the failed query again may be its correction, or may have nothing to do with it. */
     Claim claim(boolean ranAwaitedQuery) {
-        if (!awaitsBlock || awaitedWording != 0 || ranAwaitedQuery) {
+        if (!(awaitsBlock || awaitsUnknown) || awaitedWording != 0 || ranAwaitedQuery) {
             return Claim.SURE;
         }
         return owner == null ? Claim.GUESSED : Claim.GUESSED_AGAIN;
@@ -97,7 +114,7 @@ final class LoadId {
      * or new ones, and so may any data after a COPY that was cut short. Only the client knows.
      */
     void requireRepeat(WriteDigest writes, boolean whole) {
-        if (owner == null || writes.awaitsData()) {
+        if (owner == null || owner.first() != writes.first() || writes.awaitsData()) {
             return;
         }
         boolean differs = writes.statements() == owner.statements()
@@ -126,11 +143,15 @@ final class LoadId {
     }
 
     /** Returns whether the id now waits for these writes. */
-    boolean failed(WriteDigest writes, boolean whole, SqlState why, BooleanSupplier doubt) {
+    boolean failed(WriteDigest writes, boolean whole, boolean ranAwaitedQuery, SqlState why, BooleanSupplier doubt) {
         if (!PASSING.contains(why)) {
             return false;
         }
-        if (owner == null || writes.statements() > owner.statements()) {
+        if (owner == null || owner.first() != writes.first()) {
+            ownerGuessed = claim(ranAwaitedQuery) != Claim.SURE;
+            ownerIsWhole = false;
+            owner = writes;
+        } else if (writes.statements() > owner.statements()) {
             owner = writes;
         }
         ownerIsWhole |= whole;
@@ -148,10 +169,22 @@ final class LoadId {
      * @param query a digest of the last that it ran, or zero
      */
     void failedEarly(long wording, long query, boolean inBlock, SqlState why) {
-        if (PASSING.contains(why) && !text.isEmpty() && !isWaiting()) {
+        if (wouldWaitAfter(why)) {
             awaitedWording = wording;
             awaitsBlock = inBlock;
             awaitedQuery = query;
         }
+    }
+
+    /** The next transaction that adds rows then takes the id as a guess. */
+    void awaitUnknown() {
+        awaitsUnknown = true;
+    }
+
+    void guessWasSaved(WriteDigest writes) {
+        savedGuess = writes;
+        owner = null;
+        tablesInDoubt = HashTreePSet.empty();
+        doubts = ConsPStack.empty();
     }
 }

@@ -5,6 +5,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.storage.LoadWording;
 import dev.tideline.storage.LoadWording.Claim;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /** One transaction's use of its session's load id. */
@@ -41,7 +42,7 @@ final class LoadIdClaim {
     /** A driver has its statements described before it runs them, and to its user such a failure is the write's. */
     void describingFailed(Request request) {
         if (request.addsRows() && writes.statements() == 0) {
-            unprepared = WriteDigest.wording(request);
+            unprepared = WriteDigest.wording(request.text());
         } else {
             beforeQuery(request);
         }
@@ -89,10 +90,16 @@ final class LoadIdClaim {
 
     /** The id lasts until a transaction under it succeeds, so a client may simply repeat one that failed. */
     void committed() {
-        if (claimed != null && claimed.claim(ranAwaitedQuery) != Claim.SURE) {
+        if (claimed == null) {
+            return;
+        }
+        boolean wasGuessed = claimed.claim(ranAwaitedQuery) != Claim.SURE;
+        if (wasGuessed) {
             settings.savedByGuess(claimed);
         }
-        if (claimed != null && claimed.text().equals(settings.loadId().text())) {
+        if (wasGuessed && claimed.awaitedQuery() != 0 && claimed == settings.loadId()) {
+            claimed.guessWasSaved(writes);
+        } else if (claimed.text().equals(settings.loadId().text())) {
             settings.set(Setting.LOAD_ID, "", false);
         }
     }
@@ -101,11 +108,18 @@ final class LoadIdClaim {
     void failed(SqlState why) {
         if (claimed == null) {
             settings.loadId().failedEarly(unprepared, lastQuery, inBlock.getAsBoolean(), why);
-        } else if (claimed.failed(writes, whole, why, transaction.doubt())
+        } else if (claimed.failed(writes, whole, ranAwaitedQuery, why, transaction.doubt())
                 // The block's repeat will SET LOCAL again, but nothing else would bring back the session's own id.
                 && !(claimedIsLocal && settings.loadId().isWaiting())) {
             settings.keep(claimed);
         }
+    }
+
+    /** Empty once a write has claimed the id. */
+    Optional<UnrunWrites> unrunWrites(SqlState why) {
+        return claimed == null
+                ? Optional.of(new UnrunWrites(settings.loadId(), why, writes.firstWording()))
+                : Optional.empty();
     }
 
     Saved save() {
@@ -119,7 +133,7 @@ final class LoadIdClaim {
 
     private void claim(boolean takesId) {
         LoadId id = claimed != null ? claimed : settings.loadId();
-        if (id.serves(writes, inBlock.getAsBoolean())) {
+        if (id.serves(writes, inBlock.getAsBoolean(), ranAwaitedQuery)) {
             id.requireRepeat(writes, whole && (takesId || claimed != null));
             if (takesId && claimed == null) {
                 claimed = id;

@@ -175,14 +175,19 @@ public final class Session implements AutoCloseable {
         }
     }
 
-    public void statementFailed(SqlState why) {
-        if (block != null) {
-            block.fail(why);
-            closeCursors(cursor -> cursor.scope().hasEnded());
-            if (!block.isExplicit()) {
-                end(TransactionBlock::rollBack);
-            }
+    /** @return where to report the statements that will not run now, if the load id may have been meant for them */
+    public Optional<UnrunWrites> statementFailed(SqlState why) {
+        TransactionBlock failed = block;
+        if (failed == null) {
+            return Optional.of(new UnrunWrites(settings().loadId(), why, 0));
         }
+        failed.fail(why);
+        closeCursors(cursor -> cursor.scope().hasEnded());
+        if (failed.isExplicit()) {
+            return Optional.empty();
+        }
+        end(TransactionBlock::rollBack);
+        return failed.unrunWrites(why);
     }
 
     /** Rolls back, and cancels the queries of all cursors. */

@@ -7,6 +7,7 @@ import dev.tideline.sql.Statement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -172,6 +173,11 @@ final class TransactionBlock {
         } else {
             undo(savepoints.getLast());
         }
+    }
+
+    /** Call once it is rolled back. */
+    Optional<UnrunWrites> unrunWrites(SqlState why) {
+        return claim.unrunWrites(why);
     }
 
     /** Ends the block, whatever the outcome. */

@@ -20,16 +20,16 @@ record WriteDigest(long firstWording, long first, long all, long statements, boo
     static final WriteDigest NONE = new WriteDigest(0, 0, 0, 0, false, HashTreePSet.empty());
 
     /** Tokens take many times the room of their text. */
-    private static final int LONGEST_LEXED = 1 << 18;
+    static final int LONGEST_LEXED = 1 << 18;
 
     /** Comments, spaces and the case of keywords do not count: a driver may add a new tracing comment to a repeat. */
-    static long wording(Request request) {
-        if (request.text().length() > LONGEST_LEXED) {
-            return hash(request.text());
+    static long wording(String text) {
+        if (text.length() > LONGEST_LEXED) {
+            return hash(text);
         }
         var words = new StringBuilder();
         // A statement that has been cancelled must still be known again.
-        for (Token token : Cancellation.call(() -> {}, () -> Lexer.tokens(request.text()))) {
+        for (Token token : Cancellation.call(() -> {}, () -> Lexer.tokens(text))) {
             if (!token.is(";")) {
                 words.append((char) token.kind().ordinal()).append(token.text()).append('\0');
             }
@@ -38,7 +38,7 @@ record WriteDigest(long firstWording, long first, long all, long statements, boo
     }
 
     WriteDigest plus(Request request) {
-        long wording = wording(request);
+        long wording = wording(request.text());
         long next = hash(all + " " + request.parameters() + wording);
         PSet<String> more = request.target().map(tables::plus).orElse(tables);
         return statements == 0

@@ -29,6 +29,10 @@ public final class WireMessage {
         return new WireMessage(type, SKIPPED);
     }
 
+    boolean wasSkipped() {
+        return body == SKIPPED;
+    }
+
     int length() {
         return body.length;
     }

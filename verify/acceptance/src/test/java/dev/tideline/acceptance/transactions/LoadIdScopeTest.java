@@ -16,10 +16,14 @@ import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A load id belongs to its user and to the tables that it wrote. */
 class LoadIdScopeTest extends SharedCluster {
     private static final String SLOW = "SELECT count(*) FROM generate_series(1, 1000000000000) g (x) WHERE x % 7 = 8";
+
+    private static final String TIME_OUT = "SET LOCAL statement_timeout = '100ms'; ";
 
     private final String set = "SET tideline.load_id = '" + UUID.randomUUID() + "'; ";
     private WireSession first;
@@ -216,6 +220,56 @@ class LoadIdScopeTest extends SharedCluster {
     }
 
     @Test
+    void theBlockThatFailedStillGetsItsIdAfterAGuessIsSaved() throws IOException, SQLException {
+        failBeforeWriting(first);
+        first.query(block(1));
+        first.query(block(3));
+        repeatTheBlockThatFailedInBothSessions();
+        assertThat(rows()).containsExactly("1", "2", "3");
+    }
+
+    @Test
+    void theBlockThatFailedStillGetsItsIdAfterAGuessFails() throws IOException, SQLException {
+        failBeforeWriting(first);
+        assertThat(first.query("BEGIN; INSERT INTO id_a VALUES (1); " + TIME_OUT + SLOW))
+                .endsWith("error 57014, E");
+        first.query("ROLLBACK");
+        repeatTheBlockThatFailedInBothSessions();
+        assertThat(rows()).containsExactly("2");
+    }
+
+    /** The longer is more than a failed statement's text is searched for writes. */
+    @ParameterizedTest
+    @ValueSource(ints = {20_000, 60_000})
+    void aWriteThatIsStoppedWhileItIsParsedKeepsItsId(int rows) throws IOException, SQLException {
+        String insert = "INSERT INTO id_a VALUES (2)" + ", (2)".repeat(rows - 1);
+        first.query(set + "SET statement_timeout = '1ms'");
+        assertThat(first.query(insert)).isEqualTo("error 57014, I");
+        while (first.query("RESET statement_timeout").contains("57014")) {
+            Thread.onSpinWait();
+        }
+        first.query("INSERT INTO id_a VALUES (1)");
+        for (WireSession session : List.of(first, second)) {
+            session.query(set + insert);
+        }
+        assertThat(CLUSTER.query(3, "SELECT x, count(*) FROM id_a GROUP BY x ORDER BY x"))
+                .containsExactly("1|1", "2|" + rows);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriteThatWasSentBehindAQueryThatFailedKeepsItsId(boolean extended) throws IOException, SQLException {
+        String[] statements = {TIME_OUT, SLOW, "INSERT INTO id_a VALUES (2)"};
+        first.query(set);
+        assertThat(extended ? first.batch(statements) : first.query(String.join(";", statements)))
+                .endsWith("error 57014, I");
+        first.query("INSERT INTO id_a VALUES (1)");
+        assertThat(first.query(statements[2])).isEqualTo("INSERT 0 1, I");
+        assertThat(second.query(set + statements[2])).contains("INSERT 0 0");
+        assertThat(rows()).containsExactly("1", "2");
+    }
+
+    @Test
     void aLoneWriteWhoseTableIsMadeAgainIsToldToRepeat() throws IOException, SQLException {
         first.post('Q', "COPY id_a FROM STDIN\0");
         first.readUntil('G');
@@ -253,6 +307,17 @@ class LoadIdScopeTest extends SharedCluster {
         session.bind("", SLOW);
         session.batch();
         assertThat(session.query("INSERT INTO id_a VALUES (2)")).isEqualTo("INSERT 0 1, T");
+    }
+
+    /** The first only sends the block again. The second takes over, as if the reply had been lost. */
+    private void repeatTheBlockThatFailedInBothSessions() throws IOException {
+        second.query(set);
+        for (WireSession session : List.of(first, second)) {
+            session.query("BEGIN");
+            session.bind("", SLOW);
+            session.batch();
+            assertThat(session.query("INSERT INTO id_a VALUES (2); COMMIT")).endsWith("COMMIT, I");
+        }
     }
 
     private static String block(int value) {
