@@ -172,6 +172,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A paused commit was saved with no copy](paused-commit-is-saved-with-no-copy.md)
 - [A commit counted damaged copies](commit-counts-damaged-copies.md)
 - [A commit failed though a live node had its file](commit-waits-for-a-silent-voucher.md)
+- [A commit fetched its lost copies one by one](commit-fetches-lost-copies-one-by-one.md)
 - [Two nodes ran on one folder](two-nodes-share-one-folder.md)
 - [Swapped disks made nodes delete every copy](swapped-disks-delete-every-copy.md)
 - [A node that was refilled while it ran could not start again](node-refilled-while-running-cannot-restart.md)

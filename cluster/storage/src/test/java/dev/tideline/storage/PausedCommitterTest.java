@@ -89,6 +89,27 @@ class PausedCommitterTest {
     }
 
     @Test
+    void lostCopiesAreFetchedSideBySide() {
+        start(5, NO_BEATS);
+        try (WriteSet changes = staged()) {
+            for (int more = 0; more < 3; more++) {
+                changes.write(cluster.content("t")).add(rows(0, 100));
+                changes.stage(_ -> true);
+            }
+            var askedForSecondFile = new AtomicBoolean();
+            cluster.hearOnly(holders.get(0), gateway, number -> {
+                askedForSecondFile.set(number > 1);
+                return number == 0;
+            });
+            holders.subList(1, 3).forEach(node -> cluster.setDeaf(node, true));
+            // No file ever comes, so a commit that waited for the first would end as unreachable.
+            assertThatExceptionOfType(SqlException.class)
+                    .isThrownBy(() -> Cancellation.run(Cancellation.when(askedForSecondFile::get), changes::commit))
+                    .returns(SqlState.CANCELLED, SqlException::state);
+        }
+    }
+
+    @Test
     void restartsThatLoseNothingFailNoCommit() {
         start(5, NO_BEATS);
         pauseTheCommitWhile(() -> holders.forEach(node -> {

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
@@ -29,6 +30,21 @@ import java.util.stream.Stream;
 
 /** Gets segments onto three disks each, under one upload, ready to be committed. */
 public final class Staging implements AutoCloseable {
+    /** So much is fetched at once. Workers write thousands of small files, too many for a round trip each. */
+    private static final int FETCHED_FILES = 64;
+
+    private static final long FETCHED_BYTES = 1 << 20;
+
+    /** A segment with too few sound copies, and the nodes that it was first shipped to. */
+    private record Lacking(Table table, Segment vouched, List<Integer> holders) {
+        /** Those that vouched come first. They may have died since, and the others may only have been late. */
+        Segment withSources() {
+            return vouched.withReplicas(Stream.concat(vouched.replicas().stream(), holders.stream())
+                    .distinct()
+                    .toList());
+        }
+    }
+
     private final Catalog catalog;
     private final Uploads uploads;
     private final Replicator replicator;
@@ -106,27 +122,27 @@ public final class Staging implements AutoCloseable {
      * @return the latter by id, with their new replicas
      */
     public Map<Long, Segment> restore(List<Segment> segments, LongFunction<Table> tableOfSegment, IntPredicate counts) {
-        List<Long> lacking = new ArrayList<>();
+        List<Lacking> lacking = new ArrayList<>();
         List<Segment> confirmed = Confirmation.of(segments, replicas);
         for (int index = 0; index < segments.size(); index++) {
-            Segment segment = confirmed.get(index);
-            List<Integer> kept =
-                    segment.replicas().stream().filter(counts::test).toList();
-            if (kept.size() < COPIES) {
-                Table table = tableOfSegment.apply(segment.id());
-                Placement placement =
-                        Placement.of(table.partitions(), catalog.local().members());
-                // Maintenance moves it later, if the first shard is not its place.
-                ReplicationFile.Targets targets = (count, holders, usable) ->
-                        placement.choose(segment.partition(), 0, count, holders, usable.and(counts));
-                FileBytes bytes =
-                        FileBytes.of(fetch(table, segment, segments.get(index).replicas()));
-                enqueue(table, new ReplicationFile(segment.withReplicas(kept), bytes, COPIES, targets));
-                lacking.add(segment.id());
+            Segment vouched = confirmed.get(index);
+            if (vouched.replicas().stream().filter(counts::test).count() < COPIES) {
+                lacking.add(new Lacking(
+                        tableOfSegment.apply(vouched.id()),
+                        vouched,
+                        segments.get(index).replicas()));
             }
         }
+        for (int from = 0, to = 0; from < lacking.size(); from = to) {
+            for (long bytes = 0; to < lacking.size() && to - from < FETCHED_FILES && bytes < FETCHED_BYTES; to++) {
+                bytes += lacking.get(to).vouched().bytes();
+            }
+            copyAgain(lacking.subList(from, to), counts);
+        }
         ship();
-        return lacking.stream().map(this::take).collect(Collectors.toMap(Segment::id, segment -> segment));
+        return lacking.stream()
+                .map(each -> take(each.vouched().id()))
+                .collect(Collectors.toMap(Segment::id, segment -> segment));
     }
 
     /** Forgets the segments that have not been handed over. Their files go when the upload ends. */
@@ -173,12 +189,22 @@ public final class Staging implements AutoCloseable {
         waitingBytes = 0;
     }
 
-    /** Those that vouched are asked first. They may have died since, and the others may only have been late. */
-    private byte[] fetch(Table table, Segment segment, List<Integer> holders) {
-        List<Integer> nodes = Stream.concat(segment.replicas().stream(), holders.stream())
-                .distinct()
-                .toList();
-        return Confirmation.fetch(segment, nodes, replicas).orElseThrow(() -> tooFewReplicas(table, segment));
+    private void copyAgain(List<Lacking> lacking, IntPredicate counts) {
+        List<Optional<byte[]>> files =
+                Confirmation.fetch(lacking.stream().map(Lacking::withSources).toList(), replicas);
+        for (int index = 0; index < lacking.size(); index++) {
+            Table table = lacking.get(index).table();
+            Segment segment = lacking.get(index).vouched();
+            FileBytes bytes = FileBytes.of(files.get(index).orElseThrow(() -> tooFewReplicas(table, segment)));
+            List<Integer> kept =
+                    segment.replicas().stream().filter(counts::test).toList();
+            Placement placement =
+                    Placement.of(table.partitions(), catalog.local().members());
+            // Maintenance moves it later, if the first shard is not its place.
+            ReplicationFile.Targets targets = (count, holders, usable) ->
+                    placement.choose(segment.partition(), 0, count, holders, usable.and(counts));
+            enqueue(table, new ReplicationFile(segment.withReplicas(kept), bytes, COPIES, targets));
+        }
     }
 
     static SqlException tooFewReplicas(Table table, Segment segment) {

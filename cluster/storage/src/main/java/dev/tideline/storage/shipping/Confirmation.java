@@ -59,21 +59,22 @@ public final class Confirmation {
         }
     }
 
-    /** Asks these nodes in turn, and does not wait long for one before it asks the next. Empty if none has the file. */
-    public static Optional<byte[]> fetch(Segment segment, List<Integer> nodes, Replicas replicas) {
-        var file = new CompletableFuture<Optional<byte[]>>();
-        List<CompletableFuture<?>> requests = new ArrayList<>();
-        long patienceMillis = LEAST_PATIENCE_MILLIS + segment.bytes() / COPIED_BYTES_PER_MILLI;
-        for (int next = 0; next < nodes.size() && !file.isDone(); next++) {
-            requests.add(replicas.fetch(nodes.get(next), segment)
-                    .handle((bytes, _) -> bytes != null && file.complete(Optional.of(bytes))));
-            await(CompletableFuture.anyOf(file, requests.getLast())
+    /**
+     * Fetches the files side by side. For each it asks its replicas in turn, and does not wait long for one before it
+     * asks the next. A file that none has is empty.
+     */
+    public static List<Optional<byte[]>> fetch(List<Segment> segments, Replicas replicas) {
+        List<Download> downloads = segments.stream().map(Download::new).toList();
+        long patienceMillis = LEAST_PATIENCE_MILLIS
+                + segments.stream().mapToLong(Segment::bytes).sum() / COPIED_BYTES_PER_MILLI;
+        while (downloads.stream().anyMatch(Download::canAskAnother)) {
+            await(CompletableFuture.allOf(downloads.stream()
+                            .filter(Download::canAskAnother)
+                            .map(download -> download.askAnother(replicas))
+                            .toArray(CompletableFuture[]::new))
                     .completeOnTimeout(null, patienceMillis, TimeUnit.MILLISECONDS));
         }
-        CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new))
-                .thenRun(() -> file.complete(Optional.empty()));
-        await(file);
-        return file.join();
+        return downloads.stream().map(Download::awaitFile).toList();
     }
 
     private static List<Integer> vouchers(Segment segment, Map<Integer, Inquiry> inquiries) {
@@ -95,6 +96,35 @@ public final class Confirmation {
         } catch (InterruptedException interrupted) {
             Thread.currentThread().interrupt();
             throw new SqlException(SqlState.CANCELLED, "The write was cancelled. Nothing was saved.");
+        }
+    }
+
+    /** The requests for one file. */
+    private static final class Download {
+        private final Segment segment;
+        private final CompletableFuture<Optional<byte[]>> file = new CompletableFuture<>();
+        private final List<CompletableFuture<?>> requests = new ArrayList<>();
+
+        Download(Segment segment) {
+            this.segment = segment;
+        }
+
+        boolean canAskAnother() {
+            return !file.isDone() && requests.size() < segment.replicas().size();
+        }
+
+        /** Completes when that replica has answered, or any has given the file. */
+        CompletableFuture<?> askAnother(Replicas replicas) {
+            requests.add(replicas.fetch(segment.replicas().get(requests.size()), segment)
+                    .handle((bytes, _) -> bytes != null && file.complete(Optional.of(bytes))));
+            return CompletableFuture.anyOf(file, requests.getLast());
+        }
+
+        Optional<byte[]> awaitFile() {
+            CompletableFuture.allOf(requests.toArray(CompletableFuture[]::new))
+                    .thenRun(() -> file.complete(Optional.empty()));
+            await(file);
+            return file.join();
         }
     }
 
