@@ -314,12 +314,5 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 
 ### Admitted, and still open
 - [What we had admitted, and what became of it](what-was-admitted.md): every caveat in the documents, judged against the contract.
+- [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come. A fix was tried, and undone.
 - [Tables that earlier builds made from a query still round](what-earlier-builds-defined.md)
-- [A LIMIT over a recursion may take other rows than the first, or not end it](limit-over-a-recursion-takes-any-rows.md)
-- [A sorted subquery loses its order in UNION ALL](order-is-lost-in-union-all.md)
-- [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come.
-- [Tables and views that earlier builds defined keep their faults](what-earlier-builds-defined.md)
-- [Large queries through one gateway can still fail each other](queries-side-by-side-get-53200.md)
-- [A portal sees writes that were made after its Bind](portal-sees-writes-after-its-bind.md)
-- [Some valid SQL is refused as if it were wrong](valid-sql-is-called-wrong.md)
-- [Some invalid requests are accepted](invalid-requests-are-accepted.md)

@@ -11,3 +11,4 @@
 **Test.** `ValuesTest.aCastOfAConstantDeclaresAScaleToo`.
 
 **Cost.** None. A scale is still not followed through `VALUES` or a scalar subquery. Such a column refuses further digits, like any computed one.
+`ValuesTest.soDoesOneInValues` shows that, and is expected to fail.

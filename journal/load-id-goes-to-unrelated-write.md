@@ -36,3 +36,5 @@ The guess gets `55000`. The tests are `LoadIdScopeTest.aGuessThatCommitsFirstDoe
 - A guess that failed became the id's owner, with the same result. The real block is now served as well.
 
 The tests are `LoadIdScopeTest.theBlockThatFailedStillGetsItsIdAfterAGuessIsSaved` and the three after it. The cost is a warning on that connection's later writes, until the id is set or reset.
+
+**A guess that was tried again** was acknowledged and dropped if the real block had been saved meanwhile. It now gets `55000`, as it would have the first time (`LoadIdScopeTest.aGuessThatIsTriedAgainIsNotSwallowedEither`).

@@ -74,7 +74,10 @@ record LoadIdChain(List<String> ids, long user) {
     record Saved(String target, LoadScope guess) {
         /** Beginning alike is not enough, since a COPY's data or a later write may differ. */
         boolean isBy(LoadWording wording, CatalogState state) {
-            return guess == null || guess.hasNote(WAS + wording.all(), state);
+            // A guess that is tried again would have left a guess's notes.
+            return guess == null
+                    ? wording.claim() == LoadWording.Claim.SURE
+                    : guess.hasNote(WAS + wording.all(), state);
         }
     }
 

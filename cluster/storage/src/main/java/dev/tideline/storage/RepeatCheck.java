@@ -150,7 +150,7 @@ final class RepeatCheck {
         if (isRepeat() && isDoubtfulRepeat()) {
             throw new SqlException(
                     SqlState.WRONG_STATE,
-                    wording.claim() == LoadWording.Claim.GUESSED
+                    wording.claim() != LoadWording.Claim.SURE
                             ? "Nothing was saved: tideline.load_id is kept for a block that failed, and these tables were written under it before. SET it again if this is that block, and RESET it if not."
                             : "Nothing was saved: this load id went to a block that may not have been meant to have it, and that wrote other words or data to these tables. If these are new rows, send them under another id.");
         }

@@ -106,7 +106,7 @@ final class LoadId {
         if (!(awaitsBlock || awaitsUnknown) || awaitedWording != 0 || ranAwaitedQuery) {
             return Claim.SURE;
         }
-        return owner == null ? Claim.GUESSED : Claim.GUESSED_AGAIN;
+        return owner == null ? Claim.GUESSED : ownerGuessed ? Claim.GUESSED_AGAIN : Claim.SURE;
     }
 
     /**

@@ -3,6 +3,7 @@ package dev.tideline.acceptance.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.Loader;
 import dev.tideline.columns.Column;
@@ -225,6 +226,13 @@ class ValuesTest {
         assertThat(Stream.of("computed", "bare")
                         .map(column -> error("INSERT INTO blank (" + column + ") VALUES (1.005)")))
                 .containsOnly("22003");
+    }
+
+    @Test
+    @KnownIssue(name = "cast-of-a-constant-declared-no-scale", failsWith = "22003")
+    void soDoesOneInValues() throws SQLException {
+        cluster.execute(0, "CREATE TABLE listed AS SELECT x FROM (VALUES (0::numeric(9,2))) v (x)");
+        assertThat(error("INSERT INTO listed VALUES (1.005)")).isNull();
     }
 
     /** Earlier builds gave such columns to quotients, powers and ::numeric. */

@@ -194,6 +194,17 @@ class LoadIdScopeTest extends SharedCluster {
     }
 
     @Test
+    void aGuessThatIsTriedAgainIsNotSwallowedEither() throws IOException, SQLException {
+        failBeforeWriting(first);
+        first.query("BEGIN; INSERT INTO id_a VALUES (1); " + TIME_OUT + SLOW);
+        first.query("ROLLBACK");
+        beginTheBlockThatFailed(second);
+        second.query("COMMIT");
+        assertThat(first.query(block(1))).endsWith("error 55000, I");
+        assertThat(rows()).containsExactly("2");
+    }
+
+    @Test
     void aCorrectedBlockThatTookTheIdIsSavedOnce() throws IOException, SQLException {
         failBeforeWriting(first);
         first.query("BEGIN; SELECT 1");
