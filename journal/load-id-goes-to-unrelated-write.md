@@ -36,5 +36,14 @@ The guess gets `55000`. The tests are `LoadIdScopeTest.aGuessThatCommitsFirstDoe
 - A guess that failed became the id's owner, with the same result. The real block is now served as well.
 
 The tests are `LoadIdScopeTest.theBlockThatFailedStillGetsItsIdAfterAGuessIsSaved` and the three after it. The cost is a warning on that connection's later writes, until the id is set or reset.
+A write over 256 KB that is already saved, and whose repeat is stopped while it is parsed, gets `55000` at the next try until the id is set again.
 
 **A guess that was tried again** was acknowledged and dropped if the real block had been saved meanwhile. It now gets `55000`, as it would have the first time (`LoadIdScopeTest.aGuessThatIsTriedAgainIsNotSwallowedEither`).
+
+**An independent review found three faults in that fix.** Each test failed before its cure.
+- The session's id waited for an unrun write that had set an id of its own, so the write that it was meant for ran without it and could be saved twice. That write now takes it as a guess
+  (`LoadIdScopeTest.anUnrunWriteWithAnIdOfItsOwnLeavesTheSessionsIdToTheNext`).
+- After a guess, and the real block from another connection, a later block with the same query and new rows was acknowledged and dropped. It now gets `55000` (`anIdThatOutlivesAGuessSwallowsNoLaterBlock`).
+- The real block could take and clear the id while a guess was in doubt, whose repeat then had none. The guess now keeps it (`LoadIdDoubtTest`).
+
+`aWriteThatWasSentBehindAQueryThatFailedKeepsItsId` had passed without its fix, since a write without an id and a swallowed repeat leave the same row. It now repeats from the other connection first.

@@ -131,7 +131,7 @@ final class RepeatCheck {
 
     /** The catalog has taken the commit for a repeat of one that raced it. But it knows nothing of guesses. */
     void confirmRepeat(CatalogState committed) {
-        if (wording.claim() == LoadWording.Claim.SURE && !chain.endsInGuess(committed)) {
+        if (wording.claim() == LoadWording.Claim.SURE && !wording.mayBeNew() && !chain.endsInGuess(committed)) {
             return;
         }
         checked = 0;
@@ -150,7 +150,7 @@ final class RepeatCheck {
         if (isRepeat() && isDoubtfulRepeat()) {
             throw new SqlException(
                     SqlState.WRONG_STATE,
-                    wording.claim() != LoadWording.Claim.SURE
+                    wording.claim() != LoadWording.Claim.SURE || wording.mayBeNew()
                             ? "Nothing was saved: tideline.load_id is kept for a block that failed, and these tables were written under it before. SET it again if this is that block, and RESET it if not."
                             : "Nothing was saved: this load id went to a block that may not have been meant to have it, and that wrote other words or data to these tables. If these are new rows, send them under another id.");
         }
@@ -206,8 +206,7 @@ final class RepeatCheck {
 
     /** Whether it may be another transaction than the one that was saved, though its tables are the same. */
     private boolean isDoubtfulRepeat() {
-        return wording.claim() == LoadWording.Claim.GUESSED
-                || !saved.values().stream().allMatch(found -> found.isBy(wording, savedIn));
+        return wording.isUnproven() || !saved.values().stream().allMatch(found -> found.isBy(wording, savedIn));
     }
 
     /**

@@ -88,13 +88,19 @@ final class LoadId {
             return false;
         }
         if (owner != null) {
-            return owner.first() == writes.first() || ownerGuessed && ranAwaitedQuery;
+            // A guess that may be saved needs the id for its own repeat.
+            return owner.first() == writes.first() || ownerGuessed && ranAwaitedQuery && tablesInDoubt.isEmpty();
         }
         if (savedGuess != null) {
             // The client knows that the guess is saved, so the same words are a new write.
             return ranAwaitedQuery && savedGuess.first() != writes.first();
         }
         return awaitedWording != 0 ? awaitedWording == writes.firstWording() : inBlock || !awaitsBlock;
+    }
+
+    /** Whether writes that it serves come after a guess, and repeat nothing that has been tried under it. */
+    boolean isPastAGuess(WriteDigest writes) {
+        return owner == null ? savedGuess != null : owner.first() != writes.first();
     }
 
     long awaitedQuery() {

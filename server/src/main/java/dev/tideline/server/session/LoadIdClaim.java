@@ -144,8 +144,13 @@ final class LoadIdClaim {
         if (claimed != null) {
             Claim claim = claimed.claim(ranAwaitedQuery);
             long query = claim == Claim.SURE ? lastQuery : claimed.awaitedQuery();
-            transaction.setWording(
-                    new LoadWording(writes.first(), writes.all(), query, claim, settings.wasSavedByGuess(claimed)));
+            transaction.setWording(new LoadWording(
+                    writes.first(),
+                    writes.all(),
+                    query,
+                    claim,
+                    settings.wasSavedByGuess(claimed),
+                    claimed.isPastAGuess(writes)));
         }
     }
 }

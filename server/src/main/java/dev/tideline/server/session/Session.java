@@ -181,13 +181,14 @@ public final class Session implements AutoCloseable {
         if (failed == null) {
             return Optional.of(new UnrunWrites(settings().loadId(), why, 0));
         }
+        LoadId inForce = settings().loadId();
         failed.fail(why);
         closeCursors(cursor -> cursor.scope().hasEnded());
         if (failed.isExplicit()) {
             return Optional.empty();
         }
         end(TransactionBlock::rollBack);
-        return failed.unrunWrites(why);
+        return failed.unrunWrites(why).map(unrun -> inForce == settings().loadId() ? unrun : unrun.withOwnId());
     }
 
     /** Rolls back, and cancels the queries of all cursors. */

@@ -23,6 +23,7 @@ public final class UnrunWrites {
     private long firstWording;
 
     private boolean hasBegun;
+    private boolean mayHaveOwnId;
 
     UnrunWrites(LoadId id, SqlState why, long firstWording) {
         this.id = id;
@@ -55,16 +56,26 @@ public final class UnrunWrites {
         }
     }
 
+    /** The statements set an id themselves, so the session's may or may not be meant for them. */
+    UnrunWrites withOwnId() {
+        mayHaveOwnId = true;
+        return this;
+    }
+
     private void addStatement(String text) {
         List<Token> tokens = Lexer.tokens(text);
         Token verb = tokens.getFirst();
         hasBegun |= verb.is("begin") || verb.is("start");
+        mayHaveOwnId |= (verb.is("set") || verb.is("reset"))
+                && tokens.stream().anyMatch(token -> token.text().endsWith("load_id"));
         boolean addsRows = verb.is("insert")
                 || verb.is("copy") && has(tokens, "stdin")
                 || verb.is("create") && has(tokens, "table") && has(tokens, "as");
         if (addsRows || DEFINITIONS.stream().anyMatch(verb::is)) {
             firstWording = firstWording == 0 ? WriteDigest.wording(text) : firstWording;
-            if (addsRows || hasBegun) {
+            if ((addsRows || hasBegun) && mayHaveOwnId) {
+                addUnread();
+            } else if (addsRows || hasBegun) {
                 id.failedEarly(firstWording, 0, false, why);
             }
         }

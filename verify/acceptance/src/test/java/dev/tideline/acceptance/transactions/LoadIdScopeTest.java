@@ -275,9 +275,37 @@ class LoadIdScopeTest extends SharedCluster {
         assertThat(extended ? first.batch(statements) : first.query(String.join(";", statements)))
                 .endsWith("error 57014, I");
         first.query("INSERT INTO id_a VALUES (1)");
-        assertThat(first.query(statements[2])).isEqualTo("INSERT 0 1, I");
-        assertThat(second.query(set + statements[2])).contains("INSERT 0 0");
+        // This is dropped if the other write took the id, and the next is saved again if the session has lost it.
+        assertThat(second.query(set + statements[2])).contains("INSERT 0 1");
+        assertThat(first.query(statements[2])).isEqualTo("INSERT 0 0, I");
         assertThat(rows()).containsExactly("1", "2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUnrunWriteWithAnIdOfItsOwnLeavesTheSessionsIdToTheNext(boolean setFirst) throws IOException, SQLException {
+        String own = "SET LOCAL tideline.load_id = 'own'; ";
+        String failing = TIME_OUT + SLOW + "; ";
+        first.query(set);
+        assertThat(first.query((setFirst ? own + failing : failing + own) + "INSERT INTO id_a VALUES (1)"))
+                .endsWith("error 57014, I");
+        first.query("INSERT INTO id_a VALUES (2)");
+        assertThat(second.query(set + "INSERT INTO id_a VALUES (2)")).contains("INSERT 0 0");
+        assertThat(rows()).containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"COMMIT", TIME_OUT + SLOW})
+    void anIdThatOutlivesAGuessSwallowsNoLaterBlock(String endOfGuess) throws IOException, SQLException {
+        failBeforeWriting(first);
+        first.query("BEGIN; INSERT INTO id_b VALUES (1); " + endOfGuess);
+        first.query("ROLLBACK");
+        second.query(set);
+        assertThat(afterTheQueryThatFailed(second, 2)).endsWith("COMMIT, I");
+        assertThat(afterTheQueryThatFailed(first, 3)).contains("error 55000");
+        first.query("ROLLBACK; RESET tideline.load_id");
+        assertThat(afterTheQueryThatFailed(first, 3)).endsWith("COMMIT, I");
+        assertThat(rows()).contains("2", "3");
     }
 
     @Test
@@ -324,11 +352,15 @@ class LoadIdScopeTest extends SharedCluster {
     private void repeatTheBlockThatFailedInBothSessions() throws IOException {
         second.query(set);
         for (WireSession session : List.of(first, second)) {
-            session.query("BEGIN");
-            session.bind("", SLOW);
-            session.batch();
-            assertThat(session.query("INSERT INTO id_a VALUES (2); COMMIT")).endsWith("COMMIT, I");
+            assertThat(afterTheQueryThatFailed(session, 2)).endsWith("COMMIT, I");
         }
+    }
+
+    private static String afterTheQueryThatFailed(WireSession session, int value) throws IOException {
+        session.query("BEGIN");
+        session.bind("", SLOW);
+        session.batch();
+        return session.query("INSERT INTO id_a VALUES (" + value + "); COMMIT");
     }
 
     private static String block(int value) {
