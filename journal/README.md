@@ -302,7 +302,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A wide wave failed its recursion](wide-wave-fails-recursion.md): only the gateway's memory could make it move to rounds.
 - [Large queries through one gateway failed each other](queries-side-by-side-get-53200.md): abandoned downloads kept their pages, and a full heap was blamed on whoever was spilling.
 - [A cursor that paused over a large join got 53200](paused-cursor-gets-53200.md): the engine ran it ahead, and then blamed the client.
-- [CREATE TABLE AS of long texts got 53200](storing-long-texts-gets-53200.md): sorting and encoding took more than they were charged.
+- [CREATE TABLE AS of long texts got 53200](storing-long-texts-gets-53200.md): sorting, encoding and the shuffle's runs took more than they were charged.
 - [Groupings and sorts of long texts got 53200](long-texts-get-53200.md): batches were cut by rows and not by bytes.
 - [Long series and chains got 53200](long-series-gets-53200.md): the rows that the gateway found by running ahead could not spill.
 - [A query failed if its gateway's own disk did](gateway-needs-its-own-disk.md): nodes now lend each other their disks, which also serves a hot join key.

@@ -16,4 +16,15 @@ rows a slice at a time, and counts those of over a kilobyte four times.
 
 **Cost.** Sorts of much text spill sooner. Tables of long rows begin with smaller segments.
 
-**What remains.** The worker's heap still peaks at about 1,500 MB of 1,719. On a very busy machine the same statement got 53200 in one run of five. The cause was not traced, and no test shows it at will.
+## A fourth cause
+**How it showed.** On a very busy machine the same statement still got 53200 in one run of five. On a quiet one, the worker's heap held up to 1,490 MB of 1,719 after a full collection.
+
+**Cause.** A heap dump showed 1,000 MB of texts in the shuffle's runs, which may keep 532 MB in memory. A run was charged for the bytes of its texts, and kept the whole array that held them. An array that grew by doubling can be half empty.
+
+**Fix.** A `Run` is charged for the whole array. The runs now hold 531 MB, and the heap at most about 1,050.
+
+**Test.** `LargeRunsTest.longTextsAreChargedForTheWholeArrayThatHoldsThem`. By hand, texts of 1.6 to 64 KB were stored in 1 to 16 partitions, by `CREATE TABLE AS` and `INSERT`, on nodes of 512 MB, 1 GB and 2 GB. None failed, and no heap held more than about three quarters after a full collection.
+
+**Cost.** A shuffle of long texts goes to disk sooner, at worst at half the size.
+
+**What remains.** Other holders of batches are still charged for the bytes of their texts, and not for the arrays. No statement is known to fail for that.

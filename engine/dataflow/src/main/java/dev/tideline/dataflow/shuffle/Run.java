@@ -31,6 +31,9 @@ public final class Run {
     /** Every page has its own copy of each string that it uses. Strings that could make the rows this many times larger stay shared. */
     private static final int MOST_TEXT_GROWTH = 2;
 
+    /** Less unused room in an array than this is not worth counting. */
+    private static final int LEAST_SPARE_BYTES = 64 << 10;
+
     private sealed interface Place {}
 
     private record InMemory(Batch rows) implements Place {}
@@ -93,7 +96,8 @@ public final class Run {
         } else {
             Batch all = trimmed(indexed.inOrder());
             this.bytes = Batches.bytes(all);
-            this.retainedBytes = bytes;
+            this.retainedBytes =
+                    bytes + all.columns().stream().mapToLong(Run::spareBytes).sum();
             this.place = new InMemory(all);
         }
         this.mostPageRows = pageRows(mostPageBytes, bytes);
@@ -128,6 +132,12 @@ public final class Run {
         return column instanceof TextVector text
                 && text.dictionary().size() > 2L * text.size()
                 && textBytes(text) < text.dictionary().usedBytes();
+    }
+
+    /** The run keeps a whole array of texts alive, though it may have grown by doubling, or half its rows were filtered out. */
+    private static long spareBytes(Vector column) {
+        long spare = column instanceof TextVector text ? text.dictionary().bytes().length - Batches.bytes(text) : 0;
+        return spare < LEAST_SPARE_BYTES ? 0 : spare;
     }
 
     private static long textBytes(Vector column) {

@@ -69,6 +69,29 @@ class LargeRunsTest {
                         .toList());
     }
 
+    /** An array that grew by doubling is half empty just after it last did. */
+    @Test
+    void longTextsAreChargedForTheWholeArrayThatHoldsThem() throws IOException {
+        Batch texts = Batch.ofRows(
+                List.of(Type.TEXT),
+                IntStream.range(0, 257)
+                        .mapToObj(row -> List.of("%16000d".formatted(row)))
+                        .toList());
+        for (RowIndex.Indexed indexed : List.of(
+                RowIndex.InOrder.of(List.of(texts)),
+                RowIndex.InOrder.of(List.of(Batches.slice(texts, 0, 130))),
+                HashIndex.of(List.of(texts), KEY, Buckets.COUNT, 64))) {
+            Run run = new Run(indexed, 1 << 20);
+
+            List<Page> pages = new ArrayList<>();
+            run.read(new Selection.Hashes(0, POSITIONS), 0, 1 << 20, pages::add);
+
+            TextVector kept = (TextVector) pages.getFirst().rows().column(0);
+            assertThat(run.retainedBytes())
+                    .isGreaterThanOrEqualTo(kept.dictionary().bytes().length);
+        }
+    }
+
     /** The rows take under 1 MB together, but each of their pages has a copy of the text. */
     @Test
     void pagesThatShareALongTextAreWrittenAndReadAFewAtATime() throws IOException {
