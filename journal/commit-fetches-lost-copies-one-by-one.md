@@ -11,4 +11,4 @@ That is inferred from one thread dump: the wait was not reproduced.
 
 **Test.** `PausedCommitterTest.lostCopiesAreFetchedSideBySide`.
 
-**Cost.** Up to a megabyte more of a gateway's heap for each such commit.
+**Cost.** A gateway holds up to a megabyte of files beside the one that it held before, and thrice that if holders are slow. They are not charged until they are sent on.

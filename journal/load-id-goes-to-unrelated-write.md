@@ -47,3 +47,5 @@ A write over 256 KB that is already saved, and whose repeat is stopped while it 
 - The real block could take and clear the id while a guess was in doubt, whose repeat then had none. The guess now keeps it (`LoadIdDoubtTest`).
 
 `aWriteThatWasSentBehindAQueryThatFailedKeepsItsId` had passed without its fix, since a write without an id and a swallowed repeat leave the same row. It now repeats from the other connection first.
+
+**Still open, from reading.** A new block that runs the failed query counts as the real one. If that was saved from another connection, with no guess between, the new one is acknowledged and adds nothing. No fix was tried, and it has no test.

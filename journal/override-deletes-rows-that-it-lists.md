@@ -47,3 +47,5 @@ no copy, and a tiled one is read at least once for each of its parts. The number
 
 **The search can be long,** since it tries each start position, and reads a tiled file again for each. The loss of any node used to start it, for every segment that was short of a copy. It now leaves to
 repair whatever two nodes that are up still list (`LastCopiesTest.filesThatWereSetAsideAreNotSearchedForWhatRepairCanCopy`). It has a thread of its own, and holds up no query or repair.
+
+**Also open, from reading.** A node that is left running across an override that lost commits is of the same catalog, so its files in flight may push live copies into `set-aside/`. The documented steps stop every node first. It has no test.

@@ -3,7 +3,6 @@
 2027-01-05
 
 Each bug's entry has its own cost. This is their sum, at 6c6e3d5a against 82c65289. The two ran alternately, three times each, on an idle machine of 32 cores, with five one-core nodes.
-The fixes that came after 6c6e3d5a were not measured.
 
 | | 82c65289 | 6c6e3d5a |
 |---|---|---|
@@ -13,7 +12,7 @@ The fixes that came after 6c6e3d5a were not measured.
 | its tail, ms | 42.2, 44.1, 39.4 | 44.1, 44.7, 43.4 |
 | an `INSERT` of one row, ms | 13.5, 12.7, 13.9 | 13.9, 13.0, 14.0 |
 
-By the medians, queries are 5 to 10% slower, and small commits 3%. We did not look for which fixes are the cause. No answer was wrong.
+By the medians, queries were then 5 to 10% slower, and small commits 3%. We did not look for which fixes are the cause. No answer was wrong.
 
 ```sh
 ./tideline bench --conditions healthy,slow+failing --rows 10000000 --per-kind 100 --query-seed 1 --pin 0
@@ -21,15 +20,36 @@ By the medians, queries are 5 to 10% slower, and small commits 3%. We did not lo
 
 The commits were the second of two runs of `seq 2000 | sed 's/.*/INSERT INTO t VALUES (&);/' | psql`, into a table of eight partitions on a fresh cluster.
 
+## With the later fixes
+The same again, at c605f48f. The machine was busier during the first pair. Where the ranges overlap, the ratio is rough.
+
+| ms | 82c65289 | c605f48f | medians |
+|---|---|---|--:|
+| freight mix, healthy: typical query | 20.9, 20.4, 21.7 | 25.0, 20.6, 22.8 | 1.09 |
+| its tail | 57.9, 44.6, 47.8 | 55.1, 47.4, 54.8 | 1.15 |
+| with a slow node and failing tasks: typical query | 20.4, 20.1, 18.5 | 23.3, 21.3, 19.7 | 1.06 |
+| its tail | 43.2, 42.6, 42.2 | 49.9, 46.7, 43.5 | 1.10 |
+| an `INSERT` of one row | 11.4, 12.6, 10.6 | 11.4, 13.8, 13.5 | 1.19 |
+| making `n`, below | 1233, 1297, 1411 | 1923, 2380, 2096 | 1.62 |
+| `SELECT sum(d / 7) FROM n`, second run | 168, 242, 264 | 866, 1011, 1076 | 4.17 |
+| `SELECT k, avg(d) FROM n GROUP BY k ORDER BY 2 DESC LIMIT 3`, second run | 225, 252, 288 | 276, 405, 308 | 1.22 |
+
+```sql
+CREATE TABLE n AS SELECT i % 300000 AS k, (i / 100.0)::numeric(12,2) AS d FROM generate_series(1, 3000000) g (i)
+```
+
+The last three divide decimals, which is now done row by row, [so that no digits are lost](tiny-and-huge-decimals.md).
+A sort of 300 MB on a gateway took about 10 s against 7, on a busy machine, since what it spills [has a second copy](gateway-needs-its-own-disk.md).
+
 ## Upgrading
-- It takes one full stop, since `WIRE` is 5. Folders of 43ed0e0 and 82c65289 open in place (`OldFolderTest`), and [there is no way back](last-release-opens-upgraded-folders.md) but a copy of them.
+- It takes one full stop, since `WIRE` is 6. Folders of 43ed0e0 and 82c65289 open in place (`OldFolderTest`), and [there is no way back](last-release-opens-upgraded-folders.md) but a copy of them.
 - `load` must be of the nodes' build.
 - Until every member has started once with this build, or been drained, only the gateway checks a write's rights and the catalog's budget.
 - A file that is tiled from now on takes [two or three more bytes for each row](override-deletes-rows-that-it-lists.md).
 
 ## Availability
 - A starting node [logs that it has started](paused-commit-is-saved-with-no-copy.md), and so waits while the catalog takes no writes.
-- After a `40003`, other writes of that connection to the same tables [get 55000](repeat-in-another-form.md), until the write is repeated or the load id is set or reset.
+- After a `40003`, other writes of that connection to the same tables [get 55000](repeat-in-another-form.md) if it was saved, until the write is repeated or the load id is set or reset.
 - A folder [belongs to one address](swapped-disks-delete-every-copy.md).
 - For 30 s after overload, [a dead leader is replaced more slowly](busy-machine-leaves-no-leader.md).
 - A node whose network thread [stands still for two minutes](leader-freezes-as-it-steps-down.md) stops.
