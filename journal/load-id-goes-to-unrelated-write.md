@@ -49,3 +49,4 @@ A write over 256 KB that is already saved, and whose repeat is stopped while it 
 `aWriteThatWasSentBehindAQueryThatFailedKeepsItsId` had passed without its fix, since a write without an id and a swallowed repeat leave the same row. It now repeats from the other connection first.
 
 **Still open, from reading.** A new block that runs the failed query counts as the real one. If that was saved from another connection, with no guess between, the new one is acknowledged and adds nothing. No fix was tried, and it has no test.
+If the real block begins with the same write as a guess that was saved, it runs without the id, and its repeat from another connection gets `55000`. Nothing is lost or doubled by that.
