@@ -1,6 +1,7 @@
 package dev.tideline.storage.upkeep;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.segment.BehindNulls;
 import dev.tideline.columns.segment.SegmentReader;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Makes one tiled segment of several, on the local disk, in an amount of memory that does not depend on their size. It
@@ -68,9 +70,9 @@ final class LargeMerge implements AutoCloseable {
     /** Empty if a stripe would not fit in memory, as when one key has all the long texts and tiling brings them together. */
     private Optional<SegmentWriter.Head> writeTiles() throws IOException, InterruptedException {
         // Dealing a load copies it.
-        try (TileSorter sorter = new TileSorter(table.partitionKey(), tiles, memory.segmentBytes() / 2, scratch)) {
+        try (TileSorter sorter = TileSorter.byKey(table.partitionKey(), tiles, memory.segmentBytes() / 2, scratch)) {
             readParts(sorter::add);
-            SegmentWriter writer = newWriter(sorter.finish());
+            SegmentWriter writer = newWriter(new TileIndex(sorter.finish()));
             for (Batch run : sorter.sorted()) {
                 pause.take();
                 writer.add(run);
@@ -82,23 +84,31 @@ final class LargeMerge implements AutoCloseable {
         }
     }
 
+    /** The parts' tiles are undone. Once this file had been tiled in its turn, nothing could tell that it had kept their order. */
     private SegmentWriter.Head writeInArrivalOrder() throws IOException, InterruptedException {
         SegmentWriter writer = newWriter(new TileIndex(rows));
-        readParts(writer::add);
+        if (parts.stream().noneMatch(part -> part.isNumbered() && part.tiles().tiles() > 1)) {
+            readParts(writer::add);
+            return writer.finish();
+        }
+        try (TileSorter sorter = TileSorter.byArrival(rows, memory.segmentBytes() / 2, scratch)) {
+            readParts(sorter::add);
+            int stretches = sorter.finish().length;
+            for (int stretch = 0; stretch < stretches; stretch++) {
+                pause.take();
+                writer.add(Arrivals.sorted(Batches.concatenateWithoutRepeats(sorter.rowsOf(stretch))));
+            }
+        }
         return writer.finish();
     }
 
-    private interface RowTaker {
-        void take(Batch rows) throws IOException;
-    }
-
-    private void readParts(RowTaker out) throws IOException, InterruptedException {
+    private void readParts(Consumer<Batch> out) throws InterruptedException {
         long rowsBefore = 0;
         for (SegmentReader part : parts) {
             for (int stripe = 0; stripe < part.stripes(); stripe++) {
                 pause.take();
                 for (Batch batch : keyed ? part.readNumbered(stripe) : part.readStripe(stripe)) {
-                    out.take(keyed ? Arrivals.shifted(batch, rowsBefore) : batch);
+                    out.accept(keyed ? Arrivals.shifted(batch, rowsBefore) : batch);
                 }
             }
             rowsBefore += part.rows();

@@ -12,6 +12,7 @@ import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.upkeep.Remake.Guess;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -37,10 +38,12 @@ final class MergedRows {
 
     private final SegmentReader reader;
     private final long memoryBytes;
+    private final Path scratch;
     private int lastStripe = -1;
     private List<Batch> lastBatches;
 
-    MergedRows(SegmentReader reader, long memoryBytes) {
+    MergedRows(SegmentReader reader, long memoryBytes, Path scratch) {
+        this.scratch = scratch;
         this.memoryBytes = memoryBytes;
         this.reader = reader;
     }
@@ -76,13 +79,13 @@ final class MergedRows {
             Consumer<Consumer<Batch>> rows = out -> read(rowsBefore, rowsBefore + part.rows(), out);
             TileIndex whole = new TileIndex(part.rows());
             if (part.rows() > Segment.MOST_UNTILED_ROWS && !table.partitionKey().isEmpty()) {
-                for (TileIndex tiles : List.of(tilesOf(rows, table, part), whole)) {
-                    guesses.add(numbered(tiles, rows, rowsBefore));
-                    guesses.add(unnumbered(tiles, rows));
-                }
-            } else {
-                guesses.add(unnumbered(whole, rows));
+                TileIndex tiles = tilesOf(rows, table, part);
+                Consumer<Consumer<Batch>> tiled = out -> readTiled(rows, table, tiles.tiles(), out);
+                guesses.add(numbered(tiles, tiled, rowsBefore));
+                guesses.add(unnumbered(tiles, tiled));
+                guesses.add(numbered(whole, rows, rowsBefore));
             }
+            guesses.add(unnumbered(whole, rows));
         }
         if (reader.isNumbered()) {
             guesses.addAll(sortedBy(new Bounds(reader.columns(), rowsBefore, rowsBefore + part.rows() - 1), part));
@@ -137,6 +140,14 @@ final class MergedRows {
             }
         });
         return new TileIndex(counts);
+    }
+
+    private void readTiled(Consumer<Consumer<Batch>> rows, Table table, int tiles, Consumer<Batch> out) {
+        try (TileSorter sorter = TileSorter.byKey(table.partitionKey(), tiles, memoryBytes / 2, scratch)) {
+            rows.accept(sorter::add);
+            sorter.finish();
+            sorter.sorted().forEach(out);
+        }
     }
 
     private static Guess numbered(TileIndex tiles, Consumer<Consumer<Batch>> rows, long first) {

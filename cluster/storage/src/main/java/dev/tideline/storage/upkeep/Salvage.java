@@ -100,7 +100,7 @@ public final class Salvage {
     }
 
     private void search(ReplicaFile file, Iterable<TableSnapshot> tables) throws IOException, InterruptedException {
-        MergedRows rows = new MergedRows(store.openSetAside(file), memory.segmentBytes());
+        MergedRows rows = new MergedRows(store.openSetAside(file), memory.segmentBytes(), scratch);
         for (TableSnapshot table : tables) {
             for (int partition : rows.possiblePartitions(table.table())) {
                 search(table.table(), table.segments(partition), rows);

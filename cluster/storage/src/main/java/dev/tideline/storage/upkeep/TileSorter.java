@@ -4,23 +4,29 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.RadixPartitioner;
+import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.segment.TileIndex;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.storage.ingest.RunFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * Puts more rows than fit in memory in the order of their tiles, keeping their order within each. Every load of rows is
- * dealt into one run for each tile, and the runs wait on the local disk.
+ * dealt into one run for each tile, and the runs wait on the local disk. A tile is a range of keys or, to undo that, of arrivals.
  */
 final class TileSorter implements AutoCloseable {
     private static final Codec<Batch> ROWS = Codec.of(Batch.class);
+    private static final int ARRIVALS_PER_TILE = Chunk.MAX_ROWS / 8;
 
-    private final List<Integer> key;
+    private final Function<Batch, IntStream> tilesOfRows;
     private final long loadBytes;
     private final RunFile file;
     private final List<List<RunFile.Run>> runsOfTile;
@@ -28,8 +34,21 @@ final class TileSorter implements AutoCloseable {
     private final List<Batch> load = new ArrayList<>();
     private long loadedBytes;
 
-    TileSorter(List<Integer> key, int tiles, long loadBytes, Path scratch) {
-        this.key = key;
+    static TileSorter byKey(List<Integer> key, int tiles, long loadBytes, Path scratch) {
+        Function<Batch, IntStream> tilesOfRows = rows -> LongStream.of(KeyRange.positions(rows.columns(key), rows.size()))
+                .mapToInt(position -> TileIndex.tileOf(position, tiles));
+        return new TileSorter(tilesOfRows, tiles, loadBytes, scratch);
+    }
+
+    /** For rows that are numbered from 0. Each tile has consecutive numbers, and few enough to be sorted in memory. */
+    static TileSorter byArrival(int rows, long loadBytes, Path scratch) {
+        Function<Batch, IntStream> tilesOfRows =
+                batch -> Arrivals.numbers(batch).mapToInt(number -> (int) (number / ARRIVALS_PER_TILE));
+        return new TileSorter(tilesOfRows, Math.ceilDiv(rows, ARRIVALS_PER_TILE), loadBytes, scratch);
+    }
+
+    private TileSorter(Function<Batch, IntStream> tilesOfRows, int tiles, long loadBytes, Path scratch) {
+        this.tilesOfRows = tilesOfRows;
         this.loadBytes = loadBytes;
         this.file = new RunFile(scratch);
         this.runsOfTile =
@@ -37,7 +56,7 @@ final class TileSorter implements AutoCloseable {
         this.rowsOfTile = new int[tiles];
     }
 
-    void add(Batch rows) throws IOException {
+    void add(Batch rows) {
         load.add(rows);
         loadedBytes += Batches.bytes(rows);
         if (loadedBytes >= loadBytes) {
@@ -45,11 +64,12 @@ final class TileSorter implements AutoCloseable {
         }
     }
 
-    TileIndex finish() throws IOException {
+    /** Gives the number of rows in each tile. */
+    int[] finish() {
         if (!load.isEmpty()) {
             spillLoad();
         }
-        return new TileIndex(rowsOfTile);
+        return rowsOfTile;
     }
 
     /** Once it is finished. Each batch is read from the disk when its turn comes. */
@@ -58,19 +78,24 @@ final class TileSorter implements AutoCloseable {
         return () -> runs.stream().map(run -> ROWS.decode(file.read(run))).iterator();
     }
 
+    /** As {@link #sorted}, for one tile. */
+    List<Batch> rowsOf(int tile) {
+        return runsOfTile.get(tile).stream().map(run -> ROWS.decode(file.read(run))).toList();
+    }
+
     @Override
     public void close() {
         file.close();
     }
 
-    private void spillLoad() throws IOException {
+    private void spillLoad() {
         int tiles = rowsOfTile.length;
         char[] tileOfRow = new char[load.stream().mapToInt(Batch::size).sum()];
         int[] starts = new int[tiles + 1];
         int row = 0;
         for (Batch batch : load) {
-            for (long position : KeyRange.positions(batch.columns(key), batch.size())) {
-                tileOfRow[row] = (char) TileIndex.tileOf(position, tiles);
+            for (int tile : tilesOfRows.apply(batch).toArray()) {
+                tileOfRow[row] = (char) tile;
                 starts[tileOfRow[row++] + 1]++;
             }
         }
@@ -83,9 +108,17 @@ final class TileSorter implements AutoCloseable {
         for (int tile = 0; tile < tiles; tile++) {
             int count = starts[tile + 1] - starts[tile];
             if (count > 0) {
-                runsOfTile.get(tile).add(file.append(ROWS.encode(Batches.slice(dealt, starts[tile], count))));
+                runsOfTile.get(tile).add(spill(Batches.slice(dealt, starts[tile], count)));
                 rowsOfTile[tile] += count;
             }
+        }
+    }
+
+    private RunFile.Run spill(Batch rows) {
+        try {
+            return file.append(ROWS.encode(rows));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
         }
     }
 }

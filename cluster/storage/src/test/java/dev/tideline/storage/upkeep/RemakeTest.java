@@ -51,18 +51,20 @@ class RemakeTest {
     private static final LongUnaryOperator RISING = row -> 3 * row;
     private static final LongUnaryOperator DAYS = row -> row / 100;
 
+    private static final int LESS_THAN_A_STRIPE = 2 << 20;
+
     private record File(Segment listed, byte[] bytes) {
         SegmentReader open() {
             return SegmentReader.of(bytes, listed.checksum());
         }
 
         MergedRows rows() {
-            return new MergedRows(open(), 32 << 20);
+            return new MergedRows(open(), 32 << 20, scratch);
         }
     }
 
     @TempDir
-    Path scratch;
+    static Path scratch;
 
     @Test
     void whateverStoodBehindItsNullsAPartOfACompactedFileComesBack() throws Exception {
@@ -94,7 +96,7 @@ class RemakeTest {
         File once = tile(4, compact(parts[0], parts[1]), parts[2]);
         SegmentReader twice =
                 tile(16, first, once, write(rows(70_001, 71_000, DAYS))).open();
-        MergedRows merged = new MergedRows(twice, 200_000);
+        MergedRows merged = new MergedRows(twice, 200_000, scratch);
 
         int rowsBefore = 50;
         for (File part : parts) {
@@ -117,6 +119,34 @@ class RemakeTest {
             MergedRows untiled = tile(1, write(rows(0, 70, DAYS)), part).rows();
             assertThat(comesBack(part, untiled.after(TABLE, 70, part.listed()))).isTrue();
         }
+    }
+
+    @Test
+    void aMergeOfTiledPartsThatHadNoRoomForTilesComesBackAndSoDoThey() throws Exception {
+        int rows = Segment.MOST_UNTILED_ROWS + 1;
+        int tiles = TilingPolicy.tiles(rows);
+        File small = write(rows(0, 70, DAYS));
+        File tiled = tile(tiles, write(rows(70, 70 + rows, DAYS)));
+        File untiled = merge(tiles, LESS_THAN_A_STRIPE, small, tiled);
+        assertThat(untiled.rows().isTiled()).isFalse();
+        File tiledLater = tile(2 * tiles, small, untiled);
+
+        assertThat(comesBack(untiled, tiledLater.rows().after(TABLE, 70, untiled.listed())))
+                .isTrue();
+        assertThat(comesBack(tiled, untiled.rows().after(TABLE, 70, tiled.listed())))
+                .isTrue();
+    }
+
+    @Test
+    void aTiledPartComesBackThoughItWasTiledAgainAndThenMergedWithoutTiles() throws Exception {
+        int rows = Segment.MOST_UNTILED_ROWS + 1;
+        int tiles = TilingPolicy.tiles(rows);
+        File part = tile(tiles, write(rows(0, rows, DAYS)));
+        File untiled = merge(2 * tiles, LESS_THAN_A_STRIPE, tile(2 * tiles, write(rows(0, 70, DAYS)), part));
+        assertThat(untiled.rows().isTiled()).isFalse();
+
+        assertThat(comesBack(part, untiled.rows().after(TABLE, 70, part.listed())))
+                .isTrue();
     }
 
     @Test
@@ -225,8 +255,9 @@ class RemakeTest {
         knownIssue(comesBack(part, compact(part).rows().after(TABLE, 0, part.listed())));
     }
 
+    /** Such a build left the rows in the order of its parts' tiles, as sorting them into one tile does. */
     @Test
-    void aPartThatWasTiledLaterComesBackThoughItWasMergedFromTilesWithoutAny() throws Exception {
+    void aPartThatAnEarlierBuildMergedFromTilesWithoutAnyComesBackThoughItWasTiledLater() throws Exception {
         int rows = Segment.MOST_UNTILED_ROWS + 1;
         File part = tile(1, tile(8, write(rows(0, rows, DAYS))));
 
@@ -306,8 +337,12 @@ class RemakeTest {
     }
 
     private File tile(int tiles, File... parts) throws IOException, InterruptedException {
+        return merge(tiles, 32 << 20, parts);
+    }
+
+    private File merge(int tiles, int memoryBytes, File... parts) throws IOException, InterruptedException {
         List<SegmentReader> readers = Stream.of(parts).map(File::open).toList();
-        LoadMemory memory = new LoadMemory(32 << 20, 32 << 20);
+        LoadMemory memory = new LoadMemory(memoryBytes, memoryBytes);
         try (LargeMerge merge = new LargeMerge(TABLE, readers, tiles, memory, scratch, () -> {})) {
             LargeMerge.Merged merged = merge.run();
             return file(merged.head(), merged.bytes().read(0, (int) merged.length()));
