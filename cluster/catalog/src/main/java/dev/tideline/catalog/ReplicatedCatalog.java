@@ -17,6 +17,7 @@ import dev.tideline.catalog.raft.VoterSettings;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
+import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Lineage;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Outcome;
@@ -94,7 +95,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         }
         bookmarkFile = new BookmarkFile(settings.directory());
         copy = new LocalCatalog(bookmarkFile.load());
-        transport.belongTo(() -> copy.state().identity());
+        transport.belongTo(() -> identityInEra(copy.history()));
         copy.bookmark().voters().forEach(transport::addPeer);
         copy.forked()
                 .thenRun(() -> LOG.error(
@@ -122,6 +123,11 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         succession = new Succession(voter, copy, liveness, settings.replaceVoterAfter(), this::submit);
         transport.onStranger(question -> Joining.admit(this, voter.knownVoters(), question));
         upkeep.start();
+    }
+
+    /** After an override, as in another catalog, the same ids stand for other things. */
+    private static long identityInEra(History history) {
+        return history.state().identity() + history.era();
     }
 
     public Transport transport() {

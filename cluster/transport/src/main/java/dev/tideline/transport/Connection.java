@@ -21,6 +21,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Closeable
     private ChannelHandlerContext context;
     private Link link;
     private Hello peer;
+    private long namedCatalog;
     private long greetedNanos;
     private final byte[] prefix = new byte[FrameHeader.BYTES];
     private int prefixBytes;
@@ -64,7 +65,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Closeable
     @Override
     public void channelActive(ChannelHandlerContext context) {
         if (link != null) {
-            write(link.hello().frame());
+            sayHello();
             link.dialled(this);
         }
     }
@@ -137,6 +138,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Closeable
             transport
                     .answerStranger(whole)
                     .whenCompleteAsync((answer, _) -> answerAndClose(answer), context.executor());
+        } else if (header.channel() == FrameHeader.GREETING) {
+            peer = peer.naming(Hello.decode(whole).catalog());
         } else if (Channel.isOfTheCatalog(header.channel()) || !transport.isOfAnotherCatalog(peer)) {
             transport.deliver(peer.from(), header.channel(), whole);
         }
@@ -149,8 +152,24 @@ final class Connection extends ChannelInboundHandlerAdapter implements Closeable
         if (link == null && hello.from() != Hello.STRANGER) {
             transport.anonymous.remove(this);
             link = transport.link(hello.from(), hello.bulk());
-            write(link.hello().frame());
+            sayHello();
             link.accepted(this, hello);
+        }
+    }
+
+    private void sayHello() {
+        Hello hello = link.hello();
+        namedCatalog = hello.catalog();
+        write(hello.frame());
+    }
+
+    /** Call before each message, so that the peer judges it by the catalog that this node has by then. */
+    void keepHelloTrue() {
+        if (namedCatalog != transport.catalog()) {
+            Hello hello = link.hello();
+            namedCatalog = hello.catalog();
+            byte[] frame = FrameHeader.frame(FrameHeader.GREETING, hello.encode());
+            context.write(context.alloc().ioBuffer(frame.length).writeBytes(frame), context.voidPromise());
         }
     }
 

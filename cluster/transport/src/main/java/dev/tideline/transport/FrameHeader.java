@@ -11,6 +11,10 @@ import java.util.zip.CRC32C;
  */
 record FrameHeader(int length, int channel, int messageChecksum) {
     static final int BYTES = 13;
+
+    /** In place of a channel, for a {@link Hello} that is said again. */
+    static final int GREETING = Channel.COUNT;
+
     private static final int CHECKED_BYTES = BYTES - Integer.BYTES;
 
     static FrameHeader of(int channel, byte[] message) {
@@ -19,8 +23,12 @@ record FrameHeader(int length, int channel, int messageChecksum) {
 
     /** The header and the message together, for a short one. */
     static byte[] frame(byte[] message) {
+        return frame(0, message);
+    }
+
+    static byte[] frame(int channel, byte[] message) {
         return ByteBuffer.allocate(BYTES + message.length)
-                .put(of(0, message).encode())
+                .put(of(channel, message).encode())
                 .put(message)
                 .array();
     }
@@ -33,7 +41,7 @@ record FrameHeader(int length, int channel, int messageChecksum) {
 
     static FrameHeader decode(byte[] bytes, int mostBytes) throws IOException {
         ByteBuffer in = ByteBuffer.wrap(bytes);
-        var header = new FrameHeader(in.getInt(), in.get() & (Channel.COUNT - 1), in.getInt());
+        var header = new FrameHeader(in.getInt(), Math.min(Byte.toUnsignedInt(in.get()), GREETING), in.getInt());
         if (in.getInt() != checksum(bytes, CHECKED_BYTES)) {
             throw new Hello.RefusedException("a message's header was damaged on its way");
         }

@@ -10,7 +10,7 @@ import java.nio.charset.StandardCharsets;
  * FrameHeader}: only a length and a zero go before it, and its checksum comes last.
  *
  * @param incarnation differs each time that the sender starts
- * @param catalog the identity of the sender's catalog, or 0 while it has none
+ * @param catalog what the sender {@linkplain Transport#belongTo belongs to}, or 0 while it has no catalog
  */
 record Hello(String cluster, int from, int to, long incarnation, boolean bulk, long catalog) {
     /** Stands for a node that has no number yet. */

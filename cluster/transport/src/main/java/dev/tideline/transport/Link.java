@@ -97,9 +97,13 @@ final class Link {
             dial();
             return;
         }
-        ChannelHandlerContext context = connection.context();
+        Connection open = connection;
+        ChannelHandlerContext context = open.context();
         int budget = SLICES_PER_TURN * SLICE_BYTES;
         while (budget > 0 && !queue.isEmpty() && context.channel().isWritable()) {
+            if (sentOfFirst == 0) {
+                open.keepHelloTrue();
+            }
             ByteBuf slice = nextSlice(context);
             budget -= slice.readableBytes();
             context.write(slice, context.voidPromise());

@@ -160,10 +160,10 @@ public final class Transport implements AutoCloseable {
     }
 
     /**
-     * A node that is left over from an earlier cluster at the same addresses has other files, tables and users under the same
-     * ids. So it is heard only on the catalog's own channels, by which it learns that it must stop.
+     * A node that is left over from an earlier cluster at the same addresses, or from before an override, has other files,
+     * tables and users under the same ids. So it is heard only on the catalog's own channels, by which it learns that it must stop.
      *
-     * @param identity of this node's catalog; 0 until it has one, and the same from then on
+     * @param identity of this node's catalog and its era; 0 until it has one
      */
     public void belongTo(LongSupplier identity) {
         catalog = identity;

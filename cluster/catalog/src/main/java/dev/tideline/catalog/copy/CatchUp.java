@@ -192,7 +192,8 @@ public final class CatchUp implements AutoCloseable {
         boolean useful;
         if (offer == null
                 || offer.version() <= copy.version()
-                || copy.isStray(reply.node(), offer.deltas().catalog())) {
+                || copy.isStray(reply.node(), offer.deltas().catalog())
+                || copy.mayBeGivenUp(offer.deltas())) {
             useful = false;
         } else if (!offer.deltas().entries().isEmpty()) {
             useful = copy.apply(offer.deltas());

@@ -40,6 +40,7 @@ public final class LocalCatalog {
     private final CompletableFuture<Fork> forked = new CompletableFuture<>();
     private final Bookmark bookmarkAtStart;
     private volatile History history = History.EMPTY;
+    private volatile long eraOfLeader;
     private long tailBytes;
 
     public LocalCatalog(Bookmark bookmarkAtStart) {
@@ -97,6 +98,19 @@ public final class LocalCatalog {
         return true;
     }
 
+    /** Call when a leader's log is about to feed this copy, which may then be in an earlier era than the leader for a while. */
+    public void followLeaderOf(long era) {
+        eraOfLeader = era;
+    }
+
+    /**
+     * Whether their sender may have been left running across an override. Until this copy is in the new era itself, the
+     * entries that were given up follow on from it as well as the right ones do.
+     */
+    boolean mayBeGivenUp(Deltas deltas) {
+        return deltas.era() < eraOfLeader;
+    }
+
     /** Whether another node's version may belong to this copy's history. */
     public boolean agreesWith(Tip theirs) {
         History ours = history;
@@ -146,7 +160,7 @@ public final class LocalCatalog {
      */
     public boolean apply(Deltas deltas) {
         synchronized (this) {
-            if (VoterReport.areOthers(state().identity(), deltas.catalog())) {
+            if (VoterReport.areOthers(state().identity(), deltas.catalog()) || mayBeGivenUp(deltas)) {
                 return false;
             }
             if (deltas.after() > version() || deltas.through() <= version()) {
@@ -225,6 +239,7 @@ public final class LocalCatalog {
 
     /** As many of the entries after a version as fit; none if they are no longer kept. */
     public Deltas after(long version, int maxBytes) {
+        long era = history.era();
         List<byte[]> entries = new ArrayList<>();
         Tip tip = Tip.NONE;
         long bytes = 0;
@@ -236,7 +251,7 @@ public final class LocalCatalog {
             entries.add(link.entry());
             tip = link.tip();
         }
-        return new Deltas(state().identity(), version, entries, tip);
+        return new Deltas(state().identity(), era, version, entries, tip);
     }
 
     /** Whether the copy reached the version in time. */

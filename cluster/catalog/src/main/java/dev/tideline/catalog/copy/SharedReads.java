@@ -1,6 +1,7 @@
 package dev.tideline.catalog.copy;
 
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.History;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.transport.Calls;
@@ -25,7 +26,7 @@ public final class SharedReads {
     private static final long POLL_MILLIS = 25;
     private static final long RETRY_MILLIS = 250;
 
-    private record Fresh(long catalog, long version) {}
+    private record Fresh(long catalog, long era, long version) {}
 
     private static final Codec<Long> VERSIONS = Codec.of(Long.class);
     private static final Codec<Fresh> ANSWERS = Codec.of(Fresh.class);
@@ -66,7 +67,7 @@ public final class SharedReads {
     /** What {@link QuorumReads#read} would give. Blocks. Null on a near node, and if the tree gave no answer in time. */
     public CatalogState read(Duration patience) throws InterruptedException {
         long deadline = System.nanoTime() + patience.toNanos();
-        CatalogState fresh = null;
+        History fresh = null;
         for (int failures = 0; tree.get().isFar(self) && deadline - System.nanoTime() > 0; ) {
             int uplink = tree.get().uplink(self, failures, isUp);
             try {
@@ -75,11 +76,14 @@ public final class SharedReads {
                 while (fresh == null && deadline - System.nanoTime() > 0) {
                     Cancellation.checkBeforeWaiting();
                     catchUp.heard(uplink, held);
-                    fresh = copy.await(held, POLL_MILLIS) ? copy.state() : null;
+                    fresh = copy.await(held, POLL_MILLIS) ? copy.history() : null;
                 }
                 // A copy that is ahead may not be shown until the voters are known to hold as much.
-                if (fresh != null && fresh.version() <= held && fresh.identity() == answer.catalog()) {
-                    return fresh;
+                if (fresh != null
+                        && fresh.version() <= held
+                        && fresh.state().identity() == answer.catalog()
+                        && fresh.era() == answer.era()) {
+                    return fresh.state();
                 }
                 Thread.sleep(POLL_MILLIS);
             } catch (ExecutionException unanswered) {
@@ -133,7 +137,8 @@ public final class SharedReads {
         } else {
             current = reads.read()
                     .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .thenApply(state -> new Fresh(state.identity(), state.version()));
+                    .thenApply(
+                            state -> new Fresh(state.identity(), copy.history().era(), state.version()));
         }
         return current;
     }

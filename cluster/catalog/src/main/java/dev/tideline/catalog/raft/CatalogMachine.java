@@ -3,6 +3,7 @@ package dev.tideline.catalog.raft;
 import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Lineage;
@@ -92,11 +93,12 @@ class CatalogMachine extends BaseStateMachine {
         return lineage;
     }
 
-    /** The log is the leader's up to this index. */
-    void agreesThrough(long index) {
+    /** Up to this index, the log is that of the leader of this term. */
+    void agreesThrough(long term, long index) {
         if (target != shared) {
             synchronized (this) {
                 if (index >= getLastAppliedTermIndex().getIndex()) {
+                    shared.followLeaderOf(new Position(term, index).era());
                     if (shared.adopt(target.history())) {
                         target = shared;
                     } else {
@@ -241,7 +243,6 @@ class CatalogMachine extends BaseStateMachine {
     @Override
     public void notifyLeaderReady() {
         if (stoppedBy == null) {
-            agreesThrough(Long.MAX_VALUE);
             onLeaderReady.run();
         }
     }

@@ -121,7 +121,7 @@ final class Inbox implements AutoCloseable {
             long before = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
             long matched = before + request.getEntriesCount();
             awaitDisk(matched);
-            run.machine.agreesThrough(matched);
+            run.machine.agreesThrough(request.getLeaderTerm(), matched);
         }
         return reply;
     }

@@ -7,6 +7,8 @@ import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.liveness.Liveness;
 import dev.tideline.catalog.state.Entry;
+import dev.tideline.catalog.state.History;
+import dev.tideline.catalog.state.Tip;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.transport.Calls;
@@ -44,10 +46,13 @@ public final class Proposals {
     /** For a proposal's version: the proposer gets new entries from its parent, so the receipt need bring none. */
     private static final long WANTS_NO_DELTAS = Long.MAX_VALUE - 1;
 
-    /** The catalog is the identity of the one that the entry is meant for, or 0 from a node that has none yet. */
-    private record Proposal(long catalog, Entry entry, long version, boolean relayed) {
+    /**
+     * @param catalog the identity of the one that the entry is meant for, or 0 from a node that has none yet
+     * @param basis all that the proposer knew when it made the entry
+     */
+    private record Proposal(long catalog, Tip basis, Entry entry, long version, boolean relayed) {
         Proposal asRelayed() {
-            return new Proposal(catalog, entry, version, true);
+            return new Proposal(catalog, basis, entry, version, true);
         }
     }
 
@@ -101,8 +106,9 @@ public final class Proposals {
      */
     public Fate commit(Entry entry, Duration patience, Consumer<Fate> beforeWaiting) throws InterruptedException {
         boolean far = tree.get().isFar(self);
-        byte[] proposal = PROPOSALS.encode(
-                new Proposal(copy.state().identity(), entry, far ? WANTS_NO_DELTAS : copy.version(), false));
+        History known = copy.history();
+        byte[] proposal = PROPOSALS.encode(new Proposal(
+                known.state().identity(), known.tip(), entry, far ? WANTS_NO_DELTAS : known.version(), false));
         long polls = patience.toMillis() / POLL_MILLIS;
         long treeAnsweredAt = 0;
         BlockingQueue<Attempt> ended = new LinkedBlockingQueue<>();
@@ -172,9 +178,17 @@ public final class Proposals {
         return false;
     }
 
+    /** Its ids would stand for other tables, uploads and segments here. */
+    private boolean isOfAnotherHistory(Proposal proposal, RaftRun leader) {
+        History ours = copy.history();
+        return proposal.catalog() != 0 && proposal.catalog() != ours.state().identity()
+                || proposal.basis().position().era() < leader.last().era()
+                        && !ours.lineage().holds(proposal.basis());
+    }
+
     private CompletableFuture<byte[]> serve(Proposal proposal) {
         if (voter.run() instanceof RaftRun run && run.leads()) {
-            if (proposal.catalog() != 0 && proposal.catalog() != copy.state().identity()) {
+            if (isOfAnotherHistory(proposal, run)) {
                 return CompletableFuture.completedFuture(Checksummed.encode(RECEIPTS, Receipt.TURNED_AWAY));
             }
             return leading.append(run, proposal.entry())

@@ -77,9 +77,14 @@ final class RaftRun implements AutoCloseable {
         this.copy = copy;
         this.rpc = new TransportRpc(transport, calls, this);
         this.electionTimeout = new ElectionTimeout(this, self);
-        Runnable announce = () -> liveness.leads(self, division.getInfo().getCurrentTerm());
-        this.machine =
-                new CatalogMachine(copy, new SnapshotFiles(disk.snapshots(), disk.incoming()), announce, this::fail);
+        this.machine = new CatalogMachine(
+                copy, new SnapshotFiles(disk.snapshots(), disk.incoming()), () -> beginLeading(liveness), this::fail);
+    }
+
+    private void beginLeading(Liveness liveness) {
+        long term = division.getInfo().getCurrentTerm();
+        machine.agreesThrough(term, Long.MAX_VALUE);
+        liveness.leads(self, term);
     }
 
     void start(VoterSettings settings) throws IOException {

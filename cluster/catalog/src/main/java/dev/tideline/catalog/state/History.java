@@ -66,6 +66,11 @@ public final class History {
         return lineage.tip();
     }
 
+    /** It rises with each override. */
+    public long era() {
+        return tip().position().era();
+    }
+
     public Optional<Outcome> outcome(String id) {
         return Optional.ofNullable(outcomes.get(id));
     }

@@ -35,8 +35,9 @@ final class TileSorter implements AutoCloseable {
     private long loadedBytes;
 
     static TileSorter byKey(List<Integer> key, int tiles, long loadBytes, Path scratch) {
-        Function<Batch, IntStream> tilesOfRows = rows -> LongStream.of(KeyRange.positions(rows.columns(key), rows.size()))
-                .mapToInt(position -> TileIndex.tileOf(position, tiles));
+        Function<Batch, IntStream> tilesOfRows =
+                rows -> LongStream.of(KeyRange.positions(rows.columns(key), rows.size()))
+                        .mapToInt(position -> TileIndex.tileOf(position, tiles));
         return new TileSorter(tilesOfRows, tiles, loadBytes, scratch);
     }
 
@@ -80,7 +81,9 @@ final class TileSorter implements AutoCloseable {
 
     /** As {@link #sorted}, for one tile. */
     List<Batch> rowsOf(int tile) {
-        return runsOfTile.get(tile).stream().map(run -> ROWS.decode(file.read(run))).toList();
+        return runsOfTile.get(tile).stream()
+                .map(run -> ROWS.decode(file.read(run)))
+                .toList();
     }
 
     @Override
