@@ -177,6 +177,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Swapped disks made nodes delete every copy](swapped-disks-delete-every-copy.md)
 - [A node that was refilled while it ran could not start again](node-refilled-while-running-cannot-restart.md)
 - [The override deleted rows that its catalog listed](override-deletes-rows-that-it-lists.md)
+- [A node that was left running across an override](node-left-running-across-an-override.md)
 - [With two racks up, all three copies landed in one](all-copies-land-in-one-of-two-racks.md)
 - [Repair waited for a replica that could not read](repair-waits-for-replica-that-cannot-read.md)
 - [Repeated long texts blocked compaction, and a drain](repeated-long-texts-block-compaction-and-drain.md)

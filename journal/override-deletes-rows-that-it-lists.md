@@ -25,14 +25,16 @@ A second review found three kinds of part that did not come back, though their r
 
 A third review found that emptying those texts copied all the others, so that a stripe of long texts could overflow a heap that had held it before. It now shares them (`BehindNullsTest`).
 
+A fourth found that a merge of tiled segments, which is written without tiles if a stripe would not fit in memory, kept its parts' rows in the order of their tiles. Once it had been
+tiled in its turn, the numbers gave another order than the one it had. A tiled part that had been tiled again before such a merge did not come back either. Such a merge is now sorted by its numbers, on disk, so
+the order of every file follows from its numbers and its count of tiles. `Salvage` deals the rows of a file without tiles into those of the part that it seeks.
+
 **Still open: files that earlier builds wrote.** Their rows stay in the kept files, but their table cannot be read, and there is no command to load such a file.
 - *A file that an earlier build tiled has no numbers.* `Salvage` tries each column of whole numbers, dates or times in their place, which works if one rose with every row.
   Otherwise the order is in no file, and a checksum of 64 bits cannot give back several bits for each row.
 - *A part that an earlier build wrote, with NULL texts.* For each column `Salvage` tries an empty text behind them, and another row's. A text that no other row had is gone
   with the merge. A column that had one thing in some stripes and the other in the rest is not tried.
-
-One rare form is open in this build's files too. A merge of tiled segments is written without tiles if a stripe would not fit in memory. If the catalog lists such a file, and it
-was tiled afterwards, the numbers give its rows' order of arrival, which is not the order in which it held them. That would need the bounds of its own parts, which nothing records.
+- *A merge of tiled segments that an earlier build wrote without tiles,* once it has been tiled. Its order would need the bounds of its own parts, which nothing records.
 
 **A second attempt: list the merged file in its parts' place.** A table has no order, so that would do, given a proof that the file holds just their rows. There can be none. Such a file names
 neither its table nor its parts. Suppose that the lost writes had dropped the table, and loaded it again with one value corrected. The counts and bounds are the same, and in some order
@@ -44,8 +46,9 @@ files, and a repair that mended the one would give wrong answers after the other
 
 **Cost.** After an override, the files of lost writes take room until the operator deletes that folder. While it is there, they are searched whenever a segment may have
 no copy, and a tiled one is read at least once for each of its parts. The numbers take two to three bytes for each tiled row, which about doubles a tiled table of three narrow columns, and add a section to such a file's directory.
+A merge of tiled segments that has no room for tiles passes through the scratch folder once more.
 
 **The search can be long,** since it tries each start position, and reads a tiled file again for each. The loss of any node used to start it, for every segment that was short of a copy. It now leaves to
 repair whatever two nodes that are up still list (`LastCopiesTest.filesThatWereSetAsideAreNotSearchedForWhatRepairCanCopy`). It has a thread of its own, and holds up no query or repair.
 
-**Also open, from reading.** A node that is left running across an override that lost commits is of the same catalog, so its files in flight may push live copies into `set-aside/`. The documented steps stop every node first. It has no test.
+What a node could do that was [left running across the override](node-left-running-across-an-override.md) has an entry of its own.

@@ -17,7 +17,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | A virtual machine that is restored with its memory passes no fence. | **[Open](voter-restored-with-its-memory.md)**, and shown to have no fix: `RestoredMemoryTest`. |
 | Three bad disks, or all five voters wiped, are not covered. A fork that loses only the last two seconds may pass unnoticed. | No broken promise. Two bad disks are promised, and a fork takes more. |
 | If two wiped nodes never came back before a stop, the voters give the other seeds only 30 s. | No broken promise. That is a margin for three bad disks. |
-| The override, and a change of voters that is abandoned, are not modelled. | A gap in the evidence, and still there. Tests found that the override [deleted rows](override-deletes-rows-that-it-lists.md), and that entry says what is left of it. |
+| The override, and a change of voters that is abandoned, are not modelled. | A gap in the evidence, and still there. Tests found that the override [deleted rows](override-deletes-rows-that-it-lists.md), and that entry says what is left of it. What a node [left running](node-left-running-across-an-override.md) could do is mended. |
 | A Spark task that dies after its commit, or is run twice, stores its rows twice. | No broken promise. The client commits twice, under no load id. |
 | JDBC cuts a long batch into several Syncs, so it is not all or nothing. | No broken promise. Each part is a transaction, as in PostgreSQL, and a block makes them one. |
 | Nothing checks that a load id lasts seven days. | No broken promise is known. `HistoryTest` checks the seven days. No run has lasted a week, or had a clock that jumps. |
