@@ -275,7 +275,11 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Resident memory kept rising](nodes-outgrow-their-memory.md): the heap was being used for the first time, and what lay outside it had too little room.
 - [The soak counted files too soon](the-soak-counted-files-too-soon.md)
 - [A deep expression outlasted its cancel](deep-expression-outlasts-its-cancel.md): its text was copied at every level.
-- [Deep statements outgrew a node's memory](deep-statements-outgrow-node-memory.md): each session kept the 8 MB of stack that one had touched (open for two very large shapes).
+- [Deep statements outgrew a node's memory](deep-statements-outgrow-node-memory.md): each session kept the 8 MB of stack that one had touched.
+- [Idle sessions filled a gateway](idle-sessions-fill-a-gateway.md): with their free allowance, described statements, portals of `SHOW`, the console's cursors, and old catalogs.
+- [Two loops of the planner could not be stopped](grouping-sets-and-long-joins-outlast-their-timeout.md): grouping sets of many keys, and the estimates for a long join.
+- [A costly verifier starved a node](costly-verifier-starves-a-node.md): any user could choose one, and have it tested hundreds of times at once.
+- [Limits that honest use could meet](limits-that-were-too-tight.md), and what an independent review of the security fixes tried.
 
 ### Statements that never ended
 - [A node's first query could freeze it](first-query-freezes-gateway.md): two threads initialised a circle of classes from both ends.

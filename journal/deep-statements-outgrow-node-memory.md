@@ -28,7 +28,12 @@ One now borrows a stack, and the other does not recurse (`AbsurdStatementsTest.a
 Four more walks of the plan ran on the session's stack, so whether a statement was too deep depended on what had been compiled. They now borrow a stack, or do not recurse.
 The test is `AbsurdStatementsTest.longChainsAreAnswered`. The cost is that each compute thread, and the network's, may keep 8 MB.
 
-The limit of 500 reads of tables stays, since each is a stage on every node. PostgreSQL itself took over a minute for a chain of 1,000 `WITH` queries, and gave up on 3,000 nested subqueries.
+PostgreSQL itself took over a minute for a chain of 1,000 `WITH` queries, and gave up on 3,000 nested subqueries.
 
-**What stays open.** That limit, and about 400 nested derived tables that each compute and filter: every condition is written out over the table's columns, so the plan grows with the square of the depth.
-`AbsurdStatementsTest.tablesMayBeReadInManyPlaces` and `derivedTablesThatComputeAndFilterMayNestDeeply` are expected to fail.
+**Two more shapes, since mended.**
+- **Over 500 reads of tables.** Each read is a stage, and all ran at once. With the limit merely lifted, 2,000 groupings got 53200 on nodes of 512 MB, and 4,096 scans of 800 partitions stalled the gateway.
+  A query of over 128 stages now runs 16 at a time (`Turns`), and more only while nothing moves. The limit is 10,000. Such a query may be slower than before on a large cluster.
+- **About 400 derived tables that each compute and filter.** Every condition was written out over the table's columns, so the plan grew with the square of the depth. `PushFilters` now leaves
+  conditions above a projection once they are both deep and large. A thousand levels are answered; at 2,500 the plan still passes 16 MB.
+
+The tests are `AbsurdStatementsTest.tablesMayBeReadInManyPlaces` and `derivedTablesThatComputeAndFilterMayNestDeeply`.

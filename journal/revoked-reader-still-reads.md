@@ -12,3 +12,6 @@ read, and for planning errors too. `system.queries` took no snapshot, and so sho
 **Test.** `RightsAndPausesTest.aNodeThatHasMissedARevokeShowsNothingEvenInAnError`.
 
 **Cost.** While the catalog cannot be reached, only `tideline` can read `system.queries`.
+
+**What an independent review found.** `system.nodes` and `system.activity` took no snapshot either, so a dropped user could read them on a node that lagged. They now take one, and do without only if the
+catalog cannot be reached, since that is when they are needed. A user other than `tideline` then waits ten seconds for them. The same test covers it.

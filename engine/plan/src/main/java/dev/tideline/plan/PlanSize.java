@@ -43,6 +43,13 @@ public final class PlanSize {
         return size.bytes <= MOST_BYTES;
     }
 
+    /** Roughly their size, or else something over the bound. */
+    public static long of(List<Expression> expressions) {
+        PlanSize size = new PlanSize();
+        expressions.forEach(size::add);
+        return size.bytes;
+    }
+
     /** Roughly what its literal rows take, such as those of a system table. No bound applies to them here. */
     public static long ofRows(Plan plan) {
         return ofRows(plan, Collections.newSetFromMap(new IdentityHashMap<>()));

@@ -155,6 +155,8 @@ public final class Plans {
     }
 
     public static int width(Plan plan) {
+        // Following one column down a plan visits no list of inputs, but asks this at every join.
+        Cancellation.check();
         return switch (plan) {
             case Plan.Scan scan -> scan.ordinals().size();
             case Plan.Filter filter -> width(filter.input());

@@ -77,8 +77,8 @@ public final class Planner {
 
     public record Description(List<Type> parameterTypes, List<Column> columns) {}
 
-    /** Each read becomes a stage, which takes memory on every node before it has any rows to be charged for. */
-    private static final int MOST_READS = 500;
+    /** Each read becomes a stage, which takes some of the gateway's memory even while it waits for its turn. */
+    private static final int MOST_READS = 10_000;
 
     private final UnaryOperator<Expression> folder;
 
@@ -240,7 +240,7 @@ public final class Planner {
         if (reads > MOST_READS) {
             throw new SqlException(
                     SqlState.RESOURCE_LIMIT,
-                    "The statement reads tables in more than %d places, counting each use of a WITH query. Store a part with CREATE TABLE AS."
+                    "The statement reads tables in more than %,d places, counting each use of a WITH query. Store a part with CREATE TABLE AS."
                             .formatted(MOST_READS));
         }
         for (Plan input : plan.inputs()) {

@@ -110,7 +110,7 @@ class StatementsTest {
     void absurdNumbersNamesColumnsAndBracketsAreRefusedAtOnce() {
         Map.of(
                         "SELECT " + "9".repeat(2_000_000),
-                        "more than 2,500 characters",
+                        "more than 20,000 characters",
                         "SELECT " + "join ".repeat(480) + "x".repeat(1_000_000),
                         "A name may have",
                         "SELECT " + ("join " + "x".repeat(9000) + " join on ").repeat(120),

@@ -12,6 +12,8 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.crypto.SecretKeyFactory;
@@ -25,6 +27,11 @@ public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] ser
     private static final int LONGEST_PASSWORD = 65_535;
     /** Normalising a run of combining marks takes time that grows with its square, and cannot be cancelled. */
     private static final int MOST_BEYOND_ASCII = 1024;
+
+    /** Any user may choose a verifier that takes a second to test, which cannot be stopped. Those are tested one at a time. */
+    private static final Semaphore COSTLY_TURN = new Semaphore(1, true);
+
+    private static final int LONGEST_WAIT_SECONDS = 8;
 
     private static final String PREFIX = "SCRAM-SHA-256$";
     private static final String KEY = "([A-Za-z0-9+/]{43}=)";
@@ -49,7 +56,30 @@ public record Verifier(int iterations, byte[] salt, byte[] storedKey, byte[] ser
 
     /** For HTTP, where the password itself arrives. */
     public boolean accepts(String password) {
+        if (iterations <= ITERATIONS) {
+            return matches(password);
+        }
+        awaitCostlyTurn();
+        try {
+            return matches(password);
+        } finally {
+            COSTLY_TURN.release();
+        }
+    }
+
+    private boolean matches(String password) {
         return isUsable(password) && MessageDigest.isEqual(of(password, salt, iterations).storedKey, storedKey);
+    }
+
+    private static void awaitCostlyTurn() {
+        try {
+            if (!COSTLY_TURN.tryAcquire(LONGEST_WAIT_SECONDS, TimeUnit.SECONDS)) {
+                throw new SqlException(SqlState.RESOURCE_LIMIT, "Too many logins are waiting. Try again.");
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new SqlException(SqlState.CANCELLED, "The login was cancelled.");
+        }
     }
 
     public String encode() {

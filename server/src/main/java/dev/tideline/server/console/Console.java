@@ -35,8 +35,8 @@ public final class Console {
 
     public static void serve(HttpPort port, Database database, Overview overview) {
         port.serve("/console", Role.READER, (exchange, _) -> sendFile(exchange));
-        var syntaxTrees = new FairShares(Runtime.getRuntime().maxMemory() / 2, 0.5);
-        port.serve("/console/sql", Role.READER, (exchange, account) -> run(exchange, account, database, syntaxTrees));
+        var shares = new FairShares(Runtime.getRuntime().maxMemory() / 2, 0.5);
+        port.serve("/console/sql", Role.READER, (exchange, account) -> run(exchange, account, database, shares));
         serveJson(port, "self", account -> Map.of("node", overview.self(), "user", account.name()));
         serveJson(port, "nodes", _ -> overview.nodes());
         serveJson(port, "tables", _ -> overview.tables());
@@ -56,7 +56,7 @@ public final class Console {
         }
     }
 
-    private static void run(HttpExchange exchange, Account account, Database database, FairShares syntaxTrees)
+    private static void run(HttpExchange exchange, Account account, Database database, FairShares shares)
             throws IOException {
         byte[] sql = exchange.getRequestBody().readNBytes(MOST_SQL_BYTES + 1);
         if (!exchange.getRequestMethod().equals("POST")) {
@@ -71,7 +71,7 @@ public final class Console {
                 case "analyze" -> Script.Mode.ANALYZE;
                 case null, default -> Script.Mode.RUN;
             };
-            new Script(new Browser(exchange.getResponseBody()), mode, syntaxTrees)
+            new Script(new Browser(exchange.getResponseBody()), mode, shares)
                     .run(new String(sql, StandardCharsets.UTF_8), database, account);
         }
     }

@@ -3,6 +3,7 @@ package dev.tideline.server.console;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.text.ValueText;
@@ -43,37 +44,32 @@ final class Script {
 
     private final Browser browser;
     private final Mode mode;
-    private final FairShares syntaxTrees;
+    private final FairShares shares;
     /** Where the statement at hand begins in the editor's text. */
     private int offset;
 
     private int rowsLeft;
     private int charactersLeft;
 
-    Script(Browser browser, Mode mode, FairShares syntaxTrees) {
-        this.syntaxTrees = syntaxTrees;
+    Script(Browser browser, Mode mode, FairShares shares) {
+        this.shares = shares;
         this.browser = browser;
         this.mode = mode;
     }
 
     void run(String sql, Database database, Account account) throws IOException {
-        long bytes = ConnectionMemory.beyondFree(ConnectionMemory.parsedBytes(sql));
-        if (bytes > 0 && !syntaxTrees.tryTake(account.id(), bytes)) {
-            fail(ConnectionMemory.exhausted());
-            return;
-        }
-        try (Session session = new Session(database, account, browser, Map.of("tideline.bounds", "on"))) {
-            session.interruption().run(() -> runAll(sql, session));
+        try (ConnectionMemory memory = new ConnectionMemory(shares, account.id());
+                Session session = new Session(database, account, browser, Map.of("tideline.bounds", "on"))) {
+            memory.charge(this, ConnectionMemory.parsedBytes(sql));
+            session.interruption().run(() -> runAll(sql, session, memory));
         } catch (StackOverflowError tooDeep) {
             fail(new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply."));
         } catch (RuntimeException | AssertionError | OutOfMemoryError failure) {
             fail(Errors.forClient("A statement from the console", failure));
-        } finally {
-            syntaxTrees.giveBack(account.id(), bytes);
         }
     }
 
-    private void runAll(String sql, Session session) throws IOException {
+    private void runAll(String sql, Session session, ConnectionMemory memory) throws IOException {
         // As on the SQL port, a syntax error anywhere means that nothing runs.
         List<Statements.Part> parts = Statements.locate(sql);
         List<Request> requests = parts.stream().map(this::parse).toList();
@@ -81,6 +77,7 @@ final class Script {
         for (int index = 0; index < parts.size(); index++) {
             offset = parts.get(index).offset();
             tag = run(requests.get(index), index == parts.size() - 1, session);
+            memory.charge(session, session.heldBytes());
             session.interruption().stopClock();
         }
         commit(session);
@@ -134,7 +131,7 @@ final class Script {
         rows.running().ifPresent(running -> {
             Explain explain =
                     new Explain(running.certificate(), running.query().plan(), List.of(), _ -> Optional.empty());
-            browser.send("plan", new RawValue(explain.json(Optional.empty())));
+            browser.send("plan", new RawValue(DeepStack.call(() -> explain.json(Optional.empty()))));
             browser.follow(
                     running.query()::progress,
                     () -> BoundsReport.of(running.query().outlook(), rows.columns()));

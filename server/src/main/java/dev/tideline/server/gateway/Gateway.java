@@ -45,6 +45,7 @@ public final class Gateway implements Database {
     private static final Duration LONGEST_WITNESS_SEARCH = Duration.ofSeconds(10);
 
     private final Planner planner = new Planner(Evaluator::fold);
+    private final HeldCatalogs held = new HeldCatalogs(Runtime.getRuntime().maxMemory() / 4);
     private final Catalog catalog;
     private final Storage storage;
     private final MemoryBudget memory;
@@ -76,7 +77,7 @@ public final class Gateway implements Database {
         private final Snapshots snapshots;
 
         OpenTransaction(Instant now) {
-            snapshots = new Snapshots(catalog, storage, changes, now);
+            snapshots = new Snapshots(catalog, storage, held, changes, now);
         }
 
         @Override

@@ -1,7 +1,9 @@
 package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Rights;
+import dev.tideline.columns.SqlException;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
@@ -14,9 +16,14 @@ final class Snapshots implements AutoCloseable {
     private final Storage storage;
     private final WriteSet changes;
     private final Instant now;
+    private final HeldCatalogs held;
     private PinnedSnapshot repeated;
 
-    Snapshots(Catalog catalog, Storage storage, WriteSet changes, Instant now) {
+    /** The transaction's changes are kept on top of the last snapshot that it took. */
+    private HeldCatalogs.Hold latest = HeldCatalogs.Hold.NONE;
+
+    Snapshots(Catalog catalog, Storage storage, HeldCatalogs held, WriteSet changes, Instant now) {
+        this.held = held;
         this.now = now;
         this.catalog = catalog;
         this.storage = storage;
@@ -27,14 +34,37 @@ final class Snapshots implements AutoCloseable {
     StatementSnapshot next(Caller caller, Rights rights) {
         // As in PostgreSQL, even SELECT 1 fixes it.
         if (repeated == null && caller.settings().repeatableRead()) {
-            repeated = StatementSnapshot.pin(storage, caller.interruption(), rights);
+            PinnedSnapshot first = StatementSnapshot.pin(storage, caller.interruption(), rights);
+            try {
+                hold(rights.id(), first.state()).close();
+            } catch (SqlException noRoom) {
+                first.close();
+                throw noRoom;
+            }
+            repeated = first;
         }
         return new StatementSnapshot(
-                catalog, storage, changes, repeated == null ? null : repeated.state(), now, caller, rights);
+                catalog,
+                storage,
+                changes,
+                repeated == null ? null : repeated.state(),
+                now,
+                caller,
+                rights,
+                state -> hold(rights.id(), state));
+    }
+
+    /** Holds a snapshot for the transaction, and for a statement, whose cursor may outlast later ones. */
+    private HeldCatalogs.Hold hold(long user, CatalogState state) {
+        HeldCatalogs.Hold before = latest;
+        latest = held.hold(user, state);
+        before.close();
+        return held.hold(user, state);
     }
 
     @Override
     public void close() {
+        latest.close();
         if (repeated != null) {
             repeated.close();
         }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 
 /**
  * The one snapshot that a statement sees, with its transaction's changes on top. It is taken when the first table is
@@ -41,6 +42,8 @@ final class StatementSnapshot implements AutoCloseable {
     private final WriteSet changes;
     private final String timeZone;
     private final Instant now;
+    private final Function<CatalogState, HeldCatalogs.Hold> holding;
+    private HeldCatalogs.Hold hold = HeldCatalogs.Hold.NONE;
     private PinnedSnapshot pinned;
     private CatalogState committed;
 
@@ -52,8 +55,10 @@ final class StatementSnapshot implements AutoCloseable {
             CatalogState committed,
             Instant now,
             Caller caller,
-            Rights rights) {
+            Rights rights,
+            Function<CatalogState, HeldCatalogs.Hold> holding) {
         this.rights = rights;
+        this.holding = holding;
         this.now = now;
         this.changes = changes;
         this.committed = committed;
@@ -109,6 +114,7 @@ final class StatementSnapshot implements AutoCloseable {
         if (committed == null) {
             CatalogState fresh = interruption.whileWatching(catalog::readUnhurried);
             rights.check(fresh.users());
+            hold = holding.apply(fresh);
             committed = fresh;
         }
     }
@@ -126,7 +132,8 @@ final class StatementSnapshot implements AutoCloseable {
     /** Without the transaction's own changes. */
     CatalogState committed() {
         if (committed == null) {
-            pinned = pin(storage, interruption, rights);
+            pinned = pinned == null ? pin(storage, interruption, rights) : pinned;
+            hold = holding.apply(pinned.state());
             committed = pinned.state();
         }
         return committed;
@@ -152,6 +159,7 @@ final class StatementSnapshot implements AutoCloseable {
 
     @Override
     public void close() {
+        hold.close();
         if (pinned != null) {
             pinned.close();
         }

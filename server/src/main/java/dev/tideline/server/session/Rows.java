@@ -7,6 +7,7 @@ import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.gateway.RunningQuery;
+import dev.tideline.plan.Plan;
 import dev.tideline.plan.PlanSize;
 import dev.tideline.plan.certificate.Certificate;
 import java.util.Iterator;
@@ -29,7 +30,7 @@ public final class Rows implements AutoCloseable {
     /** The result on which this is a window, or itself. */
     private final Rows whole;
 
-    private final long planBytes;
+    private final long keptBytes;
     private volatile Batch current;
     private int position;
     private boolean isFinal;
@@ -37,15 +38,18 @@ public final class Rows implements AutoCloseable {
 
     /** The source blocks for its next batch, and gives null once the result is final. */
     public Rows(List<Column> columns, Supplier<Batch> source, Runnable onClose, Running running) {
-        this(columns, _ -> source.get(), onClose, running, null);
+        this(columns, _ -> source.get(), onClose, running, null, running == null ? 0 : planBytes(running));
     }
 
-    private Rows(List<Column> columns, LongFunction<Batch> source, Runnable onClose, Running running, Rows whole) {
+    private Rows(
+            List<Column> columns,
+            LongFunction<Batch> source,
+            Runnable onClose,
+            Running running,
+            Rows whole,
+            long keptBytes) {
         this.running = running;
-        this.planBytes = running == null
-                ? 0
-                : DeepStack.call(() -> 2 * PlanSize.check(running.certificate().plan())
-                        + PlanSize.ofRows(running.certificate().plan()));
+        this.keptBytes = keptBytes;
         this.columns = columns;
         this.source = source;
         this.onClose = onClose;
@@ -53,19 +57,23 @@ public final class Rows implements AutoCloseable {
     }
 
     public static Rows of(List<Column> columns, List<? extends List<?>> rows) {
-        Iterator<Batch> only = List.of(
-                        Batch.ofRows(columns.stream().map(Column::type).toList(), rows))
-                .iterator();
-        return new Rows(columns, () -> only.hasNext() ? only.next() : null, () -> {}, null);
+        Batch all = Batch.ofRows(columns.stream().map(Column::type).toList(), rows);
+        Iterator<Batch> only = List.of(all).iterator();
+        return new Rows(columns, _ -> only.hasNext() ? only.next() : null, () -> {}, null, null, Batches.bytes(all));
+    }
+
+    private static long planBytes(Running running) {
+        Plan plan = running.certificate().plan();
+        return DeepStack.call(() -> 2 * PlanSize.check(plan) + PlanSize.ofRows(plan));
     }
 
     public List<Column> columns() {
         return columns;
     }
 
-    /** Roughly what its logical and physical plans take, for as long as it is kept. */
-    public long planBytes() {
-        return planBytes;
+    /** Roughly what it takes for as long as it is kept: a query's logical and physical plans, or else all its rows. */
+    public long keptBytes() {
+        return keptBytes;
     }
 
     public Optional<Running> running() {
@@ -122,7 +130,7 @@ public final class Rows implements AutoCloseable {
 
     /** Some of these rows. The source must give no more than it is asked for. Closing the window leaves these open. */
     Rows window(LongFunction<Batch> source) {
-        return new Rows(columns, source, () -> {}, null, this);
+        return new Rows(columns, source, () -> {}, null, this, 0);
     }
 
     /** Cancels whatever is still running. */

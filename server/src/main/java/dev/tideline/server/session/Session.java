@@ -26,7 +26,7 @@ public final class Session implements AutoCloseable {
         FAILED
     }
 
-    private static final int MAX_CURSORS = 100;
+    private static final int MAX_CURSORS = 1000;
 
     private final Database database;
     private final Database.Caller caller;
@@ -65,7 +65,7 @@ public final class Session implements AutoCloseable {
     public long heldBytes() {
         return (block == null ? 0 : block.heldBytes())
                 + cursors.values().stream()
-                        .mapToLong(cursor -> cursor.rows().planBytes())
+                        .mapToLong(cursor -> cursor.rows().keptBytes())
                         .sum();
     }
 

@@ -15,16 +15,20 @@ import java.util.function.BooleanSupplier;
  * then it ends with the statements that the client sent together.
  */
 final class TransactionBlock {
-    private static final int MOST_SAVEPOINTS = 10_000;
+    private static final int MOST_SAVEPOINTS = 100_000;
 
-    /** @param outer the scope in which it was made */
+    /**
+     * @param outer the scope in which it was made
+     * @param bytesSoFar what it takes, with all those before it
+     */
     private record Savepoint(
             String name,
             BlockScope outer,
             BlockScope scope,
             Settings.Saved settings,
             LoadIdClaim.Saved claim,
-            Runnable undo) {}
+            Runnable undo,
+            long bytesSoFar) {}
 
     private final Transaction transaction;
     private final Caller caller;
@@ -128,11 +132,11 @@ final class TransactionBlock {
     }
 
     long heldBytes() {
-        return transaction.heldBytes()
-                + savepoints.stream()
-                        .mapToLong(point ->
-                                2L * point.name().length() + point.settings().bytes())
-                        .sum();
+        return transaction.heldBytes() + savepointBytes();
+    }
+
+    private long savepointBytes() {
+        return savepoints.isEmpty() ? 0 : savepoints.getLast().bytesSoFar();
     }
 
     void savepoint(String name) {
@@ -140,7 +144,9 @@ final class TransactionBlock {
             throw new SqlException(SqlState.RESOURCE_LIMIT, "Too many savepoints are open. RELEASE some.");
         }
         Runnable undo = transaction.savepoint();
-        savepoints.add(new Savepoint(name, scope, new BlockScope(scope), settings.save(), claim.save(), undo));
+        Settings.Saved saved = settings.save();
+        long bytes = savepointBytes() + 2L * name.length() + saved.bytes();
+        savepoints.add(new Savepoint(name, scope, new BlockScope(scope), saved, claim.save(), undo, bytes));
         scope = savepoints.getLast().scope();
     }
 
@@ -162,7 +168,8 @@ final class TransactionBlock {
         claim.restore(point.claim());
         failure = null;
         scope = new BlockScope(point.outer());
-        savepoints.add(new Savepoint(name, point.outer(), scope, point.settings(), point.claim(), point.undo()));
+        savepoints.add(new Savepoint(
+                name, point.outer(), scope, point.settings(), point.claim(), point.undo(), point.bytesSoFar()));
     }
 
     /** Lets go at once of all that no ROLLBACK TO could bring back, since the client may take its time over ending it. */

@@ -2,6 +2,8 @@ package dev.tideline.server.system;
 
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.server.access.Account;
@@ -22,6 +24,8 @@ final class SystemTable<T> {
     /** Null if every reader sees every row. */
     private ToLongFunction<T> owner;
 
+    private boolean needsCatalog = true;
+
     SystemTable(String name, BiFunction<SystemTables, Supplier<CatalogState>, Stream<T>> things) {
         this.name = name;
         this.things = things;
@@ -39,6 +43,12 @@ final class SystemTable<T> {
         return this;
     }
 
+    /** For finding out why the catalog cannot be reached. The roles in this node's copy of it then have to do. */
+    SystemTable<T> evenWithoutCatalog() {
+        needsCatalog = false;
+        return this;
+    }
+
     String name() {
         return name;
     }
@@ -48,15 +58,25 @@ final class SystemTable<T> {
     }
 
     List<List<Object>> rows(SystemTables system, Supplier<CatalogState> state, Account account) {
-        if (owner != null && account != Account.BUILT_IN) {
-            // Taking the snapshot brings this node any REVOKE that it has missed.
-            state.get();
+        if (account != Account.BUILT_IN) {
+            checkRights(state);
         }
         return things.apply(system, state)
                 .filter(thing -> owner == null || account.oversees(owner.applyAsLong(thing)))
                 .map(thing ->
                         values.stream().map(value -> boxed(value.apply(thing))).toList())
                 .toList();
+    }
+
+    /** Taking the snapshot brings this node any REVOKE that it has missed. */
+    private void checkRights(Supplier<CatalogState> state) {
+        try {
+            state.get();
+        } catch (SqlException e) {
+            if (needsCatalog || e.state() != SqlState.UNREACHABLE) {
+                throw e;
+            }
+        }
     }
 
     private static Object boxed(Object value) {

@@ -61,7 +61,8 @@ public final class SystemTables {
                                     "duty",
                                     TEXT,
                                     node -> node.member().duty().name().toLowerCase(Locale.ROOT))
-                            .column("rack", TEXT, node -> node.member().rack()),
+                            .column("rack", TEXT, node -> node.member().rack())
+                            .evenWithoutCatalog(),
                     new SystemTable<QuerySummary>("system.queries", (system, _) -> system.log.everywhere().stream())
                             .column("node", INTEGER, QuerySummary::node)
                             .column("query_id", BIGINT, QuerySummary::id)
@@ -119,7 +120,8 @@ public final class SystemTables {
                             .column("process_ms", BIGINT, Activity.Usage::processMillis)
                             .column("collector_ms", BIGINT, Activity.Usage::collectorMillis)
                             .column("disk_read_bytes", BIGINT, Activity.Usage::diskReadBytes)
-                            .column("query_bytes", BIGINT, Activity.Usage::queryBytes),
+                            .column("query_bytes", BIGINT, Activity.Usage::queryBytes)
+                            .evenWithoutCatalog(),
                     new SystemTable<Replica>("system.replicas", (_, state) -> replicas(state.get()))
                             .column(
                                     "table_name",

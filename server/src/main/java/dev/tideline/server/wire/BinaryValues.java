@@ -18,7 +18,7 @@ final class BinaryValues {
     private static final BigInteger GROUP = BigInteger.valueOf(10_000);
     private static final int GROUP_DIGITS = 4;
     private static final int NEGATIVE = 0x4000;
-    private static final int MAX_GROUPS = 100;
+    private static final int MAX_GROUPS = 5000;
 
     private BinaryValues() {}
 

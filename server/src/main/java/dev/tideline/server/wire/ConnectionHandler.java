@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -33,6 +34,9 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
 
     /** A message, the text decoded from it, and the copy in between. */
     private static final long COPIES_OF_A_MESSAGE = 4;
+
+    /** What even an empty statement or portal takes, with its entries in the maps. */
+    private static final long BYTES_PER_OBJECT = 512;
 
     /** What {@link ConnectionMemory} is charged for. */
     private enum Kind {
@@ -176,7 +180,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     public void close() {
         closePortals(_ -> true);
         session.close();
-        memory.releaseIf(_ -> true);
+        memory.close();
     }
 
     private boolean attempt(WireMessage message) throws IOException {
@@ -262,7 +266,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         restOfQuery = parts;
         for (Excerpt part : parts) {
             current = part;
-            all.add(new Prepared(part, List.of()));
+            all.add(new Prepared(part));
         }
         if (all.isEmpty()) {
             endImplicitBlock();
@@ -305,8 +309,9 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             throw new SqlException(SqlState.DUPLICATE_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
         current = parts.isEmpty() ? Excerpt.NONE : parts.getFirst();
-        Prepared prepared = new Prepared(current, types);
-        memory.charge(new Held(Kind.STATEMENT, name), 2L * message.length() + 256);
+        Held held = new Held(Kind.STATEMENT, name);
+        Prepared prepared = new Prepared(current, types, bytes -> memory.chargeMore(held, bytes));
+        memory.charge(held, 2L * message.length() + BYTES_PER_OBJECT);
         statements.put(name, prepared);
         out.begin('1').end();
     }
@@ -320,7 +325,8 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         // Decoded, the shortest value takes far more than its four bytes.
         memory.charge(
                 new Held(Kind.PORTAL, name),
-                ConnectionMemory.parsedBytes(prepared.source().text())
+                BYTES_PER_OBJECT
+                        + ConnectionMemory.parsedBytes(prepared.source().text())
                         + 2L * message.length()
                         + 16L * Math.min(message.length(), 1 << 18));
         FormatCodes formats = FormatCodes.read(message);
@@ -328,6 +334,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         prepared.checkParameterCount(binary.length);
         List<Parameter> parameters = new ArrayList<>();
         for (int i = 0; i < binary.length; i++) {
+            Cancellation.check();
             parameters.add(ParameterDecoder.decode(prepared.typeOf(i, binary[i], session), binary[i], message.value()));
         }
         checkRoom(portals);
@@ -490,7 +497,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     /** A short text can have a large plan, and a portal may be kept for long. */
     private Portal opened(String name) {
         Portal portal = portal(name);
-        portal.open(session).ifPresent(rows -> memory.charge(new Held(Kind.PORTAL_PLAN, name), rows.planBytes()));
+        portal.open(session).ifPresent(rows -> memory.charge(new Held(Kind.PORTAL_PLAN, name), rows.keptBytes()));
         return portal;
     }
 

@@ -12,8 +12,10 @@ import java.util.function.Predicate;
  * statements, portals and cursors. A little is free, so that ordinary statements get in whatever other connections
  * hold. The rest comes out of its user's share.
  */
-public final class ConnectionMemory {
-    private static final long FREE_BYTES = 256 << 10;
+public final class ConnectionMemory implements AutoCloseable {
+    /** If all of a node's sessions use theirs, that takes at most an eighth of its heap. */
+    private static final long FREE_BYTES =
+            Math.min(256 << 10, Runtime.getRuntime().maxMemory() / 8 / SqlListener.MAX_SESSIONS);
 
     /** A syntax tree is far larger than its text. These hold for long lists of VALUES, with some room. */
     private static final int BYTES_PER_TOKEN = 200;
@@ -25,12 +27,12 @@ public final class ConnectionMemory {
     private final Map<Object, Long> charges = new HashMap<>();
     private long heldBytes;
 
-    ConnectionMemory(FairShares shares, long user) {
+    public ConnectionMemory(FairShares shares, long user) {
         this.shares = shares;
         this.user = user;
     }
 
-    public static SqlException exhausted() {
+    static SqlException exhausted() {
         return new SqlException(
                 SqlState.RESOURCE_LIMIT,
                 "Your statements need more memory than this node can give one user. "
@@ -38,10 +40,14 @@ public final class ConnectionMemory {
     }
 
     /** Sets what something costs, in place of what it cost before. */
-    void charge(Object holder, long bytes) {
+    public void charge(Object holder, long bytes) {
         if (!tryCharge(holder, bytes)) {
             throw exhausted();
         }
+    }
+
+    void chargeMore(Object holder, long bytes) {
+        charge(holder, charges.getOrDefault(holder, 0L) + bytes);
     }
 
     boolean tryCharge(Object holder, long bytes) {
@@ -62,6 +68,11 @@ public final class ConnectionMemory {
         charges.keySet().stream().filter(isOver).toList().forEach(this::release);
     }
 
+    @Override
+    public void close() {
+        releaseIf(_ -> true);
+    }
+
     /** What parsing the text will take. It errs high: every word and every sign counts as a token, even inside a string. */
     public static long parsedBytes(String text) {
         long tokens = 0;
@@ -74,7 +85,7 @@ public final class ConnectionMemory {
         return tokens * BYTES_PER_TOKEN + (long) text.length() * BYTES_PER_CHARACTER;
     }
 
-    public static long beyondFree(long bytes) {
+    private static long beyondFree(long bytes) {
         return Math.max(0, bytes - FREE_BYTES);
     }
 

@@ -10,7 +10,7 @@ import java.math.BigDecimal;
 
 /** Turns a parameter's bytes into a value for the planner. */
 final class ParameterDecoder {
-    private static final int MAX_NUMBER_LENGTH = 1000;
+    private static final int MAX_NUMBER_LENGTH = 20_000;
 
     private ParameterDecoder() {}
 

@@ -29,8 +29,7 @@ final class Portal implements AutoCloseable {
     /** In PostgreSQL a cursor is a portal, and some drivers describe or execute it as one. */
     static Portal ofCursor(String name, Session session) {
         String fetch = "FETCH ALL FROM \"" + name.replace("\"", "\"\"") + "\"";
-        Portal portal =
-                new Portal(new Prepared(Excerpt.ours(fetch), List.of()), List.of(), FormatCodes.TEXT, session.scope());
+        Portal portal = new Portal(new Prepared(Excerpt.ours(fetch)), List.of(), FormatCodes.TEXT, session.scope());
         portal.rows = Optional.of(session.restOf(name));
         return portal;
     }

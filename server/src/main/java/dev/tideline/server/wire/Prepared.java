@@ -16,6 +16,7 @@ import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /** A parsed statement. It is planned afresh for every execution, with that one's values and snapshot. */
 final class Prepared {
@@ -27,7 +28,11 @@ final class Prepared {
     /** Drivers prepare the statement again when they get this error. */
     static final String RESULT_CHANGED = "cached plan must not change result type";
 
+    private static final long BYTES_PER_PARAMETER = 8;
+    private static final long BYTES_PER_HEADING = 72;
+
     private final Excerpt source;
+    private final LongConsumer charge;
     private final List<WireType> declaredTypes;
 
     /** A tree is a hundred times its text, and drivers keep hundreds of statements. So it is parsed again when need be. */
@@ -38,7 +43,14 @@ final class Prepared {
     private int highestParameter = -1;
     private boolean hasFailed;
 
-    Prepared(Excerpt source, List<WireType> declaredTypes) {
+    /** One that is not kept once it has run. */
+    Prepared(Excerpt source) {
+        this(source, List.of(), _ -> {});
+    }
+
+    /** @param charge is told first of what more it will keep. A short text can have many columns and parameters. */
+    Prepared(Excerpt source, List<WireType> declaredTypes, LongConsumer charge) {
+        this.charge = charge;
         this.source = source;
         this.parsed = new WeakReference<>(Statements.parse(source.text()));
         this.declaredTypes = declaredTypes;
@@ -71,6 +83,9 @@ final class Prepared {
                 .map(type -> ParameterDecoder.decode(type, false, null))
                 .toList()));
         List<Type> inferred = shape.parameterTypes();
+        if (inferredTypes == null) {
+            charge.accept(BYTES_PER_PARAMETER * inferred.size());
+        }
         inferredTypes = new ArrayList<>();
         for (int i = 0; i < Math.max(declaredTypes.size(), inferred.size()); i++) {
             WireType fallback = i < inferred.size() ? WireType.of(inferred.get(i)) : WireType.TEXT;
@@ -113,10 +128,15 @@ final class Prepared {
                         WireType.of(column.type()),
                         hasFixedDigits ? WireType.modifier(column.type()) : -1))
                 .toList();
-        if (result != null && !result.equals(now)) {
+        if (result == null) {
+            charge.accept(now.stream()
+                    .mapToLong(
+                            heading -> BYTES_PER_HEADING + 2L * heading.name().length())
+                    .sum());
+            result = now;
+        } else if (!result.equals(now)) {
             throw new SqlException(SqlState.NOT_SUPPORTED, RESULT_CHANGED);
         }
-        result = now;
     }
 
     private int highestParameter() {

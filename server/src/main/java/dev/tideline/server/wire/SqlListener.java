@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SqlListener implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SqlListener.class);
-    private static final int MAX_SESSIONS = 1000;
+    static final int MAX_SESSIONS = 1000;
     private static final int HANDSHAKE_MILLIS = 30_000;
     private static final int STARTING_MILLIS = 1000;
 

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class PasswordsTest {
     @Test
@@ -52,5 +54,27 @@ class PasswordsTest {
 
         assertThat(turnedAway.get(30, TimeUnit.SECONDS)).isEqualTo(SqlState.RESOURCE_LIMIT);
         guessers.forEach(Thread::interrupt);
+    }
+
+    /** Side by side, a few hundred would starve a node for minutes. */
+    @Test
+    @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void costlyVerifiersAreTestedOneAtATime() throws InterruptedException {
+        Verifier costly = new Verifier(1_000_000, new byte[16], new byte[32], new byte[32]);
+        List<Thread> logins = Stream.generate(() -> Thread.ofPlatform()
+                        .uncaughtExceptionHandler((_, _) -> {})
+                        .start(() -> costly.accepts("guess")))
+                .limit(20)
+                .toList();
+        boolean someWaited = false;
+        while (!someWaited && logins.stream().anyMatch(Thread::isAlive)) {
+            Thread.sleep(5);
+            someWaited = logins.stream().anyMatch(login -> login.getState() == Thread.State.TIMED_WAITING);
+        }
+        logins.forEach(Thread::interrupt);
+        for (Thread login : logins) {
+            login.join();
+        }
+        assertThat(someWaited).isTrue();
     }
 }

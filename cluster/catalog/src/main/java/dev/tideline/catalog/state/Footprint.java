@@ -79,13 +79,34 @@ public final class Footprint {
     static long segmentLists(CatalogState state) {
         long bytes = 0;
         for (StoredTable stored : state.tables.byId().values()) {
-            TableSnapshot content = stored.snapshot();
-            bytes += PAGE * content.pageCount()
-                    + INDEXED_SEGMENT * content.segmentCount()
-                    + SUMMARY * content.summaryCount()
-                    + content.pageBytes();
+            bytes += segmentList(stored.snapshot());
         }
         return bytes;
+    }
+
+    /** The tables, views and aggregates of one state that a later one no longer has. */
+    public static long dropped(CatalogState earlier, CatalogState later) {
+        long tables = earlier.tables.byId().values().stream()
+                .filter(stored ->
+                        !later.tables.byId().containsKey(stored.table().id()))
+                .mapToLong(stored -> of(stored.table()) + segmentList(stored.snapshot()))
+                .sum();
+        long views = earlier.views().values().stream()
+                .filter(view -> view != later.views().get(view.name()))
+                .mapToLong(Footprint::of)
+                .sum();
+        long aggregates = earlier.aggregates().entrySet().stream()
+                .filter(saved -> saved.getValue() != later.aggregates().get(saved.getKey()))
+                .mapToLong(saved -> aggregate(saved.getKey(), saved.getValue()))
+                .sum();
+        return tables + views + aggregates;
+    }
+
+    private static long segmentList(TableSnapshot content) {
+        return PAGE * content.pageCount()
+                + INDEXED_SEGMENT * content.segmentCount()
+                + SUMMARY * content.summaryCount()
+                + content.pageBytes();
     }
 
     /** Those that are not yet packed are few. */

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.execution;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
@@ -22,6 +23,7 @@ import java.util.TreeMap;
 record TableSplits(PhysicalPlan plan, int nodeCount) {
     /** The splits of a fragment whose source is a table. */
     List<Split> of(PlanFragment fragment) {
+        Cancellation.check();
         PlanFragment source = fragment.source();
         Operation.Scan scan = (Operation.Scan) source.operation();
         return switch (plan.scans().get(source.id())) {

@@ -31,6 +31,7 @@ import dev.tideline.dataflow.shuffle.FetchRequests;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -54,6 +55,9 @@ public final class Query {
     /** Once a partition has missed its deadline, a recursion may go on proving rows from the others for only so long. */
     static final long LONGEST_POSTPONEMENT = 5 * Durations.SECOND;
 
+    /** Up to so many stages all run as soon as they can. */
+    private static final int FEW_STAGES = 128;
+
     private final QueryId id;
     private final JobRegistry jobRegistry;
     private final QueryOptions options;
@@ -67,6 +71,7 @@ public final class Query {
     private final List<Stage> stages = new ArrayList<>();
     private final List<StageScheduler> coordinators = new ArrayList<>();
     private final AtomicLong unmergedBytes = new AtomicLong();
+    private final Turns turns = Turns.amongAllStages(this);
     private final FailedHolders failedHolders = new FailedHolders(this);
     private final RedoBudget redoBudget;
     private final UnfitNodes unfit;
@@ -300,6 +305,10 @@ public final class Query {
 
     void add(Stage stage) {
         newStages.add(stage);
+    }
+
+    Optional<Turns> turnsIfManyStages() {
+        return stages.size() > FEW_STAGES ? Optional.of(turns) : Optional.empty();
     }
 
     Host host() {

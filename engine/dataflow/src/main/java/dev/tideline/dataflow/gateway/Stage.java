@@ -263,9 +263,11 @@ public final class Stage {
 
     private void start(Pass pass) {
         running.add(pass);
-        Runnable start = () -> pass.start(this::accept, rollCall, () -> {
+        Optional<Turns> amongAll = query.turnsIfManyStages();
+        Runnable run = () -> pass.start(this::accept, rollCall, () -> {
             running.remove(pass);
             frontier.ended(pass);
+            amongAll.ifPresent(Turns::giveBack);
             if (turns != null) {
                 turns.giveBack();
             }
@@ -277,6 +279,7 @@ public final class Stage {
             }
             finishIfDone();
         });
+        Runnable start = () -> amongAll.ifPresentOrElse(all -> all.take(run), run);
         // Not at once: a pass with no splits ends as it starts, which must not look like the end of all passes.
         if (turns == null) {
             query.decide(start);

@@ -8,29 +8,38 @@ import java.util.List;
 /**
  * Lets the branches of a wide union send their rows a few at a time. Every node may send so much for each job before
  * it is asked for more, so many jobs at once would swamp the gateway. Likewise before a shuffle, where each job keeps
- * a draft of its output on every core. Lives on the control thread.
+ * a draft of its output on every core. A query of very many stages also runs only some at a time, since each that runs
+ * has a scheduler, whose memory and work grow with its splits. Lives on the control thread.
  */
 public final class Turns {
-    private static final int AT_ONCE = 2;
+    private static final int BRANCHES_AT_ONCE = 2;
+    private static final int STAGES_AT_ONCE = 16;
 
     private static final long STANDSTILL = 400 * MILLISECOND;
     private static final long WATCH_INTERVAL = 50 * MILLISECOND;
 
     private final Query query;
     private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
-    private int allowed = AT_ONCE;
+    private final int atOnce;
+    private int allowed;
     private int taken;
     private boolean watching;
     private long quietNanos;
 
-    private Turns(Query query) {
+    private Turns(Query query, int atOnce) {
         this.query = query;
+        this.atOnce = atOnce;
+        this.allowed = atOnce;
+    }
+
+    static Turns amongAllStages(Query query) {
+        return new Turns(query, STAGES_AT_ONCE);
     }
 
     /** Has the branches of a union take turns, if they are many. Small ones need not wait. Call while wiring. */
     public static void ifWide(Query query, List<Stage> branches) {
-        if (branches.size() > AT_ONCE) {
-            Turns turns = new Turns(query);
+        if (branches.size() > BRANCHES_AT_ONCE) {
+            Turns turns = new Turns(query, BRANCHES_AT_ONCE);
             branches.stream()
                     .filter(stage -> stage.scanSplitCount() > query.nodeCount())
                     .forEach(stage -> stage.takeTurns(turns));
@@ -64,7 +73,7 @@ public final class Turns {
         quietNanos = query.isCongested() ? 0 : Math.min(quietNanos + WATCH_INTERVAL, query.stillNanos());
         if (quietNanos >= STANDSTILL) {
             quietNanos = 0;
-            allowed = taken + AT_ONCE;
+            allowed = taken + atOnce;
         }
         startMore();
     }

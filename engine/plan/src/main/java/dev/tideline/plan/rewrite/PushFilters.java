@@ -3,6 +3,7 @@ package dev.tideline.plan.rewrite;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.PlanSize;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Bounds;
 import java.util.ArrayList;
@@ -16,6 +17,11 @@ import java.util.function.IntUnaryOperator;
  * where it sees the same rows as before, and never ahead of an earlier conjunct, which may be its guard.
  */
 record PushFilters(Bounds bounds) {
+    private static final long LARGE_CONDITION_BYTES = 128 << 10;
+
+    /** A long list of values is large too, but shallow, and must reach its scan. */
+    private static final int DEEP_CONDITION = 32;
+
     Plan apply(Plan plan) {
         return push(plan, List.of());
     }
@@ -24,10 +30,7 @@ record PushFilters(Bounds bounds) {
         return switch (plan) {
             case Plan.Filter filter ->
                 push(filter.input(), Lists.join(Expressions.conjuncts(filter.condition()), conjuncts));
-            case Plan.Project project ->
-                beneath(
-                        plan,
-                        Lists.map(conjuncts, conjunct -> Expressions.substitute(conjunct, project.expressions())));
+            case Plan.Project project -> intoProjection(project, conjuncts);
             case Plan.Union _ -> beneath(plan, conjuncts);
             case Plan.Sort sort when sort.limit() == Plan.Sort.ALL -> beneath(plan, conjuncts);
             // Without keys there is a row even if no input passes.
@@ -46,6 +49,25 @@ record PushFilters(Bounds bounds) {
 
     private Plan beneath(Plan plan, List<Expression> conjuncts) {
         return Plans.mapInputs(plan, input -> push(input, conjuncts));
+    }
+
+    /**
+     * Beneath it, a condition holds the formula of each column that it reads. In nested queries that each compute and
+     * filter, the plan would so grow with the square of their depth, or faster. Conditions stop before that matters.
+     */
+    private Plan intoProjection(Plan.Project project, List<Expression> conjuncts) {
+        List<Expression> below =
+                Lists.map(conjuncts, conjunct -> Expressions.substitute(conjunct, project.expressions()));
+        long bytes = PlanSize.of(below);
+        boolean isUnwieldy = bytes > LARGE_CONDITION_BYTES
+                && bytes > PlanSize.of(conjuncts)
+                && below.stream().anyMatch(conjunct -> isDeeperThan(DEEP_CONDITION, conjunct));
+        return isUnwieldy ? Plans.filter(beneath(project, List.of()), conjuncts) : beneath(project, below);
+    }
+
+    private static boolean isDeeperThan(int depth, Expression expression) {
+        return expression instanceof Expression.Call call
+                && (depth == 0 || call.arguments().stream().anyMatch(argument -> isDeeperThan(depth - 1, argument)));
     }
 
     /** A condition on keys alone keeps or drops whole groups, or a window's whole partitions. */

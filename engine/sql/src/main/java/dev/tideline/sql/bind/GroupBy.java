@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -152,6 +153,7 @@ final class GroupBy {
         columns.addAll(Collections.nCopies(groupingCalls.size() + 1, new Column("set", Type.INTEGER, false)));
         List<List<Object>> descriptions = new ArrayList<>();
         for (Set<Integer> set : sets) {
+            Cancellation.check();
             List<Object> description = new ArrayList<>();
             Plans.positions(0, keys.size()).forEach(key -> description.add(set.contains(key) ? 1L : 0L));
             groupingCalls.forEach(arguments -> description.add(absent(arguments, set)));
@@ -235,6 +237,7 @@ final class GroupBy {
         List<Set<Integer>> product = new ArrayList<>();
         for (Set<Integer> first : left) {
             for (Set<Integer> second : right) {
+                Cancellation.check();
                 product.add(new HashSet<>(first));
                 product.getLast().addAll(second);
             }

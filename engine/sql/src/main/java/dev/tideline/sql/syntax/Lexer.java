@@ -17,8 +17,8 @@ public final class Lexer {
 
     private static final int MANY_CHARACTERS = 20_000;
 
-    /** Converting a number takes the square of its length. No double needs half as many digits to be written out. */
-    private static final int LONGEST_NUMBER = 2500;
+    /** Converting a number takes the square of its length. Any NUMERIC can be written out in fewer characters. */
+    private static final int LONGEST_NUMBER = 20_000;
 
     private static final int LONGEST_NAME = 10_000;
 
@@ -56,7 +56,9 @@ public final class Lexer {
             throw token.place(
                     SqlException.notSupported("A number of more than %,d characters".formatted(LONGEST_NUMBER)));
         }
-        if (token.kind() != Kind.STRING && token.text().length() > LONGEST_NAME) {
+        if (token.kind() != Kind.STRING
+                && token.kind() != Kind.NUMBER
+                && token.text().length() > LONGEST_NAME) {
             throw token.place(new SqlException(
                     SqlState.RESOURCE_LIMIT, "A name may have at most %,d characters.".formatted(LONGEST_NAME)));
         }

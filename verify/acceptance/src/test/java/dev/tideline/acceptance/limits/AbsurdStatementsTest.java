@@ -4,13 +4,15 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static dev.tideline.acceptance.limits.Tables.list;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -86,19 +88,56 @@ class AbsurdStatementsTest {
     }
 
     @Test
-    @KnownIssue(name = "deep-statements-outgrow-node-memory", failsWith = "more than 500 places")
     void tablesMayBeReadInManyPlaces() throws SQLException {
         assertThat(cluster.query(3, "SELECT x FROM one" + " UNION SELECT x FROM one".repeat(500)))
                 .containsExactly("1");
+        cluster.execute(
+                3,
+                "CREATE TABLE broad AS SELECT " + list(120, ", ", n -> n + " AS c" + n),
+                "CREATE TABLE many AS SELECT x FROM generate_series(1, 20000) g (x)");
+        String branches = list(2000, " UNION ALL ", n -> "SELECT c1 + " + n + " AS x FROM broad");
+        assertThat(cluster.query(3, "SELECT sum(x) FROM (" + branches + ") u")).containsExactly("2001000");
+        // Side by side, these would not fit.
+        String groupings = list(2000, " UNION ALL ", n -> "SELECT max(x + " + n + ") FROM many GROUP BY x % 5000");
+        assertThat(cluster.query(3, "SELECT count(*) FROM (" + groupings + ") u"))
+                .containsExactly("10000000");
     }
 
-    /** Each condition is written out over the table's column, so the plan grows with the square of the depth. Long constants show that without filling a heap. */
     @Test
-    @KnownIssue(name = "deep-statements-outgrow-node-memory", failsWith = "takes over 16 MB")
+    void longNumbersAndRepeatedTextsAreAnswered() throws SQLException {
+        String tiny = "0." + "0".repeat(16_000) + "1";
+        assertThat(cluster.query(2, "SELECT x + " + tiny + " > x FROM one")).containsExactly("t");
+        try (Connection connection = cluster.connect(2);
+                PreparedStatement statement = connection.prepareStatement("SELECT length(?::text)")) {
+            statement.setBigDecimal(1, new BigDecimal("0." + "7".repeat(3000)));
+            assertThat(TestCluster.rows(statement.executeQuery())).containsExactly("3002");
+        }
+        assertThat(cluster.query(2, "SELECT length(repeat(year, 250000)), length(lpad(year, 1000000)) FROM one"))
+                .containsExactly("1000000|1000000");
+        assertFails("53200", () -> cluster.query(2, "SELECT repeat(year, 2000000000) FROM one"));
+    }
+
+    @Test
+    void aBlockMayHaveManySavepointsAndCursors() throws SQLException {
+        try (Connection connection = cluster.connect(2);
+                Statement statement = connection.createStatement()) {
+            statement.execute("BEGIN");
+            for (int thousands = 0; thousands < 12; thousands++) {
+                statement.execute("SAVEPOINT s;".repeat(1000));
+            }
+            statement.execute(list(150, ";", n -> "DECLARE c" + n + " CURSOR FOR SELECT " + n));
+            assertThat(TestCluster.query(connection, "FETCH c149")).containsExactly("149");
+        }
+    }
+
+    /** Written out over the table's column, the conditions would grow with the square of the depth. */
+    @Test
     void derivedTablesThatComputeAndFilterMayNestDeeply() throws SQLException {
         String level = "(SELECT replace(year, '%s', 'b') AS year FROM ".formatted("a".repeat(2000));
         String nested = level.repeat(150) + "one" + " WHERE year <> '') q".repeat(150);
         assertThat(cluster.query(3, "SELECT year FROM " + nested)).containsExactly("2026");
+        String counting = "(SELECT x + 1 AS x FROM ".repeat(1000) + "one" + " WHERE x > 0) q".repeat(1000);
+        assertThat(cluster.query(3, "SELECT x FROM " + counting)).containsExactly("1001");
     }
 
     /** The filters become one, so only what reads the plan before the rewriter meets its depth. */

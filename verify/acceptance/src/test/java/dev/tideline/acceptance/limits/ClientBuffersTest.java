@@ -7,6 +7,11 @@ import dev.tideline.acceptance.TestCluster;
 import dev.tideline.acceptance.transactions.WireSession;
 import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -131,6 +136,113 @@ class ClientBuffersTest {
                     })
                     .hasMessageContaining("can give one user");
             client.run("ROLLBACK; SELECT * FROM system.columns");
+        }
+    }
+
+    @Test
+    void portalsOfShowComeOutOfTheirUsersShare() throws Exception {
+        WireSession session = connect(4);
+        session.query("SET application_name = '%s'; BEGIN".formatted("€".repeat(4000)));
+        session.post('P', "show\0SHOW ALL\0\0\0");
+        assertThat(repeatUntilRefused(session, 5500, n -> {
+                    session.post('B', "p" + n + "\0show\0\0\0\0\0\0\0");
+                    session.post('D', "Pp" + n + "\0");
+                }))
+                .isEqualTo("error 53200, E");
+    }
+
+    @Test
+    void whatADescribedStatementRemembersComesOutOfItsUsersShare() throws Exception {
+        String stars = "SELECT *" + ",*".repeat(99) + " FROM (VALUES (1" + ",1".repeat(15) + ")) v";
+        for (String text : List.of("SELECT $65535", stars)) {
+            try (WireSession session = new WireSession(CLUSTER.url(4))) {
+                assertThat(repeatUntilRefused(session, text.equals(stars) ? 600 : 150, n -> {
+                            session.post('P', "s" + n + "\0" + text + "\0\0\0");
+                            session.post('D', "Ss" + n + "\0");
+                        }))
+                        .isEqualTo("error 53200, I");
+            }
+        }
+    }
+
+    /** Each stays within what once was free for every connection. Together that was more than the heap. */
+    @Test
+    void manySessionsThatEachKeepALittleHaltNobody() throws Exception {
+        String text = "SELECT '€" + "a".repeat(4000) + "'";
+        for (int count = 0; count < 850; count++) {
+            WireSession session = connect(2);
+            for (int n = 0; n < 26; n++) {
+                session.post('P', "s" + n + "\0" + text + "\0\0\0");
+            }
+            session.post('S', "");
+            assertThat(session.awaitReady()).isIn("I", "error 53200, I");
+        }
+        assertThat(CLUSTER.query(2, "SELECT count(DISTINCT n) FROM generate_series(1, 100000) g (n)"))
+                .containsExactly("100000");
+    }
+
+    /** Each snapshot keeps its own version of the view alive. */
+    @Test
+    void aUsersOpenTransactionsKeepOnlySoMuchThatWasDropped() throws Exception {
+        String replace = "CREATE OR REPLACE VIEW large AS SELECT /* %s */ 1 AS x".formatted("a".repeat(1_000_000));
+        String reply = "";
+        for (int count = 0; count < 15 && !reply.contains("error"); count++) {
+            CLUSTER.execute(0, replace);
+            reply = connect(1)
+                    .query(
+                            count % 2 == 0
+                                    ? "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"
+                                    : "BEGIN; SELECT * FROM system.tables LIMIT 0");
+        }
+        assertThat(reply).endsWith("error 53200, E");
+        for (WireSession session : sessions) {
+            session.query("ROLLBACK");
+        }
+        assertThat(connect(1).query("SELECT x FROM large")).isEqualTo("(1), SELECT 1, I");
+        CLUSTER.execute(0, "DROP VIEW large");
+    }
+
+    @Test
+    void theConsolesCursorsComeOutOfTheirUsersShare() throws Exception {
+        String large = "SELECT " + Tables.list(40, ", ", n -> "repeat('a', 65000) || x + " + n)
+                + " FROM generate_series(1, 5) g (x) WHERE x % 7 = 6";
+        assertThat(inConsole("BEGIN;" + Tables.list(40, ";", n -> "DECLARE c" + n + " CURSOR FOR " + large)))
+                .contains("can give one user");
+    }
+
+    @Test
+    void theConsoleAnswersADeepStatement() throws Exception {
+        assertThat(inConsole("SELECT x" + " + x - x".repeat(1500) + " FROM generate_series(7, 7) g (x)"))
+                .contains("{\"rows\":[[\"7\"]]}", "\"final\"");
+    }
+
+    private interface Messages {
+        void post(int number) throws IOException;
+    }
+
+    /** Returns the last reply. */
+    private static String repeatUntilRefused(WireSession session, int most, Messages messages) throws IOException {
+        String reply = "";
+        for (int number = 0; number < most && !reply.startsWith("error"); ) {
+            for (int end = number + 50; number < end; number++) {
+                messages.post(number);
+            }
+            session.post('S', "");
+            reply = session.awaitReady();
+        }
+        return reply;
+    }
+
+    private static String inConsole(String sql) throws IOException, InterruptedException {
+        URI address = URI.create("http://127.0.0.1:%d/console/sql"
+                .formatted(URI.create(CLUSTER.url(3)).getPort() + 1));
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return client.send(
+                            HttpRequest.newBuilder(address)
+                                    .POST(BodyPublishers.ofString(sql))
+                                    .build(),
+                            BodyHandlers.ofString())
+                    .body();
         }
     }
 

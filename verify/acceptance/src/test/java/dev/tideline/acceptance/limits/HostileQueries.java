@@ -110,7 +110,9 @@ final class HostileQueries {
             case 2 -> "SELECT count(*) FROM " + several(", ", "(VALUES (1), (#)) t#");
             case 3 -> "SELECT %s FROM numbers GROUP BY x / 9 LIMIT 9".formatted(several(", ", "sum(x + #)"));
             case 4 -> "SELECT %s FROM small".formatted(several(", ", "rank() OVER (ORDER BY x + #)"));
-            case 5 -> "SELECT count(*) FROM small GROUP BY " + several(", ", "CUBE (x + #, x - #)");
+            case 5 ->
+                "SELECT count(*) FROM small GROUP BY " + several(", ", "CUBE (x + #, x - #)") + ", "
+                        + several(", ", "x * #");
             case 6 ->
                 "SELECT count(*) FROM numbers WHERE "
                         + several(

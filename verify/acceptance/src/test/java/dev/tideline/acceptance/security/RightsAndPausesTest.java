@@ -71,7 +71,8 @@ class RightsAndPausesTest {
                 "EXPLAIN ANALYZE SELECT string_agg(line, ', ')::integer FROM salaries",
                 "EXPLAIN ANALYZE SELECT min(line)::date FROM salaries",
                 "SELECT no_such_column FROM salaries",
-                "SELECT text FROM system.queries")) {
+                "SELECT text FROM system.queries",
+                "SELECT host FROM system.nodes")) {
             CLUSTER.execute(0, "GRANT admin TO cy");
             int node = Integer.parseInt(CLUSTER.query(0, "SELECT max(node) FROM system.nodes WHERE NOT leader")
                     .getFirst());

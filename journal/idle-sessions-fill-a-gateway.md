@@ -1,0 +1,18 @@
+# Idle sessions filled a gateway
+
+2027-01-05
+
+**How it showed.** An independent review tried what a session can keep, on nodes of 512 MB. The first of these halted a node, and needs no role. The others filled its heap, which stalled or failed bystanders.
+
+| what was kept | cause | fix | test in `ClientBuffersTest` |
+|---|---|---|---|
+| 250 KB of prepared statements in each of 880 sessions | 256 KB were free for each connection, and a thousand of those are the whole heap. | All free allowances together are at most an eighth of the heap. | `manySessionsThatEachKeepALittleHaltNobody` |
+| thousands of portals of `SHOW ALL` or `EXPLAIN` | Only a query's plan was charged, and these hold rows instead. | `Rows.keptBytes` counts them. | `portalsOfShowComeOutOfTheirUsersShare` |
+| `SELECT $65535`, or many stars, prepared and described | A statement was charged for its text, but remembers each parameter and column. | It is charged before it does. | `whatADescribedStatementRemembersComesOutOfItsUsersShare` |
+| cursors in a script of the console | A script was charged only for its syntax tree. | It has a `ConnectionMemory`, like any session. | `theConsolesCursorsComeOutOfTheirUsersShare` |
+| 68 open transactions, each begun after a large view was replaced | Each keeps its snapshot, and what is dropped leaves the catalog's budget. | `HeldCatalogs` refuses a further snapshot to a user whose open ones keep too much that was dropped. | `aUsersOpenTransactionsKeepOnlySoMuchThatWasDropped` |
+
+The console also refused a deep expression that the SQL port answers, since it described the plan on its own small stack (`theConsoleAnswersADeepStatement`).
+
+**Cost.** On a small node, a user whose share is used up can run only short statements. [The limit](../docs/limits.md#connections) on old snapshots is for each user, so several writers together can still keep more.
+It does not count lists of segments that compaction has replaced.
