@@ -50,4 +50,13 @@ SELECT k, string_agg(id::text, ',') FROM (SELECT * FROM a ORDER BY k, id DESC) q
 SELECT id, (SELECT string_agg(id::text, '>') FROM (SELECT id FROM a WHERE a.k = c.k ORDER BY ts DESC, id) q) FROM c
 SELECT id, string_agg(id::text, ',') OVER (), string_agg(t, ',') OVER (ROWS 1 PRECEDING) FROM best
 SELECT string_agg(DISTINCT t, ',') FROM best
+-- The last subquery fails on rows that nobody asks for. The careful plan then asks whether anyone needs the others.
+SELECT (SELECT n FROM (SELECT id::text::int AS n FROM best) q LIMIT 1 OFFSET 2), (SELECT max(10 / b.k) FROM b WHERE b.k = c.id) FROM c
+SELECT id * 5 IN (SELECT n FROM (SELECT id::text::int AS n FROM best) q LIMIT 15), (SELECT max(10 / b.k) FROM b WHERE b.k = c.id) FROM c
+SELECT (SELECT sum(n) FROM (SELECT n FROM (SELECT id::text::int AS n FROM (SELECT * FROM best LIMIT 20) o) q LIMIT 6 OFFSET 1) p), (SELECT max(10 / b.k) FROM b WHERE b.k = c.id) FROM c
+SELECT (SELECT x::text::int FROM (VALUES (5), (1), (9), (2)) v (x) LIMIT 1), (SELECT max(10 / b.k) FROM b WHERE b.k = c.id) FROM c
+SELECT (SELECT n::text::int FROM generate_series(40, 1, -1) g (n) LIMIT 1 OFFSET 3), (SELECT max(10 / b.k) FROM b WHERE b.k = c.id) FROM c
+SELECT CASE WHEN k > 50 THEN (SELECT 1 / x FROM (VALUES (0), (1)) v (x) LIMIT 1) END, (SELECT 1 / k FROM a WHERE id = -1) FROM c
+SELECT x, (SELECT max(10 / b.k) FROM b WHERE b.k = x) FROM (SELECT * FROM (VALUES (5), (3), (1), (2)) v (x) LIMIT 2) q
+SELECT x, (SELECT max(10 / b.k) FROM b WHERE b.k = x) FROM (SELECT * FROM generate_series(9, 1, -1) g (x) WHERE x <> 8 LIMIT 2 OFFSET 4) q
 DROP VIEW best, unseen

@@ -5,6 +5,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.ListedOrder;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import java.util.ArrayList;
@@ -193,6 +194,24 @@ final class Askers {
         if (Plans.readsFound(step)) {
             return step;
         }
+        // A join scatters its rows, and a LIMIT above may go by their order. It has left only the question whether
+        // anyone asks, which can as well be put beneath the sort.
+        if (conditions.isEmpty() && (Plans.isSorted(step) || ListedOrder.holdsFor(step)) && !hasRecursion(step)) {
+            return switch (step) {
+                case Plan.Rows listed -> askedBeneathSort(ListedOrder.asSort(listed));
+                case Plan.Sort _ -> askedBeneathSort(step);
+                default -> Plans.mapInputs(step, input -> asked(input, conditions));
+            };
+        }
+        return semiJoin(step, conditions);
+    }
+
+    private Plan askedBeneathSort(Plan step) {
+        return Plans.mapInputs(
+                step, input -> step instanceof Plan.Sort ? semiJoin(input, List.of()) : askedBeneathSort(input));
+    }
+
+    private Plan semiJoin(Plan step, List<Expression> conditions) {
         return Plans.turnedRound(
                 JoinKind.SEMI, new Plan.Join(JoinKind.INNER, rows, step, List.of(), Expressions.and(conditions)));
     }

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.plan.ListedOrder;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.SortKey;
@@ -37,8 +38,9 @@ public final class Repeatable {
         return switch (plan) {
             case Plan.Project _ -> Plans.mapInputs(plan, input -> ordered(input, rowsNeeded));
             case Plan.Filter _
-            when Plans.isSorted(plan) -> Plans.mapInputs(plan, input -> ordered(input, Plan.Sort.ALL));
+            when Plans.isSorted(plan) || ListedOrder.holdsFor(plan) -> Plans.mapInputs(plan, input -> ordered(input, Plan.Sort.ALL));
             case Plan.Limit _ -> plan;
+            case Plan.Rows listed when ListedOrder.holdsFor(listed) -> ordered(ListedOrder.asSort(listed), rowsNeeded);
             case Plan.Sort sort -> {
                 List<SortKey> keys = new ArrayList<>(sort.keys());
                 for (int column : Plans.positions(0, Plans.width(plan))) {

@@ -88,7 +88,15 @@ record Idioms(Dice dice, Selects selects, Scalars scalars, Sources sources) {
     private Relation following(Relation rows, String source) {
         Term id = rows.column("c1");
         Term value = rows.column("c2");
-        return switch (dice.below(4)) {
+        return switch (dice.below(5)) {
+            // The planner cannot tell that this never fails, and so makes a careful plan.
+            case 4 ->
+                Relation.query(
+                        ("SELECT (SELECT n FROM (SELECT CASE WHEN exp(%1$s %% 2) > 0 THEN %1$s END AS n FROM %2$s) risky"
+ + " LIMIT 1 OFFSET 2) AS c1")
+                                .formatted(id.sql(), source),
+                        List.of(id.kind()),
+                        1);
             case 0, 1 ->
                 select(List.of(id, value), source + dice.pick(" LIMIT 1", " LIMIT 5", " LIMIT 4 OFFSET 2", " OFFSET 3"))
                         .wrapped();
