@@ -242,6 +242,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A sorted subquery lost its order in UNION ALL](order-is-lost-in-union-all.md)
 - [A LIMIT over a recursion took other rows than the first, or did not end it](limit-over-a-recursion-takes-any-rows.md): so did one over a series or `VALUES`.
 - [string_agg ignored a sorted subquery](string-agg-ignores-a-sorted-subquery.md)
+- [Two calls of string_agg did not line up](lists-do-not-line-up.md)
 - [An analyst's aggregate could replace a window function](own-aggregate-replaces-window-function.md)
 - [A parameter changed its type between uses](parameter-changes-type-between-uses.md)
 - [ROLLUP merged columns that are alike](rollup-merges-columns-that-are-alike.md)

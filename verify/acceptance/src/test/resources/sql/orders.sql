@@ -50,6 +50,12 @@ SELECT k, string_agg(id::text, ',') FROM (SELECT * FROM a ORDER BY k, id DESC) q
 SELECT id, (SELECT string_agg(id::text, '>') FROM (SELECT id FROM a WHERE a.k = c.k ORDER BY ts DESC, id) q) FROM c
 SELECT id, string_agg(id::text, ',') OVER (), string_agg(t, ',') OVER (ROWS 1 PRECEDING) FROM best
 SELECT string_agg(DISTINCT t, ',') FROM best
+-- Lists side by side line up, whatever order the rows have. 117 goes with 882.
+SELECT translate(string_agg((100 + id)::text, ','), '0123456789', '9876543210') = string_agg((899 - id)::text, ',') FROM a
+SELECT k, translate(string_agg((100 + id)::text, ',' ORDER BY p), '0123456789', '9876543210') = string_agg((899 - id)::text, ',' ORDER BY p) FROM a GROUP BY ROLLUP (k)
+SELECT translate(string_agg((100 + id)::text, ',') FILTER (WHERE k > 0), '0123456789', '9876543210') = string_agg((899 - id)::text, ',') FILTER (WHERE k > 0) FROM a
+SELECT length(string_agg(repeat('x', 40), '')), translate(string_agg((100 + id)::text, ','), '0123456789', '9876543210') = string_agg((899 - id)::text, ',') FROM a
+SELECT id, translate(string_agg((100 + id)::text, ',') OVER w, '0123456789', '9876543210') = string_agg((899 - id)::text, ',') OVER w FROM a WINDOW w AS (ORDER BY k)
 -- The last subquery fails on rows that nobody asks for. The careful plan then asks whether anyone needs the others.
 SELECT (SELECT n FROM (SELECT id::text::int AS n FROM best) q LIMIT 1 OFFSET 2), (SELECT max(10 / b.k) FROM b WHERE b.k = c.id) FROM c
 SELECT id * 5 IN (SELECT n FROM (SELECT id::text::int AS n FROM best) q LIMIT 15), (SELECT max(10 / b.k) FROM b WHERE b.k = c.id) FROM c

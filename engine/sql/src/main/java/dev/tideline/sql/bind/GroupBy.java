@@ -76,9 +76,12 @@ final class GroupBy {
         }
 
         Relation rows = scope.block().relation();
+        List<Measure> linedUp = measures.stream()
+                .map(measure -> StringAggregate.linedUp(measure, measures))
+                .toList();
         Relation.With groups = sets.size() == 1
-                ? grouping(rows, sets.getFirst(), measures, groupingCalls)
-                : union(rows.repeatable(), sets, measures, groupingCalls);
+                ? grouping(rows, sets.getFirst(), linedUp, groupingCalls)
+                : union(rows.repeatable(), sets, linedUp, groupingCalls);
 
         List<Expression> values = groups.values();
         Map<Expression, Expression> keyValues = new HashMap<>();

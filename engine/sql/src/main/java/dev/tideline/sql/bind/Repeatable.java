@@ -38,7 +38,8 @@ public final class Repeatable {
         return switch (plan) {
             case Plan.Project _ -> Plans.mapInputs(plan, input -> ordered(input, rowsNeeded));
             case Plan.Filter _
-            when Plans.isSorted(plan) || ListedOrder.holdsFor(plan) -> Plans.mapInputs(plan, input -> ordered(input, Plan.Sort.ALL));
+            when Plans.isSorted(plan) || ListedOrder.holdsFor(plan) ->
+                Plans.mapInputs(plan, input -> ordered(input, Plan.Sort.ALL));
             case Plan.Limit _ -> plan;
             case Plan.Rows listed when ListedOrder.holdsFor(listed) -> ordered(ListedOrder.asSort(listed), rowsNeeded);
             case Plan.Sort sort -> {

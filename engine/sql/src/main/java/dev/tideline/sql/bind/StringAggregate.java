@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -18,6 +19,7 @@ import org.apache.calcite.sql.SqlNode;
 /** Reads {@code string_agg(text, delimiter ORDER BY ...)}. Its sort keys become one text, so the aggregate always has three arguments. */
 final class StringAggregate {
     private static final Literal UNORDERED = Literals.text("");
+    private static final int LEADING_CHARACTERS = 32;
 
     private StringAggregate() {}
 
@@ -61,6 +63,44 @@ final class StringAggregate {
                 .reduce((left, right) -> new Call(Function.CONCAT, List.of(left, right), Type.TEXT))
                 .orElse(UNORDERED);
         return List.of(text, new Call(Function.COALESCE, List.of(delimiter, Literals.text("")), Type.TEXT), order);
+    }
+
+    /**
+     * A call alone settles ties by its text. Calls side by side with the same order must settle them alike, or the third
+     * name would not belong to the third amount. They go by the start of the first call's text, and then by a digest of
+     * all the texts, since those themselves would multiply what a group must hold.
+     */
+    static Measure linedUp(Measure measure, List<Measure> all) {
+        if (!keepsRepeats(measure)) {
+            return measure;
+        }
+        Expression order = measure.arguments().getLast();
+        List<Expression> texts = all.stream()
+                .filter(other ->
+                        keepsRepeats(other) && other.arguments().getLast().equals(order))
+                .map(other -> other.arguments().getFirst())
+                .distinct()
+                .toList();
+        if (texts.size() < 2) {
+            return measure;
+        }
+        Expression start = text(Function.LEFT, texts.getFirst(), Literals.bigint(LEADING_CHARACTERS));
+        Expression digests = texts.stream()
+                .map(text -> text(Function.COALESCE, text(Function.MD5, text), Literals.text("-")))
+                .reduce((left, right) -> text(Function.CONCAT, left, right))
+                .orElseThrow();
+        Expression ties = text(Function.CONCAT, spelled(WindowStep.Key.ascending(start)), text(Function.MD5, digests));
+        List<Expression> arguments = new ArrayList<>(measure.arguments());
+        arguments.set(arguments.size() - 1, text(Function.CONCAT, order, ties));
+        return new Measure(measure.function(), arguments);
+    }
+
+    static boolean keepsRepeats(Measure measure) {
+        return measure.function() == BuiltIn.STRING_AGG && !measure.distinct();
+    }
+
+    private static Expression text(Function function, Expression... arguments) {
+        return new Call(function, List.of(arguments), Type.TEXT);
     }
 
     private static Expression spelled(WindowStep.Key key) {

@@ -15,11 +15,13 @@ import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -46,6 +48,10 @@ final class WindowBinder {
     private final ExpressionBinder binder;
     private final List<SqlNode> namedWindows;
     private final Map<List<Object>, WindowStep> steps = new LinkedHashMap<>();
+    private final List<Joining> joinings = new ArrayList<>();
+
+    /** A call of string_agg, which joins its step only once those beside it are known. */
+    private record Joining(SqlNode call, Measure measure, WindowStep step, Frame frame) {}
 
     WindowBinder(Scope scope, List<SqlNode> namedWindows) {
         this.scope = scope;
@@ -55,7 +61,8 @@ final class WindowBinder {
 
     void apply(List<SqlNode> calls) {
         Map<SqlNode, Expression> results = new IdentityHashMap<>();
-        calls.forEach(call -> results.put(call, bind((SqlCall) call)));
+        calls.forEach(call -> bind((SqlCall) call).ifPresent(result -> results.put(call, result)));
+        joinings.forEach(joining -> results.put(joining.call(), linedUp(joining)));
         // PostgreSQL works out OVER () last, and so in the order that the other windows leave.
         boolean ordered = !scope.block().relation().order().isEmpty();
         steps.values().stream()
@@ -65,7 +72,16 @@ final class WindowBinder {
         scope.block().remember(results);
     }
 
-    private Expression bind(SqlCall over) {
+    private Expression linedUp(Joining joining) {
+        List<Measure> beside = joinings.stream()
+                .filter(other -> other.step() == joining.step())
+                .map(Joining::measure)
+                .toList();
+        return total(StringAggregate.linedUp(joining.measure(), beside), joining.step(), joining.frame());
+    }
+
+    /** Empty for a {@link Joining}. */
+    private Optional<Expression> bind(SqlCall over) {
         SqlWindow window = resolve(over.operand(1), namedWindows);
         List<Expression> partition = window.getPartitionList().stream()
                 .map(node -> Coercions.sortable(binder.term(node)))
@@ -82,13 +98,18 @@ final class WindowBinder {
             if (call.getFunctionQuantifier() != null) {
                 throw SqlException.notSupported("DISTINCT or ALL in a call of " + Syntax.functionName(call));
             }
-            return function(
+            return Optional.of(function(
                     Syntax.functionName(call),
                     call.getOperandList().stream().map(binder::term).toList(),
                     step,
-                    frame);
+                    frame));
         }
-        return AggregateCalls.read(call, scope, written).value(measure -> total(measure, step, frame));
+        Compound compound = AggregateCalls.read(call, scope, written);
+        if (StringAggregate.keepsRepeats(compound.parts().getFirst())) {
+            joinings.add(new Joining(over, compound.parts().getFirst(), step, frame));
+            return Optional.empty();
+        }
+        return Optional.of(compound.value(measure -> total(measure, step, frame)));
     }
 
     private static Expression total(Measure measure, WindowStep step, Frame frame) {

@@ -93,7 +93,7 @@ record Idioms(Dice dice, Selects selects, Scalars scalars, Sources sources) {
             case 4 ->
                 Relation.query(
                         ("SELECT (SELECT n FROM (SELECT CASE WHEN exp(%1$s %% 2) > 0 THEN %1$s END AS n FROM %2$s) risky"
- + " LIMIT 1 OFFSET 2) AS c1")
+                                        + " LIMIT 1 OFFSET 2) AS c1")
                                 .formatted(id.sql(), source),
                         List.of(id.kind()),
                         1);
