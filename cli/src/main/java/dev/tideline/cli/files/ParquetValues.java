@@ -72,7 +72,15 @@ final class ParquetValues {
     private Copier plain() {
         return switch (physical) {
             case BOOLEAN -> booleans(reader.getBooleans());
-            case INT32, INT64 -> numbers(0);
+            case INT32, INT64 -> {
+                if (target.equals(Type.INTERVAL)) {
+                    // Arrow writes durations so, in any unit down to nanoseconds, and Spark microseconds or months.
+                    throw new SqlException(
+                            SqlState.TYPE_MISMATCH,
+                            "an integer has no unit, so it cannot be an INTERVAL. Load it into a BIGINT, and multiply that by its unit.");
+                }
+                yield numbers(0);
+            }
             case INT96 -> timestamps(legacyMicros(reader.getBinaries()));
             case FLOAT -> floats(reader.getFloats());
             case DOUBLE -> {
@@ -152,7 +160,7 @@ final class ParquetValues {
         return switch (unit) {
             case MILLIS -> row -> scaled(values[row], 1000);
             case MICROS -> row -> scaled(values[row], 1);
-            case NANOS -> row -> Math.floorDiv(values[row], 1000) + Math.floorMod(values[row], 1000) / 500;
+            case NANOS -> row -> rounded(scaled(values[row], 1));
         };
     }
 
@@ -160,11 +168,17 @@ final class ParquetValues {
     private static IntToLongFunction legacyMicros(byte[][] values) {
         return row -> {
             ByteBuffer value = ByteBuffer.wrap(values[row]).order(ByteOrder.LITTLE_ENDIAN);
-            return (value.getLong() + 500) / 1000 + scaled((long) value.getInt() - JULIAN_DAY_OF_1970, MICROS_PER_DAY);
+            return rounded(value.getLong()) + scaled((long) value.getInt() - JULIAN_DAY_OF_1970, MICROS_PER_DAY);
         };
     }
 
-    /** Writers use the extremes for infinity, which we do not have. */
+    /** To microseconds. A half goes where it does in PostgreSQL, which reads the fraction of a second as a double. */
+    private static long rounded(long nanos) {
+        double fraction = Math.floorMod(nanos, 1_000_000_000L) / 1e9;
+        return Math.floorDiv(nanos, 1_000_000_000L) * 1_000_000 + (long) Math.rint(fraction * 1e6);
+    }
+
+    /** Writers use the extremes for infinity, which we do not have, and pandas the least for a missing time. */
     private static long scaled(long value, long factor) {
         if (value >= Long.MAX_VALUE / factor || value <= -Long.MAX_VALUE / factor) {
             throw new SqlException(SqlState.DATETIME_OVERFLOW, "timestamp out of range");

@@ -77,6 +77,27 @@ class LoadCommandTest extends SharedCluster {
         assertThat(CLUSTER.query(2, "SELECT count(*) FROM strict")).containsExactly("0");
     }
 
+    /** Arrow writes a duration of 90 seconds as this bare integer. */
+    @Test
+    void aDurationWithoutItsUnitIsRefused() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE waits (wait INTERVAL)");
+        Finished load = load("waits", write("SELECT 90000000000 AS wait", "waits.parquet", "FORMAT parquet"));
+        assertThat(load.errors()).contains("column wait: an integer has no unit");
+        assertThat(load.exitCode()).isOne();
+    }
+
+    @Test
+    void nanosecondsAreRoundedAsTheirTextIsAndInfinityIsRefused() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE fine (seen TIMESTAMP, said TIMESTAMP)");
+        Path halves = write("""
+                SELECT make_timestamp_ns(i * 500) AS seen, CAST(make_timestamp_ns(i * 500) AS TEXT) AS said
+                FROM range(-2000, 2000) r(i)""", "halves.parquet", "FORMAT parquet");
+        assertThat(load("fine", halves).exitCode()).isZero();
+        assertThat(CLUSTER.query(1, "SELECT count(*) FROM fine WHERE seen = said")).containsExactly("4000");
+        Path endless = write("SELECT CAST('infinity' AS TIMESTAMP_NS) AS seen, NULL AS said", "endless.parquet", "FORMAT parquet");
+        assertThat(load("fine", endless).errors()).contains("timestamp out of range");
+    }
+
     @Test
     void foldersNamedAsHiveNamesThemGiveTheirColumns() throws Exception {
         String rows = """
