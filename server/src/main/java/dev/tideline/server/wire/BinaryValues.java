@@ -4,8 +4,10 @@ import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.text.TimeText;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,7 +15,8 @@ import java.util.Deque;
 /** PostgreSQL's binary forms. It counts time from 2000, and writes decimals in groups of four digits. */
 final class BinaryValues {
     static final int EPOCH_DAYS = 10_957;
-    static final long EPOCH_MICROS = EPOCH_DAYS * 86_400_000_000L;
+    static final long MICROS_PER_DAY = 86_400_000_000L;
+    static final long EPOCH_MICROS = EPOCH_DAYS * MICROS_PER_DAY;
 
     private static final BigInteger GROUP = BigInteger.valueOf(10_000);
     private static final int GROUP_DIGITS = 4;
@@ -55,16 +58,18 @@ final class BinaryValues {
             case INT8 -> in.getLong();
             case FLOAT4 -> (double) in.getFloat();
             case FLOAT8 -> in.getDouble();
-            case DATE -> finite(in.getInt(), Integer.MIN_VALUE, Integer.MAX_VALUE, EPOCH_DAYS);
-            case TIMESTAMP -> finite(in.getLong(), Long.MIN_VALUE, Long.MAX_VALUE, EPOCH_MICROS);
+            case DATE -> since1970(in.getInt(), 1);
+            case TIMESTAMP -> since1970(in.getLong(), MICROS_PER_DAY);
             case INTERVAL -> new Interval(in.getInt(12), in.getInt(8), in.getLong(0)).pack();
             case NUMERIC -> readDecimal(in);
             case TEXT, VARCHAR, BPCHAR, NAME, UNKNOWN -> WireMessage.utf8(bytes);
         };
     }
 
-    private static long finite(long value, long minusInfinity, long infinity, long epoch) {
-        if (value == minusInfinity || value >= infinity - epoch) {
+    /** The infinities are the extremes of their integers, and so are out of range too. */
+    private static long since1970(long value, long unitsPerDay) {
+        long epoch = EPOCH_DAYS * unitsPerDay;
+        if (value >= Long.MAX_VALUE - epoch || !TimeText.isInRange(Math.floorDiv(value + epoch, unitsPerDay))) {
             throw new SqlException(SqlState.DATETIME_OVERFLOW, "a date or timestamp parameter is out of range");
         }
         return value + epoch;
@@ -83,11 +88,15 @@ final class BinaryValues {
         }
         BigInteger digits = BigInteger.ZERO;
         for (int i = 0; i < groups; i++) {
-            digits = digits.multiply(GROUP).add(BigInteger.valueOf(in.getChar()));
+            BigInteger group = BigInteger.valueOf(in.getChar());
+            if (group.compareTo(GROUP) >= 0) {
+                throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a binary numeric parameter has an invalid digit");
+            }
+            digits = digits.multiply(GROUP).add(group);
         }
-        BigDecimal value = new BigDecimal(sign == 0 ? digits : digits.negate(), (groups - weight - 1) * GROUP_DIGITS)
-                .stripTrailingZeros();
-        return value.setScale(Math.max(scale, value.scale()));
+        // As in PostgreSQL, digits beyond the scale do not count.
+        return new BigDecimal(sign == 0 ? digits : digits.negate(), (groups - weight - 1) * GROUP_DIGITS)
+                .setScale(scale, RoundingMode.DOWN);
     }
 
     private static SqlException malformed() {

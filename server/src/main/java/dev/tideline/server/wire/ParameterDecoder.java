@@ -4,6 +4,7 @@ import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.text.NumberText;
 import dev.tideline.columns.text.ValueText;
 import dev.tideline.sql.Planner.Parameter;
 import java.math.BigDecimal;
@@ -20,7 +21,20 @@ final class ParameterDecoder {
             return new Parameter(type == WireType.NUMERIC ? Type.decimal(1, 0) : type.type, null);
         }
         Object value = binary ? BinaryValues.read(type, bytes) : parse(type, WireMessage.utf8(bytes));
-        return value instanceof BigDecimal number ? decimal(number) : new Parameter(type.type, value);
+        return switch (value) {
+            case BigDecimal number -> decimal(number);
+            case String padded when type == WireType.BPCHAR -> new Parameter(type.type, unpadded(padded));
+            default -> new Parameter(type.type, value);
+        };
+    }
+
+    /** A CHAR's trailing spaces are no part of it as a text. */
+    private static String unpadded(String text) {
+        int end = text.length();
+        while (end > 0 && text.charAt(end - 1) == ' ') {
+            end--;
+        }
+        return text.substring(0, end);
     }
 
     private static Object parse(WireType type, String text) {
@@ -33,12 +47,8 @@ final class ParameterDecoder {
     }
 
     private static BigDecimal parseDecimal(String text) {
-        try {
-            if (text.length() <= MAX_NUMBER_LENGTH) {
-                return new BigDecimal(text.strip());
-            }
-        } catch (NumberFormatException e) {
-            throw new SqlException(SqlState.INVALID_TEXT, "invalid input syntax for type numeric: \"" + text + "\"");
+        if (text.length() <= MAX_NUMBER_LENGTH) {
+            return NumberText.parseNumber(Type.numeric(0), NumberText.withoutSpaces(text));
         }
         throw new SqlException(
                 SqlState.OVERFLOW, "a numeric parameter has more than %,d characters".formatted(MAX_NUMBER_LENGTH));

@@ -94,6 +94,19 @@ public final class NumberText {
         return text.insert(text.length() - scale, '.').toString();
     }
 
+    /** Without the spaces at its ends. Those that only Unicode knows are no spaces to PostgreSQL. */
+    public static String withoutSpaces(String text) {
+        int from = 0;
+        int to = text.length();
+        while (from < to && ValueText.isSpace(text.charAt(from))) {
+            from++;
+        }
+        while (from < to && ValueText.isSpace(text.charAt(to - 1))) {
+            to--;
+        }
+        return text.substring(from, to);
+    }
+
     /** With all its digits. The type is only for the errors. */
     public static BigDecimal parseNumber(Type type, String text) {
         if (!PlainNumber.ANY_FORM.matcher(text).matches()) {

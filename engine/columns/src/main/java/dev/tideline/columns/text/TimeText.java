@@ -39,6 +39,11 @@ public final class TimeText {
         this.at = from;
     }
 
+    /** Whether this day since 1970 is one that a DATE may be. No TIMESTAMP is earlier. */
+    public static boolean isInRange(long day) {
+        return day >= FIRST_DAY && day <= LAST_DAY;
+    }
+
     public static long parseDate(byte[] bytes, int from, int to) {
         return new TimeText("date", bytes, from, to).read().day;
     }

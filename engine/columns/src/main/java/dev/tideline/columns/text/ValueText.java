@@ -120,7 +120,7 @@ public final class ValueText {
         };
     }
 
-    private static boolean isSpace(byte character) {
+    static boolean isSpace(int character) {
         return character == ' ' || character >= '\t' && character <= '\r';
     }
 }

@@ -94,7 +94,7 @@ final class CastEvaluators extends Evaluator {
             LongArithmetic.floorDivide(values, Exact.MICROS_PER_DAY, result, size);
         } else {
             for (int i = 0; i < size; i++) {
-                if (values[i] > Long.MAX_VALUE / Exact.MICROS_PER_DAY && !Masks.isSet(nulls, i)) {
+                if (Math.abs(values[i]) > Long.MAX_VALUE / Exact.MICROS_PER_DAY && !Masks.isSet(nulls, i)) {
                     throw Exact.outOfRange(to);
                 }
                 result[i] = values[i] * Exact.MICROS_PER_DAY;

@@ -38,7 +38,7 @@ public final class Literals {
     }
 
     static Literal decimal(String text) {
-        return decimal(NumberText.parseNumber(Type.numeric(0), text.strip()));
+        return decimal(NumberText.parseNumber(Type.numeric(0), NumberText.withoutSpaces(text)));
     }
 
     /** A double with the digits that PostgreSQL's cast keeps, or a text with all of its own. */
