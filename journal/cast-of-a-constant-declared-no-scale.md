@@ -10,5 +10,7 @@
 
 **Test.** `ValuesTest.aCastOfAConstantDeclaresAScaleToo`.
 
-**Cost.** None. A scale is still not followed through `VALUES` or a scalar subquery. Such a column refuses further digits, like any computed one.
-`ValuesTest.soDoesOneInValues` shows that, and is expected to fail.
+**Its twins.** The mark was also lost in `VALUES`, whose rows hold bare values, in the aggregate that takes a scalar subquery's one row, and in a constant inside `coalesce` or `CASE`.
+It is now followed through all of them (`ValuesTest.soDoesOneInValuesOrAScalarSubquery`).
+
+**Cost.** None. A column of `nullif` or of a recursion counts as computed, so it refuses further digits.

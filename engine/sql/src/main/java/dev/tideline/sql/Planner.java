@@ -119,7 +119,7 @@ public final class Planner {
         DeclaredScales scales = new DeclaredScales();
         Planner marking = new Planner(scales.watching(folder));
         return DeepStack.call(
-                () -> scales.columns(marking.plan(query, context, new Parameters(query, context.parameters()), true)));
+                () -> scales.columns(marking.plan(query, context, new Parameters(query, context.parameters()), Optional.of(scales))));
     }
 
     public ViewDescription describe(Statement.CreateView view, Context context) {
@@ -146,14 +146,14 @@ public final class Planner {
     }
 
     private Plan plan(Statement.Query query, Context context, Parameters parameters) {
-        return plan(query, context, parameters, false);
+        return plan(query, context, parameters, Optional.empty());
     }
 
-    private Plan plan(Statement.Query query, Context context, Parameters parameters, boolean marksScales) {
+    private Plan plan(Statement.Query query, Context context, Parameters parameters, Optional<DeclaredScales> scales) {
         return guarded(query, () -> {
             settleTypes(parameters, context, rehearsal -> QueryBinder.rehearse(rehearsal, query.tree()));
             return NaturalOrders.bind(natural -> QueryBinder.plan(
-                    binding(context, parameters::term, parameters.purpose(), marksScales, natural), query.tree()));
+                    binding(context, parameters::term, parameters.purpose(), scales, natural), query.tree()));
         });
     }
 
@@ -179,7 +179,7 @@ public final class Planner {
     private void settleTypes(Parameters parameters, Context context, Consumer<Binding> bind) {
         parameters.settleTypes(terms -> {
             try {
-                bind.accept(binding(context, terms, Binding.Purpose.REHEARSAL, false, NaturalOrders.ignored()));
+                bind.accept(binding(context, terms, Binding.Purpose.REHEARSAL, Optional.empty(), NaturalOrders.ignored()));
             } catch (SqlException | LocatedError failure) {
                 if (!Binding.mayBeOfTypes(
                         failure instanceof LocatedError located ? located.error() : (SqlException) failure)) {
@@ -190,14 +190,14 @@ public final class Planner {
     }
 
     private Binding binding(Context context, Parameters parameters, NaturalOrders natural) {
-        return binding(context, parameters::term, parameters.purpose(), false, natural);
+        return binding(context, parameters::term, parameters.purpose(), Optional.empty(), natural);
     }
 
     private Binding binding(
             Context context,
             IntFunction<TypedExpression> parameters,
             Binding.Purpose purpose,
-            boolean marksScales,
+            Optional<DeclaredScales> scales,
             NaturalOrders natural) {
         Lookups lookups = new Lookups(
                 context.tables(),
@@ -216,7 +216,7 @@ public final class Planner {
                         context.statementStart(),
                         context.timeZone(),
                         folder,
-                        marksScales),
+                        scales),
                 context.seed(),
                 natural,
                 folder);

@@ -48,18 +48,18 @@ final class ValuesBinder {
                     : Coercions.unify(terms, "VALUES");
             columns.add(column.stream().map(binding::fold).toList());
         }
-        Result plain = Result.of(binding, plan(sources, columns));
+        Result plain = Result.of(binding, plan(binding, sources, columns));
         if (rows.size() == 1 || !targets.isEmpty()) {
             return plain;
         }
         columns.add(IntStream.range(0, rows.size())
                 .<Expression>mapToObj(Literals::bigint)
                 .toList());
-        return binding.naturalOrders().of(values, plain, () -> Result.of(binding, plan(sources, columns)), false);
+        return binding.naturalOrders().of(values, plain, () -> Result.of(binding, plan(binding, sources, columns)), false);
     }
 
     /** Rows of constants are listed together. Any other row is a branch of a union. */
-    private static Plan plan(List<Relation> sources, List<List<Expression>> columns) {
+    private static Plan plan(Binding binding, List<Relation> sources, List<List<Expression>> columns) {
         List<Column> described = new ArrayList<>();
         for (List<Expression> column : columns) {
             boolean nullable =
@@ -67,22 +67,26 @@ final class ValuesBinder {
             described.add(new Column(
                     "column" + (described.size() + 1), column.getFirst().type(), nullable));
         }
-        List<List<Object>> constants = new ArrayList<>();
+        List<List<Expression>> constants = new ArrayList<>();
         List<Plan> branches = new ArrayList<>();
         for (int index : Plans.positions(0, sources.size())) {
             List<Expression> row =
                     columns.stream().map(column -> column.get(index)).toList();
             if (row.stream().allMatch(Literal.class::isInstance)) {
-                constants.add(
-                        row.stream().map(value -> ((Literal) value).value()).toList());
+                constants.add(row);
             } else {
                 branches.add(sources.get(index)
                         .project(row, described.stream().map(Column::name).toList(), "VALUES"));
             }
         }
         if (!constants.isEmpty()) {
-            branches.addFirst(new Plan.Rows(described, constants));
+            Plan.Rows listed = new Plan.Rows(described, constants.stream().map(ValuesBinder::valuesOf).toList());
+            branches.addFirst(binding.library().scales().map(scales -> scales.marked(listed, constants)).orElse(listed));
         }
         return SetOperations.unionAll(branches);
+    }
+
+    private static List<Object> valuesOf(List<Expression> literals) {
+        return literals.stream().map(value -> ((Literal) value).value()).toList();
     }
 }

@@ -1,7 +1,9 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
@@ -13,15 +15,29 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Tells which of a query's decimals have a scale that somebody declared: a table's column, or a cast to NUMERIC(p,s). A
  * table that is made from the query rounds later values to those. The others are plain NUMERICs in PostgreSQL, which never round.
  */
 public final class DeclaredScales {
+    private enum Scale {
+        OPEN,
+        DECLARED,
+        /** Open as a user's aggregate, but a scalar subquery takes the value of its one row in this way. */
+        LEAST_OF_DECLARED;
+
+        static Scale of(boolean isDeclared) {
+            return isDeclared ? DECLARED : OPEN;
+        }
+    }
+
+    private static final Set<Function> CHOICES = Set.of(Function.CASE, Function.COALESCE, Function.GREATEST, Function.LEAST);
+
     /** The very literals that marked casts were folded into. */
     private final Set<Expression> constants = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -29,11 +45,13 @@ public final class DeclaredScales {
     public UnaryOperator<Expression> watching(UnaryOperator<Expression> folder) {
         return expression -> {
             Expression folded = folder.apply(expression);
-            if (folded instanceof Literal(Object value, Type type) && isDeclared(expression, _ -> false)) {
+            if (folded instanceof Literal(Object value, Type type) && scaleOf(expression, _ -> Scale.OPEN) == Scale.DECLARED) {
                 folded = new Literal(value, type);
                 constants.add(folded);
             }
-            return folded;
+            // Folding its arguments would lose their marks.
+            boolean choosesDecimal = expression instanceof Call call && CHOICES.contains(call.function()) && call.type().kind() == Type.Kind.DECIMAL;
+            return choosesDecimal && !(folded instanceof Literal) ? expression : folded;
         };
     }
 
@@ -42,52 +60,90 @@ public final class DeclaredScales {
         return new Call(Function.CAST, List.of(cast), cast.type());
     }
 
+    /** Listed rows hold bare values, so this marks the columns whose literals were all marked. */
+    public Plan marked(Plan.Rows rows, List<List<Expression>> literals) {
+        List<Expression> values = new ArrayList<>();
+        for (Column column : rows.columns()) {
+            int index = values.size();
+            Expression value = new Reference(index, column.type());
+            values.add(literals.stream().allMatch(row -> constants.contains(row.get(index))) ? mark(value) : value);
+        }
+        return new Plan.Project(rows, values, rows.columns());
+    }
+
     /** The columns of a table that is made from a plan whose casts are marked. */
     public List<Column> columns(Plan plan) {
-        List<Boolean> declared = declared(plan);
+        List<Scale> scales = scales(plan);
         List<Column> columns = new ArrayList<>();
         for (Column column : plan.columns()) {
             Column plain = new Column(column.name(), column.type(), true);
-            boolean open = column.type().kind() == Type.Kind.DECIMAL && !declared.get(columns.size());
+            boolean open = column.type().kind() == Type.Kind.DECIMAL && scales.get(columns.size()) != Scale.DECLARED;
             columns.add(open ? plain.withoutRounding() : plain);
         }
         return columns;
     }
 
-    private List<Boolean> declared(Plan plan) {
-        List<List<Boolean>> inputs = plan.inputs().stream().map(this::declared).toList();
+    private List<Scale> scales(Plan plan) {
+        List<List<Scale>> inputs = plan.inputs().stream().map(this::scales).toList();
         int width = plan.columns().size();
-        List<Boolean> leading = switch (plan) {
+        List<Scale> leading = switch (plan) {
             case Plan.Scan scan ->
-                scan.columns().stream().map(column -> !column.refusesRounding()).toList();
+                scan.columns().stream().map(column -> Scale.of(!column.refusesRounding())).toList();
             case Plan.Project project ->
                 project.expressions().stream()
-                        .map(value -> isDeclared(value, inputs.getFirst()::get))
+                        .map(value -> scaleOf(value, inputs.getFirst()::get))
                         .toList();
             case Plan.Grouped grouped ->
-                grouped.keys().stream().map(inputs.getFirst()::get).toList();
+                Stream.concat(
+                                grouped.keys().stream().map(inputs.getFirst()::get),
+                                grouped.calls().stream().map(call -> scaleOf(call, inputs.getFirst())))
+                        .toList();
             case Plan.Union _, Plan.SetOperation _ ->
                 IntStream.range(0, width)
-                        .mapToObj(column -> inputs.stream().allMatch(input -> input.get(column)))
+                        .mapToObj(column -> Scale.of(inputs.stream().allMatch(input -> input.get(column) == Scale.DECLARED)))
                         .toList();
             case Plan.Unary _, Plan.Join _ ->
                 inputs.stream().flatMap(List::stream).toList();
             case Plan.Leaf _, Plan.Recursion _ -> List.of();
         };
-        List<Boolean> all = new ArrayList<>(leading.subList(0, Math.min(width, leading.size())));
-        all.addAll(Collections.nCopies(width - all.size(), false));
+        List<Scale> all = new ArrayList<>(leading.subList(0, Math.min(width, leading.size())));
+        all.addAll(Collections.nCopies(width - all.size(), Scale.OPEN));
         return all;
     }
 
-    private boolean isDeclared(Expression value, IntPredicate input) {
-        if (!(value instanceof Call call)) {
-            return value instanceof Reference reference ? input.test(reference.column()) : constants.contains(value);
+    private static Scale scaleOf(AggregateCall call, List<Scale> input) {
+        if (call.arguments().isEmpty() || input.get(call.arguments().getFirst()) != Scale.DECLARED) {
+            return Scale.OPEN;
         }
+        return call.function() == BuiltIn.MIN ? Scale.LEAST_OF_DECLARED : Scale.of(call.function() == BuiltIn.SINGLE_VALUE);
+    }
+
+    private Scale scaleOf(Expression value, IntFunction<Scale> input) {
+        if (!(value instanceof Call call)) {
+            return value instanceof Reference reference ? input.apply(reference.column()) : Scale.of(constants.contains(value));
+        }
+        List<Expression> arguments = call.arguments();
         return switch (call.function()) {
-            case CAST -> call.arguments().getFirst().type().equals(call.type());
-            case COALESCE, GREATEST, LEAST ->
-                call.arguments().stream().allMatch(argument -> isDeclared(argument, input));
-            default -> false;
+            case CAST -> Scale.of(arguments.getFirst().type().equals(call.type()));
+            case COALESCE, GREATEST, LEAST -> common(arguments.stream(), input);
+            case CASE -> common(branches(arguments), input);
+            case ONLY_VALUE ->
+                scaleOf(arguments.getFirst(), column -> Scale.of(input.apply(column) != Scale.OPEN));
+            default -> Scale.OPEN;
         };
+    }
+
+    private Scale common(Stream<Expression> values, IntFunction<Scale> input) {
+        return Scale.of(values.allMatch(value -> scaleOf(value, input) == Scale.DECLARED));
+    }
+
+    /** The results of a CASE. The NULL of a scalar subquery without rows is not one. */
+    private static Stream<Expression> branches(List<Expression> arguments) {
+        if (arguments.size() == 3 && arguments.get(1) instanceof Call only && only.function() == Function.ONLY_VALUE) {
+            return Stream.of(only);
+        }
+        return IntStream.range(0, arguments.size())
+                .filter(index -> index % 2 == 1 || index == arguments.size() - 1)
+                .mapToObj(arguments::get);
     }
 }

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -30,33 +31,37 @@ public final class Library {
     private final ZonedTimes zonedTimes;
     private final Times times;
     private final UnaryOperator<Expression> folder;
-    private final boolean marksScales;
+    private final Optional<DeclaredScales> scales;
 
-    /** @param marksScales whether the plan is made only for {@link DeclaredScales} to read */
+    /** @param scales if the plan is made only for this to read */
     public Library(
             String user,
             Instant now,
             Instant statementStart,
             String timeZone,
             UnaryOperator<Expression> folder,
-            boolean marksScales) {
+            Optional<DeclaredScales> scales) {
         this.user = user;
         SessionZone zone = new SessionZone(timeZone);
         this.zonedTimes = new ZonedTimes(zone);
         this.times = new Times(now, statementStart, zone, zonedTimes, folder);
         this.folder = folder;
-        this.marksScales = marksScales;
+        this.scales = scales;
     }
 
     public ZonedTimes zonedTimes() {
         return zonedTimes;
     }
 
+    public Optional<DeclaredScales> scales() {
+        return scales;
+    }
+
     /** A cast that the statement asks for. */
     public TypedExpression cast(TypedExpression term, TypeName name) {
         zonedTimes.dropZone();
         TypedExpression cast = Coercions.explicit(name.isOpenDecimal() ? withItsDigits(term) : term, name);
-        return marksScales && cast.is(Type.Kind.DECIMAL) && !name.isOpenDecimal()
+        return scales.isPresent() && cast.is(Type.Kind.DECIMAL) && !name.isOpenDecimal()
                 ? cast.map(DeclaredScales::mark)
                 : cast;
     }

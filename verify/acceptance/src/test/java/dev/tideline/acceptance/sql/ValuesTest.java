@@ -3,7 +3,6 @@ package dev.tideline.acceptance.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.Loader;
 import dev.tideline.columns.Column;
@@ -229,10 +228,28 @@ class ValuesTest {
     }
 
     @Test
-    @KnownIssue(name = "cast-of-a-constant-declared-no-scale", failsWith = "22003")
-    void soDoesOneInValues() throws SQLException {
-        cluster.execute(0, "CREATE TABLE listed AS SELECT x FROM (VALUES (0::numeric(9,2))) v (x)");
-        assertThat(error("INSERT INTO listed VALUES (1.005)")).isNull();
+    void soDoesOneInValuesOrAScalarSubquery() throws SQLException {
+        twins.execute("""
+                CREATE TABLE listed AS SELECT listed, (SELECT 1::numeric(9,2)) AS constant,
+                  (SELECT charge FROM parcels WHERE false) AS lone,
+                  (SELECT charge FROM parcels WHERE late = n + 1000000) AS correlated,
+                  CASE WHEN n = 1 THEN listed ELSE 0::numeric(9,2) END AS chosen,
+                  mixed, CASE WHEN n = 1 THEN listed END AS or_null, (SELECT min(charge) FROM parcels) AS least_,
+                  (SELECT min(charge) FROM parcels WHERE late = n + 1000000 GROUP BY late) AS least_of_group,
+                  (SELECT charge + 0 FROM parcels WHERE late = n + 1000000) AS computed
+                FROM (VALUES (1, 0::numeric(9,2), 0::numeric(9,2)), (2, NULL::numeric(9,2), 0.25),
+                  (3, (SELECT 2::numeric(9,2)), 0.25)) v (n, listed, mixed)""");
+        twins.execute("INSERT INTO listed (listed, constant, lone, correlated, chosen) VALUES (1.005, 1.005, 1.005, 1.005, 1.005)");
+        assertThat(twins.difference("SELECT * FROM listed")).isEmpty();
+        assertThat(Stream.of("mixed", "or_null", "least_", "least_of_group", "computed")
+                        .map(column -> error("INSERT INTO listed (" + column + ") VALUES (1.005)")))
+                .containsOnly("22003");
+    }
+
+    @Test
+    void aQuotedNumberHasOnlyAsciiSpaces() throws SQLException {
+        cluster.execute(0, "CREATE TABLE spaced (x NUMERIC(9,2))");
+        assertThat(error("INSERT INTO spaced VALUES ('\u20031')")).isEqualTo("22P02");
     }
 
     /** Earlier builds gave such columns to quotients, powers and ::numeric. */
