@@ -191,6 +191,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Another user's load id swallowed a load](user-without-role-swallows-a-load.md): an id now belongs to its user and its tables.
 - [`load` said "Saved 2 rows" and added none](load-says-saved-and-adds-nothing.md): it printed its own count.
 - [A load id went to an unrelated write](load-id-goes-to-unrelated-write.md): after a block failed before its first write, or behind a `SET LOCAL`.
+- [Random histories saved a load twice](load-ids-under-random-histories.md): when another block had guessed at its id.
 - [A repeat in another form was saved twice, or refused](repeat-in-another-form.md): reworded after `40003`, or through another staging table.
 - [One writer could use up everybody's load ids](one-user-fills-the-load-ids.md): each user now has a share.
 - [CSV with a value of over 16 MB could not be loaded](csv-with-a-huge-value-cannot-be-loaded.md)
@@ -201,6 +202,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`load` misread a table that was made again](load-misreads-a-recreated-table.md): 12.50 was saved as 0.1250.
 - [The commands garbled text without a locale](commands-garble-text-without-a-locale.md): under cron, `München` lost its `ü`.
 - [`load` altered values, and dropped or doubled rows](load-alters-or-drops-values.md): floats, decimals, gzip members, Delta partitions and a file named twice.
+- [`load` read Parquet durations as seconds](parquet-durations-are-read-as-seconds.md): 90 seconds became 25 million hours.
+- [Some parameters were stored otherwise than in PostgreSQL](parameters-are-stored-as-other-values.md): dates out of range, and padding.
 - [Carriage returns and bad bytes were changed silently](carriage-returns-are-altered.md): in scripts, and in COPY.
 - [The shell hung on a frozen node](shell-hangs-on-a-frozen-first-node.md): though it had been given others.
 - [`status` hung while a node was frozen](status-hangs-while-a-node-is-frozen.md): it logged in to each with no limit.

@@ -48,5 +48,14 @@ A write over 256 KB that is already saved, and whose repeat is stopped while it 
 
 `aWriteThatWasSentBehindAQueryThatFailedKeepsItsId` had passed without its fix, since a write without an id and a swallowed repeat leave the same row. It now repeats from the other connection first.
 
-**Still open, from reading.** A new block that runs the failed query counts as the real one. If that was saved from another connection, with no guess between, the new one is acknowledged and adds nothing. No fix was tried, and it has no test.
-If the real block begins with the same write as a guess that was saved, it runs without the id, and its repeat from another connection gets `55000`. Nothing is lost or doubled by that.
+**Random histories** [found more](load-ids-under-random-histories.md), and closed most of what was left.
+
+**What cannot be told apart.** Each of these is one list of statements that two clients could send, meaning different things.
+- A block that runs the failed query again, or begins with all that the failed block had written, is its repeat, and adds nothing if the id has been saved meanwhile. Its client may have meant new rows,
+  but a repeat in other words looks the same, and is promised to add nothing. The id is still set and the user and the tables are the same, so no promise is broken
+  (`LoadIdScopeTest.aBlockThatRunsTheFailedQueryIsItsRepeatInWhateverWords`).
+- A write that the id does not wait for runs without it, with a warning, since unrelated writes must go on. If it was meant as the failed one in other words, the id must be set again first.
+
+**Still open.** A repeat that changes both the failed query and its writes gets `55000`, though a repeat is promised to succeed. So does a guess that was saved, when it is repeated in other words, or as a new guess.
+An unrelated block sends the same statements, and would be lost if it were acknowledged, so no answer is right for both. Nothing is lost or doubled.
+`LoadIdScopeTest.aRepeatThatChangesBothItsFailedQueryAndItsWritesSucceeds` shows it, and is expected to fail.

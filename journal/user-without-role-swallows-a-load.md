@@ -26,4 +26,6 @@ so older logs replay as they did. `BareIdsTest` and `OldFolderTest` test it.
 
 **Still open.** Among the users and the tables with rows that were there at the upgrade, a true repeat and another's write look the same, for the id's last eight days. The old catalog holds the id or its digest,
 and a time. Users and tables have versions but no times, merges rename segments, and the log that named the table is cut at each snapshot, at another place on each node.
-`LoadIdScopeTest.anIdFromBeforeTheUpgradeCoversNoWriteOfAnotherUserOfThatTime` shows it.
+Earlier builds logged no user with a commit, so two pasts in which different users saved the id leave the same bytes on every disk, and the same write must be skipped after one and saved after the other.
+Roles at the upgrade prove nothing either: a user may have saved the id, lost its role, and been given it again. `LoadIdScopeTest.anIdFromBeforeTheUpgradeCoversNoWriteOfAnotherUserOfThatTime` asks for the other user's write,
+and is expected to fail. It could pass only if `BareIdsTest`, which asks for the repeat, failed.

@@ -11,8 +11,9 @@ import java.util.List;
  * an id that is derived from it.
  *
  * @param ids the client's first. All but the last were guessed by others, and the last is the one to commit under.
+ * @param endedInGuess whether the last too was guessed when the chain was found
  */
-record LoadIdChain(List<String> ids, long user) {
+record LoadIdChain(List<String> ids, long user, boolean endedInGuess) {
     /** The catalog keeps these notes for a week, so their words are fixed. */
     private static final String GUESSED = "guessed";
 
@@ -22,22 +23,26 @@ record LoadIdChain(List<String> ids, long user) {
     private static final String AWAITED = "awaited ";
     private static final String GUESSED_TARGET = "guessed ";
 
+    /** What {@link #WAS} says of a guess, this says of any other transaction. */
+    private static final String WROTE = "wrote ";
+
     static LoadIdChain of(String id, long user, LoadWording wording, CatalogState state) {
         List<String> ids = new ArrayList<>(List.of(id));
         while (true) {
             LoadScope last = new LoadScope(ids.getLast(), user, List.of());
             LoadScope next = new LoadScope(id + "\2" + ids.size(), user, List.of());
-            boolean isAnothers = last.hasNote(GUESSED, state) && !last.hasNote(BEGAN + wording.first(), state);
+            boolean isGuessed = last.hasNote(GUESSED, state);
+            boolean isAnothers = isGuessed && !beginsAsRepeatOf(last, wording, state);
             // The guess is forgotten before what followed it.
             if (!isAnothers && !next.hasNote(DERIVED, state)) {
-                return new LoadIdChain(ids, user);
+                return new LoadIdChain(ids, user, isGuessed);
             }
             ids.add(next.id());
         }
     }
 
     boolean endsInGuess(CatalogState state) {
-        return new LoadScope(ids.getLast(), user, List.of()).hasNote(GUESSED, state);
+        return last(List.of()).hasNote(GUESSED, state);
     }
 
     /** The targets that are saved, other than by a guess that is known to be another transaction. */
@@ -46,43 +51,30 @@ record LoadIdChain(List<String> ids, long user) {
         for (int index = 0; index < ids.size(); index++) {
             LoadScope scope = new LoadScope(ids.get(index), user, targets);
             for (String target : scope.savedIn(state)) {
-                if (!scope.hasNote(GUESSED_TARGET + target, state)) {
-                    saved.add(new Saved(target, null));
-                } else if (mayRepeatGuess(index, wording, state)) {
-                    saved.add(new Saved(target, scope));
+                boolean byGuess = scope.hasNote(GUESSED_TARGET + target, state);
+                if (!byGuess || mayRepeatGuess(index, wording, state)) {
+                    saved.add(new Saved(target, byGuess));
                 }
             }
         }
         return saved;
     }
 
-    /** A first write in other words proves nothing by itself, since it may hold the time, say. */
-    private boolean mayRepeatGuess(int index, LoadWording wording, CatalogState state) {
-        LoadScope guess = new LoadScope(ids.get(index), user, List.of());
-        if (guess.hasNote(BEGAN + wording.first(), state) || index + 1 == ids.size()) {
-            return true;
-        }
-        boolean isAwaited = wording.claim() == LoadWording.Claim.SURE
-                && wording.query() != 0
-                && guess.hasNote(AWAITED + wording.query(), state);
-        return !isAwaited
-                && !wording.followsGuess()
-                && !new LoadScope(ids.get(index + 1), user, List.of()).hasNote(DERIVED, state);
+    record Saved(String target, boolean byGuess) {}
+
+    /** Whether these very writes are saved. Beginning alike is not enough, since a COPY's data or a later write may differ. */
+    boolean holds(LoadWording wording, CatalogState state) {
+        boolean mayRepeatAGuess =
+                wording.claim() != LoadWording.Claim.GUESSED && wording.all() != wording.outlivedGuess();
+        return ids.stream()
+                .map(id -> new LoadScope(id, user, List.of()))
+                .anyMatch(link -> link.hasNote(WROTE + wording.all(), state)
+                        || mayRepeatAGuess && link.hasNote(WAS + wording.all(), state));
     }
 
-    /** @param guess under which it was saved by a guess that this transaction may repeat, or else null */
-    record Saved(String target, LoadScope guess) {
-        /** Beginning alike is not enough, since a COPY's data or a later write may differ. */
-        boolean isBy(LoadWording wording, CatalogState state) {
-            // A guess that is tried again would have left a guess's notes.
-            return guess == null
-                    ? wording.claim() == LoadWording.Claim.SURE
-                    : guess.hasNote(WAS + wording.all(), state);
-        }
-    }
-
-    List<String> perhapsSaved(List<String> targets, CatalogState state) {
-        return new LoadScope(ids.getLast(), user, targets).perhapsSavedIn(state);
+    /** Under the id to commit under. */
+    LoadScope last(List<String> targets) {
+        return new LoadScope(ids.getLast(), user, targets);
     }
 
     LoadScope toCommit(List<String> targets, LoadWording wording) {
@@ -90,10 +82,34 @@ record LoadIdChain(List<String> ids, long user) {
         if (ids.size() > 1) {
             notes.add(DERIVED);
         }
-        if (wording.claim() != LoadWording.Claim.SURE) {
-            notes.addAll(List.of(GUESSED, BEGAN + wording.first(), WAS + wording.all(), AWAITED + wording.query()));
+        if (wording.claim().isGuess()) {
+            notes.addAll(List.of(GUESSED, BEGAN + wording.first(), WAS + wording.all()));
+            wording.queries().forEach(query -> notes.add(AWAITED + query));
             targets.forEach(target -> notes.add(GUESSED_TARGET + target));
+        } else if (wording.mayFailUnread()) {
+            notes.add(WROTE + wording.all());
         }
-        return new LoadScope(ids.getLast(), user, targets, notes, true);
+        // Once a guess is saved here, another attempt at this transaction would commit under the next id.
+        List<String> unless = endedInGuess ? List.of() : List.of(GUESSED);
+        return new LoadScope(ids.getLast(), user, targets, notes, unless, true);
+    }
+
+    /** A first write in other words proves nothing by itself, since it may hold the time, say. */
+    private boolean mayRepeatGuess(int index, LoadWording wording, CatalogState state) {
+        LoadScope guess = new LoadScope(ids.get(index), user, List.of());
+        if (beginsAsRepeatOf(guess, wording, state) || index + 1 == ids.size()) {
+            return true;
+        }
+        boolean isAwaited = !wording.claim().isGuess()
+                && wording.queries().stream().anyMatch(query -> guess.hasNote(AWAITED + query, state));
+        // If another guess came next, this one may still be the real block.
+        LoadScope next = new LoadScope(ids.get(index + 1), user, List.of());
+        boolean isPassed = next.hasNote(DERIVED, state) && !next.hasNote(GUESSED, state);
+        boolean wasSeen = wording.seenGuesses().stream().anyMatch(seen -> guess.hasNote(WAS + seen, state));
+        return !isAwaited && !isPassed && !wasSeen;
+    }
+
+    private static boolean beginsAsRepeatOf(LoadScope guess, LoadWording wording, CatalogState state) {
+        return guess.hasNote(BEGAN + wording.first(), state) && !guess.hasNote(WAS + wording.outlivedGuess(), state);
     }
 }

@@ -47,8 +47,11 @@ final class RepeatCheck {
     /** Null until the id is first looked up. */
     private LoadIdChain chain;
 
-    /** The state in which a target was last found to be saved. */
-    private CatalogState savedIn;
+    /** The state in which targets were last looked up. */
+    private CatalogState lookedIn;
+
+    /** Whether its commit has proved to repeat one that had not guessed. No rollback undoes that. */
+    private boolean lostToSureLoad;
 
     /** How many of the first targets have been looked up. */
     private int checked;
@@ -94,10 +97,10 @@ final class RepeatCheck {
                 targets.reversed().stream().limit(targets.size() - checked).toList();
         for (LoadIdChain.Saved found : chain.saved(newest, wording, committed)) {
             saved.put(found.target(), found);
-            savedIn = committed;
         }
+        lookedIn = committed;
         newest.forEach(perhapsSaved::remove);
-        perhapsSaved.addAll(chain.perhapsSaved(newest, committed));
+        perhapsSaved.addAll(chain.last(newest).perhapsSavedIn(committed));
         for (String target : newest) {
             Optional<String> table = LoadScope.written(target).or(() -> LoadScope.dropped(target));
             if (table.isPresent() && committed.table(table.get()).isEmpty()) {
@@ -117,7 +120,7 @@ final class RepeatCheck {
     /** For a statement that could only fail as a first attempt. Returns whether it may be a repeat, which it then is. */
     boolean takeForRepeat(String target) {
         if (perhapsSaved.contains(target)) {
-            saved.putIfAbsent(target, new LoadIdChain.Saved(target, null));
+            saved.putIfAbsent(target, new LoadIdChain.Saved(target, false));
         }
         return isRepeat();
     }
@@ -131,7 +134,7 @@ final class RepeatCheck {
 
     /** The catalog has taken the commit for a repeat of one that raced it. But it knows nothing of guesses. */
     void confirmRepeat(CatalogState committed) {
-        if (wording.claim() == LoadWording.Claim.SURE && !wording.mayBeNew() && !chain.endsInGuess(committed)) {
+        if (wording.claim() == LoadWording.Claim.SURE && !chain.endsInGuess(committed)) {
             return;
         }
         checked = 0;
@@ -139,6 +142,12 @@ final class RepeatCheck {
             throw WriteSet.conflict("it had the same load id");
         }
         refuseRepeatInPart();
+        lostToSureLoad = repeatsSureLoad();
+    }
+
+    /** Whether it repeats a transaction that did not guess at the id, so that no other is still to come. */
+    boolean repeatsSureLoad() {
+        return lostToSureLoad || saved.values().stream().anyMatch(found -> !found.byGuess());
     }
 
     /** Such a transaction can neither be saved nor be acknowledged. */
@@ -150,7 +159,7 @@ final class RepeatCheck {
         if (isRepeat() && isDoubtfulRepeat()) {
             throw new SqlException(
                     SqlState.WRONG_STATE,
-                    wording.claim() != LoadWording.Claim.SURE || wording.mayBeNew()
+                    wording.claim() != LoadWording.Claim.SURE
                             ? "Nothing was saved: tideline.load_id is kept for a block that failed, and these tables were written under it before. SET it again if this is that block, and RESET it if not."
                             : "Nothing was saved: this load id went to a block that may not have been meant to have it, and that wrote other words or data to these tables. If these are new rows, send them under another id.");
         }
@@ -198,7 +207,6 @@ final class RepeatCheck {
         if (mark.loadId() == null) {
             saved.clear();
             perhapsSaved.clear();
-            savedIn = null;
         }
         setLoadId(mark.loadId(), mark.user());
         chain = mark.chain();
@@ -206,7 +214,9 @@ final class RepeatCheck {
 
     /** Whether it may be another transaction than the one that was saved, though its tables are the same. */
     private boolean isDoubtfulRepeat() {
-        return wording.isUnproven() || !saved.values().stream().allMatch(found -> found.isBy(wording, savedIn));
+        boolean isSure = wording.claim() == LoadWording.Claim.SURE
+                && saved.values().stream().noneMatch(LoadIdChain.Saved::byGuess);
+        return !isSure && !chain.holds(wording, lookedIn);
     }
 
     /**

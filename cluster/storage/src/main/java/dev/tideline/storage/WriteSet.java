@@ -110,6 +110,11 @@ public final class WriteSet implements AutoCloseable {
         return load.takeForRepeat(LoadScope.table(table));
     }
 
+    /** Whether it has turned out to repeat a transaction that did not guess at the load id. */
+    public boolean repeatsSureLoad() {
+        return load.repeatsSureLoad();
+    }
+
     /** After 40003: what finds out whether anything is saved under the load id, or may yet be. It asks the catalog. */
     public BooleanSupplier doubt() {
         return doubt;

@@ -118,8 +118,8 @@ public final class Planner {
         Statement.Query query = create.query();
         DeclaredScales scales = new DeclaredScales();
         Planner marking = new Planner(scales.watching(folder));
-        return DeepStack.call(
-                () -> scales.columns(marking.plan(query, context, new Parameters(query, context.parameters()), Optional.of(scales))));
+        return DeepStack.call(() -> scales.columns(
+                marking.plan(query, context, new Parameters(query, context.parameters()), Optional.of(scales))));
     }
 
     public ViewDescription describe(Statement.CreateView view, Context context) {
@@ -179,7 +179,8 @@ public final class Planner {
     private void settleTypes(Parameters parameters, Context context, Consumer<Binding> bind) {
         parameters.settleTypes(terms -> {
             try {
-                bind.accept(binding(context, terms, Binding.Purpose.REHEARSAL, Optional.empty(), NaturalOrders.ignored()));
+                bind.accept(
+                        binding(context, terms, Binding.Purpose.REHEARSAL, Optional.empty(), NaturalOrders.ignored()));
             } catch (SqlException | LocatedError failure) {
                 if (!Binding.mayBeOfTypes(
                         failure instanceof LocatedError located ? located.error() : (SqlException) failure)) {
@@ -211,12 +212,7 @@ public final class Planner {
                 parameters,
                 purpose,
                 new Library(
-                        context.user(),
-                        context.now(),
-                        context.statementStart(),
-                        context.timeZone(),
-                        folder,
-                        scales),
+                        context.user(), context.now(), context.statementStart(), context.timeZone(), folder, scales),
                 context.seed(),
                 natural,
                 folder);

@@ -70,6 +70,11 @@ final class AccessControl implements Transaction {
     }
 
     @Override
+    public boolean repeatsSureLoad() {
+        return transaction.repeatsSureLoad();
+    }
+
+    @Override
     public BooleanSupplier doubt() {
         return transaction.doubt();
     }

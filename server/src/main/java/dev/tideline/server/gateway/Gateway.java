@@ -136,6 +136,11 @@ public final class Gateway implements Database {
         }
 
         @Override
+        public boolean repeatsSureLoad() {
+            return changes.repeatsSureLoad();
+        }
+
+        @Override
         public BooleanSupplier doubt() {
             return changes.doubt();
         }

@@ -33,6 +33,9 @@ final class LoadId {
     /** Whether the owner got as far as its commit, so that a repeat has no more writes than it had. */
     private boolean ownerIsWhole;
 
+    /** Whether the owner has had 40003. */
+    private boolean ownerMayBeSaved;
+
     /** Those to which a write under this id may have been saved. */
     private PSet<String> tablesInDoubt = HashTreePSet.empty();
 
@@ -54,8 +57,8 @@ final class LoadId {
     /** Whether the owner only guessed that it was that block, which may then still come. */
     private boolean ownerGuessed;
 
-    /** The writes of a guess that was saved, or else null. The id is then left only for the block with that query. */
-    private WriteDigest savedGuess;
+    /** A digest of a guess that was saved, or else zero. The id is then left only for the block with that query. */
+    private long outlivedGuess;
 
     LoadId(String text) {
         this.text = text;
@@ -88,31 +91,54 @@ final class LoadId {
             return false;
         }
         if (owner != null) {
-            // A guess that may be saved needs the id for its own repeat.
-            return owner.first() == writes.first() || ownerGuessed && ranAwaitedQuery && tablesInDoubt.isEmpty();
+            return owner.first() == writes.first() || ownerGuessed && ranAwaitedQuery;
         }
-        if (savedGuess != null) {
-            // The client knows that the guess is saved, so the same words are a new write.
-            return ranAwaitedQuery && savedGuess.first() != writes.first();
+        if (outlivedGuess != 0) {
+            return ranAwaitedQuery;
         }
         return awaitedWording != 0 ? awaitedWording == writes.firstWording() : inBlock || !awaitsBlock;
     }
 
-    /** Whether writes that it serves come after a guess, and repeat nothing that has been tried under it. */
-    boolean isPastAGuess(WriteDigest writes) {
-        return owner == null ? savedGuess != null : owner.first() != writes.first();
+    long outlivedGuess() {
+        return outlivedGuess;
     }
 
     long awaitedQuery() {
         return awaitedQuery;
     }
 
+    Set<Long> awaitedQueries() {
+        return awaitedQuery == 0 ? Set.of() : Set.of(awaitedQuery);
+    }
+
     /** A block that does not run the failed query again may be its correction, or may have nothing to do with it. */
-    Claim claim(boolean ranAwaitedQuery) {
-        if (!(awaitsBlock || awaitsUnknown) || awaitedWording != 0 || ranAwaitedQuery) {
-            return Claim.SURE;
+    boolean isGuess(boolean ranAwaitedQuery) {
+        return (awaitsBlock || awaitsUnknown)
+                && awaitedWording == 0
+                && !ranAwaitedQuery
+                && (owner == null || ownerGuessed);
+    }
+
+    /** Of writes that it serves. */
+    Claim claim(WriteDigest writes, boolean ranAwaitedQuery) {
+        if (isGuess(ranAwaitedQuery)) {
+            return ownerMayBeSaved ? Claim.GUESSED_AGAIN : Claim.GUESSED;
         }
-        return owner == null ? Claim.GUESSED : ownerGuessed ? Claim.GUESSED_AGAIN : Claim.SURE;
+        boolean isFirstPastAGuess = owner == null ? outlivedGuess != 0 : owner.first() != writes.first();
+        return isFirstPastAGuess ? Claim.LIKELY : Claim.SURE;
+    }
+
+    /**
+     * For a block that has run the failed query. A guess that may be saved needs the id for its own repeat, and without
+     * the id the block could be saved twice.
+     */
+    void requireNoGuessInDoubt(WriteDigest writes) {
+        if (ownerMayBeSaved && ownerGuessed && owner.first() != writes.first() && isInDoubt()) {
+            throw new SqlException(
+                    SqlState.WRONG_STATE,
+                    "Nothing was saved: tideline.load_id is kept for another block, which may be saved."
+                            + " SET it again if this is the block that it was meant for, and RESET it if not.");
+        }
     }
 
     /**
@@ -136,11 +162,7 @@ final class LoadId {
 
     /** Refuses rows that would go to this table without the id, if they may be the owner's again in other words. */
     void requireUnrelated(String table) {
-        if (tablesInDoubt.contains(table) && doubts.stream().noneMatch(BooleanSupplier::getAsBoolean)) {
-            tablesInDoubt = HashTreePSet.empty();
-            doubts = ConsPStack.empty();
-        }
-        if (tablesInDoubt.contains(table)) {
+        if (tablesInDoubt.contains(table) && isInDoubt()) {
             throw new SqlException(
                     SqlState.WRONG_STATE,
                     "Nothing was saved: tideline.load_id is kept for a write to this table that may be saved."
@@ -154,14 +176,16 @@ final class LoadId {
             return false;
         }
         if (owner == null || owner.first() != writes.first()) {
-            ownerGuessed = claim(ranAwaitedQuery) != Claim.SURE;
+            ownerGuessed = isGuess(ranAwaitedQuery);
             ownerIsWhole = false;
+            ownerMayBeSaved = false;
             owner = writes;
         } else if (writes.statements() > owner.statements()) {
             owner = writes;
         }
         ownerIsWhole |= whole;
         if (why == SqlState.OUTCOME_UNKNOWN) {
+            ownerMayBeSaved = true;
             tablesInDoubt = tablesInDoubt.plusAll(writes.tables());
             doubts = doubts.plus(doubt);
         }
@@ -188,8 +212,21 @@ final class LoadId {
     }
 
     void guessWasSaved(WriteDigest writes) {
-        savedGuess = writes;
+        outlivedGuess = writes.all();
         owner = null;
+        forgetDoubts();
+    }
+
+    /** Asks the catalog, if any write under this id has had 40003. */
+    private boolean isInDoubt() {
+        if (doubts.stream().noneMatch(BooleanSupplier::getAsBoolean)) {
+            forgetDoubts();
+        }
+        return !doubts.isEmpty();
+    }
+
+    private void forgetDoubts() {
+        ownerMayBeSaved = false;
         tablesInDoubt = HashTreePSet.empty();
         doubts = ConsPStack.empty();
     }

@@ -5,11 +5,15 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.storage.LoadWording;
 import dev.tideline.storage.LoadWording.Claim;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /** One transaction's use of its session's load id. */
 final class LoadIdClaim {
+    private static final int MOST_QUERIES = 256;
+
     /** A moment to roll back to. */
     record Saved(WriteDigest writes, LoadId claimed) {}
 
@@ -27,6 +31,12 @@ final class LoadIdClaim {
 
     /** A digest of the last query that the block ran before its first write, or else zero. */
     private long lastQuery;
+
+    /** Digests of the first of those queries. */
+    private final Set<Long> queries = new HashSet<>();
+
+    /** Whether one of its writes is too long for {@link UnrunWrites} to read. */
+    private boolean mayFailUnread;
 
     /** Whether it has run the query in which the block that the id waits for failed. */
     private boolean ranAwaitedQuery;
@@ -52,6 +62,9 @@ final class LoadIdClaim {
         if (writes.statements() == 0 && !settings.loadId().text().isEmpty() && inBlock.getAsBoolean()) {
             lastQuery = WriteDigest.NONE.plus(request).first();
             ranAwaitedQuery |= settings.loadId().awaitedQuery() == lastQuery;
+            if (queries.size() < MOST_QUERIES || settings.loadId().awaitedQuery() == lastQuery) {
+                queries.add(lastQuery);
+            }
         }
     }
 
@@ -64,6 +77,10 @@ final class LoadIdClaim {
                     "A transaction has one tideline.load_id, and this one has written under another. COMMIT between them.");
         }
         writes = writes.plus(request);
+        mayFailUnread |= request.text().length() > WriteDigest.LONGEST_LEXED;
+        if (claimed == null && ranAwaitedQuery) {
+            settings.loadId().requireNoGuessInDoubt(writes);
+        }
         claim(takesId);
         if (claimed == null) {
             request.target().ifPresent(settings.loadId()::requireUnrelated);
@@ -88,14 +105,18 @@ final class LoadIdClaim {
         claim(takesId && writes.statements() > 0);
     }
 
-    /** The id lasts until a transaction under it succeeds, so a client may simply repeat one that failed. */
-    void committed() {
+    /**
+     * The id lasts until a transaction under it succeeds, so a client may simply repeat one that failed.
+     *
+     * @param repeatsSureLoad which shows a guess to have been right
+     */
+    void committed(boolean repeatsSureLoad) {
         if (claimed == null) {
             return;
         }
-        boolean wasGuessed = claimed.claim(ranAwaitedQuery) != Claim.SURE;
+        boolean wasGuessed = claimed.isGuess(ranAwaitedQuery) && !repeatsSureLoad;
         if (wasGuessed) {
-            settings.savedByGuess(claimed);
+            settings.savedByGuess(claimed, writes);
         }
         if (wasGuessed && claimed.awaitedQuery() != 0 && claimed == settings.loadId()) {
             claimed.guessWasSaved(writes);
@@ -142,15 +163,15 @@ final class LoadIdClaim {
             }
         }
         if (claimed != null) {
-            Claim claim = claimed.claim(ranAwaitedQuery);
-            long query = claim == Claim.SURE ? lastQuery : claimed.awaitedQuery();
+            Claim claim = claimed.claim(writes, ranAwaitedQuery);
             transaction.setWording(new LoadWording(
                     writes.first(),
                     writes.all(),
-                    query,
+                    claim.isGuess() ? claimed.awaitedQueries() : queries,
                     claim,
-                    settings.wasSavedByGuess(claimed),
-                    claimed.isPastAGuess(writes)));
+                    settings.guessesSavedUnder(claimed),
+                    claimed.outlivedGuess(),
+                    mayFailUnread || inBlock.getAsBoolean()));
         }
     }
 }

@@ -8,6 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.pcollections.HashTreePSet;
+import org.pcollections.PSet;
 
 /** One session's settings. As in PostgreSQL, changes belong to their transaction, and are undone with it. */
 public final class Settings {
@@ -33,6 +35,9 @@ public final class Settings {
 
     /** The last id under which a block was saved that had only guessed at it. No rollback undoes that. */
     private String guessedLoadId = "";
+
+    /** A digest of the writes of each such block under that id. */
+    private PSet<Long> guessedWrites = HashTreePSet.empty();
 
     Settings(Map<String, String> startup) {
         for (Setting setting : Setting.values()) {
@@ -110,12 +115,13 @@ public final class Settings {
         return loadId;
     }
 
-    void savedByGuess(LoadId id) {
+    void savedByGuess(LoadId id, WriteDigest writes) {
+        guessedWrites = guessesSavedUnder(id).plus(writes.all());
         guessedLoadId = id.text();
     }
 
-    boolean wasSavedByGuess(LoadId id) {
-        return guessedLoadId.equals(id.text());
+    PSet<Long> guessesSavedUnder(LoadId id) {
+        return guessedLoadId.equals(id.text()) ? guessedWrites : HashTreePSet.empty();
     }
 
     boolean loadIdIsLocal() {

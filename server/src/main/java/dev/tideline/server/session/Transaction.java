@@ -27,6 +27,11 @@ public interface Transaction extends AutoCloseable {
     /** Of the writes so far, once it has a load id. */
     default void setWording(LoadWording wording) {}
 
+    /** After the commit: whether it repeated a transaction that did not guess at the load id. */
+    default boolean repeatsSureLoad() {
+        return false;
+    }
+
     /** After 40003: what finds out whether anything is saved under the load id, or may yet be. It outlasts the transaction. */
     default BooleanSupplier doubt() {
         return () -> true;

@@ -197,10 +197,11 @@ final class TransactionBlock {
             rollBack();
             throw e;
         }
+        boolean repeatsSureLoad = transaction.repeatsSureLoad();
         whole.end();
         transaction.close();
         settings.commit();
-        claim.committed();
+        claim.committed(repeatsSureLoad);
     }
 
     void rollBack() {

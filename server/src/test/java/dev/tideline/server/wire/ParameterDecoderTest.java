@@ -29,7 +29,8 @@ class ParameterDecoderTest {
     @Test
     void aBinaryNumberEndsAtItsScaleAndHasOnlyDigits() {
         assertThat(binary(WireType.NUMERIC, "00020000000000020001095f")).isEqualTo("1.23");
-        assertThatThrownBy(() -> binary(WireType.NUMERIC, "00010000000000002710")).hasMessageContaining("invalid digit");
+        assertThatThrownBy(() -> binary(WireType.NUMERIC, "00010000000000002710"))
+                .hasMessageContaining("invalid digit");
     }
 
     @Test

@@ -93,8 +93,10 @@ class LoadCommandTest extends SharedCluster {
                 SELECT make_timestamp_ns(i * 500) AS seen, CAST(make_timestamp_ns(i * 500) AS TEXT) AS said
                 FROM range(-2000, 2000) r(i)""", "halves.parquet", "FORMAT parquet");
         assertThat(load("fine", halves).exitCode()).isZero();
-        assertThat(CLUSTER.query(1, "SELECT count(*) FROM fine WHERE seen = said")).containsExactly("4000");
-        Path endless = write("SELECT CAST('infinity' AS TIMESTAMP_NS) AS seen, NULL AS said", "endless.parquet", "FORMAT parquet");
+        assertThat(CLUSTER.query(1, "SELECT count(*) FROM fine WHERE seen = said"))
+                .containsExactly("4000");
+        Path endless = write(
+                "SELECT CAST('infinity' AS TIMESTAMP_NS) AS seen, NULL AS said", "endless.parquet", "FORMAT parquet");
         assertThat(load("fine", endless).errors()).contains("timestamp out of range");
     }
 

@@ -287,6 +287,9 @@ final class CommandRules {
         if (saved > 0 && saved < scope.targets().size()) {
             throw new Refusal(SqlState.WRONG_STATE, LoadScope.partlySaved(scope.id()));
         }
+        if (saved == 0 && scope.isOvertakenIn(state())) {
+            throw new Refusal(SqlState.CONCURRENT_CHANGE, "another transaction took the same load id");
+        }
         return saved > 0 || loads.contains(loadId);
     }
 

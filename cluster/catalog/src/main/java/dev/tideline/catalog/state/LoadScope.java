@@ -17,17 +17,20 @@ import java.util.stream.Stream;
  *
  * @param targets {@link #table tables}, or any other words that say what a statement changes
  * @param notes words that are remembered with the id, and that only gateways look at
+ * @param unless notes that must not be there yet, or the commit is refused: its gateway chose the id in their absence
  * @param current false in the commits of a build that knew no notes, and for which a bare id covered everything
  */
-public record LoadScope(String id, long user, List<String> targets, List<String> notes, boolean current) {
+public record LoadScope(
+        String id, long user, List<String> targets, List<String> notes, List<String> unless, boolean current) {
     private static final String CURRENT = "+";
     private static final String NOTE = "\1";
+    private static final String UNLESS = "\3";
     private static final String SEPARATOR = "\0";
     private static final String TABLE = "table ";
     private static final String DROP = "drop table ";
 
     public LoadScope(String id, long user, List<String> targets) {
-        this(id, user, targets, List.of(), true);
+        this(id, user, targets, List.of(), List.of(), true);
     }
 
     /** The target of a statement that creates this table, or adds rows to it. */
@@ -54,22 +57,31 @@ public record LoadScope(String id, long user, List<String> targets, List<String>
         List<String> parts = List.of(loadId.split(SEPARATOR, -1));
         boolean current = parts.size() > 1 && parts.get(1).startsWith(CURRENT);
         if (parts.size() < 3 || !isNumber(parts.get(1).substring(current ? CURRENT.length() : 0))) {
-            return new LoadScope(loadId, 0, List.of(), List.of(), false);
+            return new LoadScope(loadId, 0, List.of(), List.of(), List.of(), false);
         }
         List<String> targets = new ArrayList<>();
         List<String> notes = new ArrayList<>();
+        List<String> unless = new ArrayList<>();
         for (String part : parts.subList(2, parts.size())) {
             if (current && part.startsWith(NOTE)) {
                 notes.add(part.substring(NOTE.length()));
+            } else if (current && part.startsWith(UNLESS)) {
+                unless.add(part.substring(UNLESS.length()));
             } else {
                 targets.add(part);
             }
         }
-        return new LoadScope(parts.get(0), Long.parseLong(parts.get(1)), targets, notes, current);
+        return new LoadScope(parts.get(0), Long.parseLong(parts.get(1)), targets, notes, unless, current);
     }
 
     public String encode() {
-        return id + SEPARATOR + (current ? CURRENT : "") + user + SEPARATOR + String.join(SEPARATOR, things());
+        List<String> parts = Stream.concat(things().stream(), unless.stream().map(UNLESS::concat))
+                .toList();
+        return id + SEPARATOR + (current ? CURRENT : "") + user + SEPARATOR + String.join(SEPARATOR, parts);
+    }
+
+    boolean isOvertakenIn(CatalogState state) {
+        return unless.stream().anyMatch(note -> hasNote(note, state));
     }
 
     /** The targets that have been written under this id. One that was saved bare covers all that it may have written. */
@@ -113,6 +125,7 @@ public record LoadScope(String id, long user, List<String> targets, List<String>
                 user,
                 targets,
                 Stream.concat(notes.stream(), tableTargets.stream()).toList(),
+                unless,
                 current);
     }
 

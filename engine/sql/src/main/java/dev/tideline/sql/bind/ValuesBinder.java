@@ -55,7 +55,8 @@ final class ValuesBinder {
         columns.add(IntStream.range(0, rows.size())
                 .<Expression>mapToObj(Literals::bigint)
                 .toList());
-        return binding.naturalOrders().of(values, plain, () -> Result.of(binding, plan(binding, sources, columns)), false);
+        return binding.naturalOrders()
+                .of(values, plain, () -> Result.of(binding, plan(binding, sources, columns)), false);
     }
 
     /** Rows of constants are listed together. Any other row is a branch of a union. */
@@ -80,8 +81,12 @@ final class ValuesBinder {
             }
         }
         if (!constants.isEmpty()) {
-            Plan.Rows listed = new Plan.Rows(described, constants.stream().map(ValuesBinder::valuesOf).toList());
-            branches.addFirst(binding.library().scales().map(scales -> scales.marked(listed, constants)).orElse(listed));
+            Plan.Rows listed = new Plan.Rows(
+                    described, constants.stream().map(ValuesBinder::valuesOf).toList());
+            branches.addFirst(binding.library()
+                    .scales()
+                    .map(scales -> scales.marked(listed, constants))
+                    .orElse(listed));
         }
         return SetOperations.unionAll(branches);
     }

@@ -36,7 +36,8 @@ public final class DeclaredScales {
         }
     }
 
-    private static final Set<Function> CHOICES = Set.of(Function.CASE, Function.COALESCE, Function.GREATEST, Function.LEAST);
+    private static final Set<Function> CHOICES =
+            Set.of(Function.CASE, Function.COALESCE, Function.GREATEST, Function.LEAST);
 
     /** The very literals that marked casts were folded into. */
     private final Set<Expression> constants = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -45,12 +46,15 @@ public final class DeclaredScales {
     public UnaryOperator<Expression> watching(UnaryOperator<Expression> folder) {
         return expression -> {
             Expression folded = folder.apply(expression);
-            if (folded instanceof Literal(Object value, Type type) && scaleOf(expression, _ -> Scale.OPEN) == Scale.DECLARED) {
+            if (folded instanceof Literal(Object value, Type type)
+                    && scaleOf(expression, _ -> Scale.OPEN) == Scale.DECLARED) {
                 folded = new Literal(value, type);
                 constants.add(folded);
             }
             // Folding its arguments would lose their marks.
-            boolean choosesDecimal = expression instanceof Call call && CHOICES.contains(call.function()) && call.type().kind() == Type.Kind.DECIMAL;
+            boolean choosesDecimal = expression instanceof Call call
+                    && CHOICES.contains(call.function())
+                    && call.type().kind() == Type.Kind.DECIMAL;
             return choosesDecimal && !(folded instanceof Literal) ? expression : folded;
         };
     }
@@ -88,7 +92,9 @@ public final class DeclaredScales {
         int width = plan.columns().size();
         List<Scale> leading = switch (plan) {
             case Plan.Scan scan ->
-                scan.columns().stream().map(column -> Scale.of(!column.refusesRounding())).toList();
+                scan.columns().stream()
+                        .map(column -> Scale.of(!column.refusesRounding()))
+                        .toList();
             case Plan.Project project ->
                 project.expressions().stream()
                         .map(value -> scaleOf(value, inputs.getFirst()::get))
@@ -100,7 +106,8 @@ public final class DeclaredScales {
                         .toList();
             case Plan.Union _, Plan.SetOperation _ ->
                 IntStream.range(0, width)
-                        .mapToObj(column -> Scale.of(inputs.stream().allMatch(input -> input.get(column) == Scale.DECLARED)))
+                        .mapToObj(column ->
+                                Scale.of(inputs.stream().allMatch(input -> input.get(column) == Scale.DECLARED)))
                         .toList();
             case Plan.Unary _, Plan.Join _ ->
                 inputs.stream().flatMap(List::stream).toList();
@@ -115,20 +122,23 @@ public final class DeclaredScales {
         if (call.arguments().isEmpty() || input.get(call.arguments().getFirst()) != Scale.DECLARED) {
             return Scale.OPEN;
         }
-        return call.function() == BuiltIn.MIN ? Scale.LEAST_OF_DECLARED : Scale.of(call.function() == BuiltIn.SINGLE_VALUE);
+        return call.function() == BuiltIn.MIN
+                ? Scale.LEAST_OF_DECLARED
+                : Scale.of(call.function() == BuiltIn.SINGLE_VALUE);
     }
 
     private Scale scaleOf(Expression value, IntFunction<Scale> input) {
         if (!(value instanceof Call call)) {
-            return value instanceof Reference reference ? input.apply(reference.column()) : Scale.of(constants.contains(value));
+            return value instanceof Reference reference
+                    ? input.apply(reference.column())
+                    : Scale.of(constants.contains(value));
         }
         List<Expression> arguments = call.arguments();
         return switch (call.function()) {
             case CAST -> Scale.of(arguments.getFirst().type().equals(call.type()));
             case COALESCE, GREATEST, LEAST -> common(arguments.stream(), input);
             case CASE -> common(branches(arguments), input);
-            case ONLY_VALUE ->
-                scaleOf(arguments.getFirst(), column -> Scale.of(input.apply(column) != Scale.OPEN));
+            case ONLY_VALUE -> scaleOf(arguments.getFirst(), column -> Scale.of(input.apply(column) != Scale.OPEN));
             default -> Scale.OPEN;
         };
     }

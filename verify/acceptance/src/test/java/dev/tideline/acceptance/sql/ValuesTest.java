@@ -239,7 +239,8 @@ class ValuesTest {
                   (SELECT charge + 0 FROM parcels WHERE late = n + 1000000) AS computed
                 FROM (VALUES (1, 0::numeric(9,2), 0::numeric(9,2)), (2, NULL::numeric(9,2), 0.25),
                   (3, (SELECT 2::numeric(9,2)), 0.25)) v (n, listed, mixed)""");
-        twins.execute("INSERT INTO listed (listed, constant, lone, correlated, chosen) VALUES (1.005, 1.005, 1.005, 1.005, 1.005)");
+        twins.execute(
+                "INSERT INTO listed (listed, constant, lone, correlated, chosen) VALUES (1.005, 1.005, 1.005, 1.005, 1.005)");
         assertThat(twins.difference("SELECT * FROM listed")).isEmpty();
         assertThat(Stream.of("mixed", "or_null", "least_", "least_of_group", "computed")
                         .map(column -> error("INSERT INTO listed (" + column + ") VALUES (1.005)")))

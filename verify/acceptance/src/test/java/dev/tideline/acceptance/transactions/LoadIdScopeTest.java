@@ -319,17 +319,78 @@ class LoadIdScopeTest extends SharedCluster {
         assertThat(rows()).isEmpty();
     }
 
+    /** The client of a repeat in other words sends these very statements. New rows need a new id, or none. */
     @Test
-    @KnownIssue(name = "user-without-role-swallows-a-load", failsWith = "another user's write")
+    void aBlockThatRunsTheFailedQueryIsItsRepeatInWhateverWords() throws IOException, SQLException {
+        failBeforeWriting(first);
+        second.query(set + block(1));
+        assertThat(afterTheQueryThatFailed(first, 2)).isEqualTo("INSERT 0 0, COMMIT, I");
+        assertThat(afterTheQueryThatFailed(first, 2)).isEqualTo("INSERT 0 1, COMMIT, I");
+        assertThat(rows()).containsExactly("1", "2");
+    }
+
+    @Test
+    void theBlockThatFailedGetsItsIdThoughItBeginsLikeASavedGuess() throws IOException, SQLException {
+        String start = "INSERT INTO id_b VALUES (0); ";
+        failBeforeWriting(first);
+        first.query("BEGIN; " + start + "INSERT INTO id_a VALUES (1); COMMIT");
+        second.query(set);
+        for (WireSession session : List.of(first, second)) {
+            beginWithTheQueryThatFailed(session);
+            assertThat(session.query(start + "INSERT INTO id_a VALUES (2); COMMIT"))
+                    .endsWith("COMMIT, I");
+        }
+        assertThat(rows()).containsExactly("0", "0", "1", "2");
+    }
+
+    @Test
+    void aRepeatWithACorrectedQueryAddsNothingAndEndsTheWait() throws IOException, SQLException {
+        second.query(set + block(1));
+        failBeforeWriting(first);
+        assertThat(first.query("BEGIN; SELECT 1; INSERT INTO id_a VALUES (1); COMMIT"))
+                .endsWith("INSERT 0 0, COMMIT, I");
+        assertThat(afterTheQueryThatFailed(first, 1)).isEqualTo("INSERT 0 1, COMMIT, I");
+        assertThat(rows()).containsExactly("1", "1");
+    }
+
+    @Test
+    void twoAttemptsOnEitherSideOfAGuessAreSavedOnce() throws IOException, SQLException {
+        failBeforeWriting(first);
+        beginTheBlockThatFailed(second);
+        first.query("BEGIN; INSERT INTO id_b VALUES (1); COMMIT");
+        assertThat(afterTheQueryThatFailed(first, 2)).isEqualTo("INSERT 0 1, COMMIT, I");
+        assertThat(second.query("COMMIT")).isEqualTo("error 40001, I");
+        assertThat(afterTheQueryThatFailed(second, 2)).isEqualTo("INSERT 0 0, COMMIT, I");
+        assertThat(rows()).containsExactly("1", "2");
+    }
+
+    /** It is the history of {@link #anotherBlockIsNotTakenForTheRepeatOfOneThatIsSavedAndFailedEarly}, meant otherwise. */
+    @Test
+    @KnownIssue(name = "load-id-goes-to-unrelated-write", failsWith = "error 55000")
+    void aRepeatThatChangesBothItsFailedQueryAndItsWritesSucceeds() throws IOException {
+        second.query(set + block(1));
+        failBeforeWriting(first);
+        assertThat(first.query("BEGIN; SELECT 1; INSERT INTO id_a SELECT 1; COMMIT"))
+                .endsWith("INSERT 0 0, COMMIT, I");
+    }
+
+    /** {@code BareIdsTest} has the first user's repeat, which must go on adding nothing. */
+    @Test
+    @KnownIssue(name = "user-without-role-swallows-a-load", failsWith = "taken for a repeat")
     void anIdFromBeforeTheUpgradeCoversNoWriteOfAnotherUserOfThatTime() {
-        CatalogState state = CatalogState.EMPTY
-                .apply(new Command.CommitTransaction(0, List.of(), "old"), 0)
+        CatalogState state = CatalogState.EMPTY.apply(new Command.Nothing(), 0).state();
+        long anotherUser = state.version();
+        // The built-in user's commit, as an earlier build logged it.
+        state = state.apply(new Command.CommitTransaction(0, List.of(), "old"), 0)
                 .state();
         state = state.apply(BareIds.ending(state).orElseThrow(), 0).state();
-        List<String> view = List.of("view v");
-        assertThat(new LoadScope("old", 0, view).savedIn(state))
-                .as("another user's write")
-                .isNotEqualTo(new LoadScope("old", 1, view).savedIn(state));
+        String scope = new LoadScope("old", anotherUser, List.of("view v")).encode();
+        assertThat(state.apply(new Command.CommitTransaction(0, List.of(), scope), 0)
+                        .outcome()
+                        .orThrow()
+                        .repeat())
+                .as("taken for a repeat")
+                .isFalse();
     }
 
     private void failBeforeWriting(WireSession session) throws IOException {
@@ -357,10 +418,14 @@ class LoadIdScopeTest extends SharedCluster {
     }
 
     private static String afterTheQueryThatFailed(WireSession session, int value) throws IOException {
+        beginWithTheQueryThatFailed(session);
+        return session.query("INSERT INTO id_a VALUES (" + value + "); COMMIT");
+    }
+
+    private static void beginWithTheQueryThatFailed(WireSession session) throws IOException {
         session.query("BEGIN");
         session.bind("", SLOW);
         session.batch();
-        return session.query("INSERT INTO id_a VALUES (" + value + "); COMMIT");
     }
 
     private static String block(int value) {

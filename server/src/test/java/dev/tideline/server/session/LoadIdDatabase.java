@@ -1,0 +1,216 @@
+package dev.tideline.server.session;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Lineage;
+import dev.tideline.catalog.state.LoadScope;
+import dev.tideline.catalog.state.Outcome;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.table.Table;
+import dev.tideline.storage.LoadWording;
+import dev.tideline.storage.Storage;
+import dev.tideline.storage.StorageOptions;
+import dev.tideline.storage.WriteSet;
+import dev.tideline.transport.Address;
+import dev.tideline.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+
+/** The real catalog's rules and the real write sets, with no rows and no consensus, and faults on demand. */
+final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
+    enum Fault {
+        NONE,
+        STATEMENT_CANCELLED,
+        COMMIT_UNREACHABLE,
+        IN_DOUBT_AND_SAVED,
+        IN_DOUBT_AND_LOST
+    }
+
+    private final Transport transport;
+    private final Storage storage;
+    private volatile CatalogState state = CatalogState.EMPTY;
+
+    /** What the next statement meets. */
+    Fault fault = Fault.NONE;
+
+    /** How many commits have changed a table. */
+    int saves;
+
+    LoadIdDatabase(Path directory) throws IOException {
+        transport = new Transport("load ids", 0, new Address("127.0.0.1", 0));
+        storage = new Storage(
+                directory,
+                transport,
+                this,
+                new ChunkCache(1 << 20),
+                new StorageOptions(1 << 20, 1 << 20, Duration.ofSeconds(1)));
+    }
+
+    /** Leaves the empty tables a and b. */
+    void reset() {
+        state = CatalogState.EMPTY;
+        for (String name : List.of("a", "b")) {
+            var columns = List.of(new Column("x", Type.TEXT, true));
+            state = state.apply(new Command.CreateTable(name, columns, List.of(), 1), 0)
+                    .state();
+        }
+    }
+
+    @Override
+    public Transaction begin(Instant now) {
+        return new RowlessTransaction();
+    }
+
+    @Override
+    public Outcome submit(Command command) {
+        if (fault == Fault.COMMIT_UNREACHABLE) {
+            return new Outcome.NotSaved("on purpose");
+        }
+        if (fault == Fault.IN_DOUBT_AND_LOST) {
+            return new Outcome.Unknown("on purpose");
+        }
+        CatalogState.Step step = state.apply(command, 0);
+        state = step.state();
+        saves += step.outcome() instanceof Outcome.Saved saved && !saved.repeat() ? 1 : 0;
+        return fault == Fault.IN_DOUBT_AND_SAVED ? new Outcome.Unknown("on purpose") : step.outcome();
+    }
+
+    private final class RowlessTransaction implements Transaction {
+        private final WriteSet changes = storage.begin();
+        private boolean mayBeSaved;
+
+        @Override
+        public String write(Request request, BooleanSupplier alone, Caller caller) {
+            Table table =
+                    state.table(request.target().orElseThrow()).orElseThrow().table();
+            changes.aimAt(LoadScope.table(table.name()));
+            meetFault();
+            if (!changes.isRepeat(state)) {
+                changes.append(table, List.of());
+                if (alone.getAsBoolean()) {
+                    commit(caller);
+                }
+            }
+            return "INSERT";
+        }
+
+        @Override
+        public void commit(Caller caller) {
+            if (changes.isEmpty()) {
+                return;
+            }
+            mayBeSaved = fault == Fault.IN_DOUBT_AND_SAVED;
+            Outcome outcome = changes.commit();
+            if (outcome instanceof Outcome.Refused(SqlState _, String why)) {
+                throw WriteSet.conflict(why);
+            }
+            outcome.orThrow();
+        }
+
+        @Override
+        public Rows read(Request request, Caller caller) {
+            meetFault();
+            return Rows.of(List.of(), List.of());
+        }
+
+        private void meetFault() {
+            if (fault == Fault.STATEMENT_CANCELLED) {
+                throw new SqlException(SqlState.CANCELLED, "on purpose");
+            }
+        }
+
+        @Override
+        public void setLoadId(String loadId, long user) {
+            changes.setLoadId(loadId, user);
+        }
+
+        @Override
+        public void setWording(LoadWording wording) {
+            changes.setWording(wording);
+        }
+
+        @Override
+        public boolean repeatsSureLoad() {
+            return changes.repeatsSureLoad();
+        }
+
+        @Override
+        public BooleanSupplier doubt() {
+            return () -> mayBeSaved;
+        }
+
+        @Override
+        public boolean hasUnsavedChanges() {
+            return !changes.isEmpty();
+        }
+
+        @Override
+        public void close() {
+            changes.close();
+        }
+
+        @Override
+        public Runnable savepoint() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Signature describe(Request request, Caller caller) {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    @Override
+    public CatalogState read() {
+        return state;
+    }
+
+    @Override
+    public CatalogState local() {
+        return state;
+    }
+
+    /** So the storage does no upkeep. */
+    @Override
+    public boolean isUp(int node) {
+        return false;
+    }
+
+    @Override
+    public int self() {
+        return 0;
+    }
+
+    @Override
+    public Lineage lineage() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public OptionalInt leader() {
+        return OptionalInt.empty();
+    }
+
+    @Override
+    public void onChange(Runnable listener) {}
+
+    @Override
+    public void onRestart(IntConsumer listener) {}
+
+    @Override
+    public void close() {
+        storage.close();
+        transport.close();
+    }
+}
