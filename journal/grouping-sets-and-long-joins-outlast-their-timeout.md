@@ -8,6 +8,6 @@
 
 **Fix.** Both check for each step. The second does so in `Plans.width`, which every such walk calls at a join.
 
-**Tests.** `HostileQueryFuzzTest` has both statements, and `HostileQueries` makes more of each shape.
+**Test.** `StoppablePlanningTest`. `HostileQueries` makes both shapes, but its half a second mostly ends before these loops begin.
 
 **Cost.** None that was noticed.

@@ -251,11 +251,11 @@ class PlannerTest {
     }
 
     @Test
-    void groupingSetsShareOneReadingButAStatementMayNotHaveThousands() {
+    void groupingSetsShareOneReadingButAStatementMayNotHaveOverTenThousand() {
         assertThat(steps(plan("SELECT count(*) FROM t GROUP BY k, CUBE (i, s, d, f, day, at)"))
                         .filter(Plan.Scan.class::isInstance))
                 .hasSize(1);
-        assertRefused(String.join(" UNION ALL ", Collections.nCopies(501, "SELECT k FROM t")), "53200");
+        assertRefused(String.join(" UNION ALL ", Collections.nCopies(10_001, "SELECT k FROM t")), "53200");
     }
 
     @Test

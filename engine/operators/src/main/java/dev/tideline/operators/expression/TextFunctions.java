@@ -5,6 +5,7 @@ import static dev.tideline.operators.expression.InterruptibleText.indexOf;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.ValueTooLargeException;
 import dev.tideline.plan.Function;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -14,6 +15,9 @@ import java.util.function.IntUnaryOperator;
 
 /** Functions of text. Positions start at one and count code points. */
 final class TextFunctions {
+    /** Padding and repetition could otherwise fill a node's memory from one small value. */
+    private static final int LONGEST_GENERATED = 1 << 16;
+
     private TextFunctions() {}
 
     static RowByRow.Body of(Function function) {
@@ -179,7 +183,10 @@ final class TextFunctions {
         if (times <= 0 || text.isEmpty()) {
             return "";
         }
-        RowByRow.checkGrowth((Math.min(times, Integer.MAX_VALUE) - 1) * text.length());
+        if (times > LONGEST_GENERATED / text.length()) {
+            throw new ValueTooLargeException(
+                    "Repeated or padded text may have at most " + LONGEST_GENERATED + " characters");
+        }
         return text.repeat((int) times);
     }
 

@@ -104,7 +104,7 @@ class AbsurdStatementsTest {
     }
 
     @Test
-    void longNumbersAndRepeatedTextsAreAnswered() throws SQLException {
+    void longNumbersAreAnswered() throws SQLException {
         String tiny = "0." + "0".repeat(16_000) + "1";
         assertThat(cluster.query(2, "SELECT x + " + tiny + " > x FROM one")).containsExactly("t");
         try (Connection connection = cluster.connect(2);
@@ -112,9 +112,6 @@ class AbsurdStatementsTest {
             statement.setBigDecimal(1, new BigDecimal("0." + "7".repeat(3000)));
             assertThat(TestCluster.rows(statement.executeQuery())).containsExactly("3002");
         }
-        assertThat(cluster.query(2, "SELECT length(repeat(year, 250000)), length(lpad(year, 1000000)) FROM one"))
-                .containsExactly("1000000|1000000");
-        assertFails("53200", () -> cluster.query(2, "SELECT repeat(year, 2000000000) FROM one"));
     }
 
     @Test

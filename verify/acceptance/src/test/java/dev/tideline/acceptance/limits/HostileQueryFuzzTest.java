@@ -46,9 +46,6 @@ class HostileQueryFuzzTest {
                     .formatted("(SELECT x + x - x AS x FROM ".repeat(40), ") t".repeat(40)),
             "SELECT count(*) FROM texts WHERE t ~* '[\u0400-\u2000]'",
             "SELECT count(*) FROM small WHERE x = 1" + " OR x BETWEEN 1 AND 2".repeat(2500),
-            "SELECT count(*) FROM small GROUP BY CUBE (%s), %s"
-                    .formatted(Tables.list(12, ", ", n -> "x + " + n), Tables.list(3000, ", ", n -> "x * " + n)),
-            "SELECT count(*) FROM small t " + Tables.list(480, " ", n -> "JOIN small t" + n + " ON t" + n + ".x = t.x"),
             "SELECT count(*) FROM texts WHERE " + Tables.list(3000, " OR ", n -> "t ~ '(x{999}){9}" + n + "'"));
 
     private final List<String> findings = new ArrayList<>();
