@@ -178,6 +178,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A node that was refilled while it ran could not start again](node-refilled-while-running-cannot-restart.md)
 - [The override deleted rows that its catalog listed](override-deletes-rows-that-it-lists.md)
 - [A node that was left running across an override](node-left-running-across-an-override.md)
+- [A running voter acknowledged entries that were in none of its files](log-replaced-under-a-running-voter.md)
+- [A voter whose log ended before its snapshot never voted again](log-that-ends-before-its-snapshot.md)
 - [With two racks up, all three copies landed in one](all-copies-land-in-one-of-two-racks.md)
 - [Repair waited for a replica that could not read](repair-waits-for-replica-that-cannot-read.md)
 - [Repeated long texts blocked compaction, and a drain](repeated-long-texts-block-compaction-and-drain.md)

@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.catalog.state.Command;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +20,10 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Voters whose files are flipped, torn or cannot be written. */
 class DamagedDiskTest {
@@ -75,6 +81,73 @@ class DamagedDiskTest {
                 cluster.startAll();
             }
             assertThat(cluster.tables(0)).hasSize(2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log_0-\\d+", "snapshot-\\d+"})
+    void aFileThatIsDeletedOnEveryRunningVoterIsMendedToo(String kind) throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5)) {
+            cluster.snapshotEvery = kind.startsWith("snapshot") ? 64 : 8192;
+            cluster.startAll().create(0, "t");
+            cluster.stopAll();
+            cluster.startAll(); // A new term closes the log's file.
+            await(() -> allHave(cluster, kind) || pad(cluster));
+            for (int node = 0; node < 5; node++) {
+                for (Path file : filesOfKind(cluster, node, kind).toList()) {
+                    Files.deleteIfExists(file);
+                }
+            }
+
+            await(() -> allHave(cluster, "snapshot-\\d+"));
+            cluster.stopAll();
+            cluster.startAll();
+            assertThat(cluster.tables(0)).containsExactly("t");
+        }
+    }
+
+    private static boolean allHave(CatalogCluster cluster, String kind) {
+        return IntStream.range(0, 5)
+                .allMatch(node -> filesOfKind(cluster, node, kind).findAny().isPresent());
+    }
+
+    /** As when a backup is put back under a running node. Ratis goes on writing to a file that no longer has a name. */
+    @Test
+    @Timeout(300) // On a busy machine the scrub rests for up to two minutes.
+    void aVoterWhoseOpenLogIsReplacedByACopyComesToWriteItsEntriesToDiskAgain() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            int victim = votersBut(cluster.leader(0), 0)[0];
+            Path open = LogFiles.of(cluster.disk(victim)).getLast();
+            Files.move(Files.copy(open, directory.resolve("copy")), open, StandardCopyOption.REPLACE_EXISTING);
+
+            long giveUp = System.nanoTime() + Duration.ofSeconds(240).toNanos();
+            while (!LogFiles.hold(cluster.disk(victim), "afterwards") && System.nanoTime() - giveUp < 0) {
+                cluster.node(0).submit(new Command.DropTable("afterwards"));
+                Thread.sleep(200);
+            }
+            assertThat(LogFiles.hold(cluster.disk(victim), "afterwards")).isTrue();
+        }
+    }
+
+    @Test
+    void aVoterWhoseOpenLogEndsBeforeItsSnapshotVotesAgain() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5)) {
+            cluster.snapshotEvery = 64;
+            cluster.startAll().create(0, "before");
+            await(() -> allHave(cluster, "snapshot-\\d+") || pad(cluster));
+            int victim = votersBut(cluster.leader(0), 0, 1, 2)[0];
+            cluster.stop(victim);
+            for (Path file : LogFiles.of(cluster.disk(victim))) {
+                try (var log = FileChannel.open(file, StandardOpenOption.WRITE)) {
+                    log.truncate(1000);
+                }
+            }
+            cluster.start(victim);
+            cluster.awaitReady(victim);
+
+            cluster.stop(1, 2);
+            cluster.create(victim, "with its vote");
+            assertThat(cluster.tables(victim)).containsExactlyInAnyOrder("before", "with its vote");
         }
     }
 

@@ -80,6 +80,11 @@ final class LogFile {
         return frames;
     }
 
+    /** By its name. */
+    long first() {
+        return first;
+    }
+
     /** The last entry that it holds or, by its name, should hold. */
     long last() {
         return last;

@@ -21,38 +21,66 @@ final class LogScrubber {
     private final RaftRun run;
     private final RaftDisk disk;
     private long dueNanos = System.nanoTime();
+    private boolean sound = true;
+    private String lastMissed;
+
+    /** The last entry of the snapshot that this took last. */
+    private long mendedThrough = Long.MAX_VALUE;
 
     LogScrubber(RaftRun run, RaftDisk disk) {
         this.run = run;
         this.disk = disk;
     }
 
-    /** Never fails: a voter that runs from its memory is worth more than one that starts again behind the fence. */
+    /** Never throws: a voter that runs from its memory is worth more than one that starts again behind the fence. */
     void stepIfDue() {
         long began = System.nanoTime();
         if (began - dueNanos < 0) {
             return;
         }
+        boolean wasSound = sound;
         try {
             mend();
         } catch (IOException | UncheckedIOException e) {
             LOG.warn("Could not scrub the catalog's files, and will try again: {}", e.toString());
         }
         long now = System.nanoTime();
-        dueNanos = now + Math.clamp(REST_PER_WORK * (now - began), LEAST_REST.toNanos(), 30 * LEAST_REST.toNanos());
+        // Some faults show only at the second look.
+        long work = wasSound && !sound ? 0 : now - began;
+        dueNanos = now + Math.clamp(REST_PER_WORK * work, LEAST_REST.toNanos(), 30 * LEAST_REST.toNanos());
     }
 
     private void mend() throws IOException {
+        String missedBefore = lastMissed;
+        lastMissed = null;
+        sound = false;
         try {
             check();
+            sound = true;
         } catch (NoSuchFileException e) {
-            LOG.debug("Ratis has just moved {}", e.getFile());
+            // Once, Ratis may just have moved it.
+            lastMissed = e.getFile();
+            if (lastMissed.equals(missedBefore)) {
+                replaceFiles(lastMissed + " is gone");
+            }
         } catch (IOException e) {
             if (!Failures.mayBeDamage(e)) {
                 throw e;
             }
-            LOG.warn("Taking a new snapshot, because {}", e.getMessage());
-            run.machine.saveSnapshot();
+            replaceFiles(e.getMessage());
+        }
+    }
+
+    /** If the open file was deleted or replaced, Ratis writes on to one with no name. Only a new start mends that. */
+    private void replaceFiles(String because) throws IOException {
+        LOG.warn("Taking a new snapshot, because {}", because);
+        long before = mendedThrough;
+        boolean wroteSince = run.division().getRaftLog().getFlushIndex() > before
+                && run.machine.getLatestSnapshot() instanceof SnapshotInfo latest
+                && latest.getIndex() == before;
+        mendedThrough = run.machine.saveSnapshot();
+        if (wroteSince && !disk.logGoesBeyond(before)) {
+            run.fail(new IOException("what it has logged since its last snapshot is in none of its files"));
         }
     }
 

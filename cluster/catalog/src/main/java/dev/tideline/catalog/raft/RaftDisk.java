@@ -204,12 +204,23 @@ final class RaftDisk {
 
     /** Throws if an entry that is still needed is missing from the log. */
     void checkLog(long snapshotIndex, long writtenIndex) throws IOException {
+        long reached = snapshotIndex;
         for (Path path : LogFile.in(log())) {
-            long lastMissing = LogFile.read(path).lastMissing(writtenIndex);
+            LogFile file = LogFile.read(path);
+            long lastMissing = file.lastMissing(writtenIndex);
             if (lastMissing > snapshotIndex) {
                 throw new DamagedException("entry " + lastMissing + " in " + log() + " is unreadable");
             }
+            reached = file.first() <= reached + 1 ? Math.max(reached, file.last()) : reached;
         }
+        if (reached < writtenIndex) {
+            throw new DamagedException("no file in " + log() + " has entry " + (reached + 1));
+        }
+    }
+
+    boolean logGoesBeyond(long index) throws IOException {
+        List<Path> files = LogFile.in(log());
+        return !files.isEmpty() && LogFile.read(files.getLast()).last() > index;
     }
 
     /** Gives -1 unless the file is just as Ratis writes it. */

@@ -73,8 +73,10 @@ final class UsableLog {
 
     /** From the end, so that a crash on the way leaves the same entries usable. */
     void dropTheRest() throws IOException {
+        // Ratis could add nothing to an open file that ends short of the snapshot, which replaces all that it holds.
+        int kept = last.index() < snapshot.index() ? 0 : used;
         for (int place = files.size() - 1; place >= 0; place--) {
-            LogFile.read(files.get(place)).keep(from, place < used ? last.index() : -1);
+            LogFile.read(files.get(place)).keep(from, place < kept ? last.index() : -1);
         }
     }
 }
