@@ -22,7 +22,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -68,14 +67,7 @@ public final class CatchUp implements AutoCloseable {
     private final Semaphore wanted = new Semaphore(0);
     private final ExecutorService encoder = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("catalog-image").daemon().factory());
-    private final ExecutorService applier = new ThreadPoolExecutor(
-            1,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name("catalog-receipts").daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
+    private final Applier applier;
     private final Thread puller =
             Thread.ofPlatform().name("catalog-catch-up").daemon().unstarted(this::run);
 
@@ -88,6 +80,7 @@ public final class CatchUp implements AutoCloseable {
     public CatchUp(Transport transport, LocalCatalog copy) {
         this.transport = transport;
         this.copy = copy;
+        this.applier = new Applier("catalog-receipts", copy);
         this.calls = new Calls(transport, CHANNEL, this::serve);
         puller.start();
     }
@@ -119,14 +112,9 @@ public final class CatchUp implements AutoCloseable {
         }
     }
 
-    /**
-     * Applies entries that came with a reply. Never blocks: entries are applied on the catalog's own threads, where no
-     * statement's cancel or lack of memory can reach them.
-     */
+    /** Has entries that came with a reply applied, unless too many are waiting. Never blocks. */
     public void take(Deltas deltas) {
-        if (!deltas.entries().isEmpty()) {
-            applier.execute(() -> copy.extend(deltas));
-        }
+        applier.offer(deltas, () -> {});
     }
 
     private void run() {
@@ -284,7 +272,7 @@ public final class CatchUp implements AutoCloseable {
     @Override
     public void close() {
         puller.interrupt();
-        applier.shutdownNow();
+        applier.close();
         encoder.shutdownNow();
     }
 }

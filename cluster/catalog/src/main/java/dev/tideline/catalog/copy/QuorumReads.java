@@ -10,8 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -43,8 +41,7 @@ public final class QuorumReads implements AutoCloseable {
     private final LocalCatalog copy;
     private final CatchUp catchUp;
     private final List<Integer> founders;
-    private final ExecutorService applier = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("catalog-apply").daemon().factory());
+    private final Applier applier;
     private final Map<Long, Read> reads = new HashMap<>();
     private long nextRead = ThreadLocalRandom.current().nextLong();
     private volatile boolean vouches;
@@ -54,6 +51,7 @@ public final class QuorumReads implements AutoCloseable {
         this.copy = copy;
         this.catchUp = catchUp;
         this.founders = founders;
+        this.applier = new Applier("catalog-apply", copy);
         transport.listen(CHANNEL, this::receive);
         copy.onChange(() -> transport.execute(() -> List.copyOf(reads.values()).forEach(Read::advance)));
     }
@@ -82,13 +80,8 @@ public final class QuorumReads implements AutoCloseable {
     }
 
     private void afterApplying(Deltas deltas, Runnable then) {
-        if (deltas.entries().isEmpty() || deltas.through() <= copy.version()) {
+        if (!applier.offer(deltas, () -> transport.execute(then))) {
             then.run();
-        } else if (!applier.isShutdown()) {
-            applier.execute(() -> {
-                copy.extend(deltas);
-                transport.execute(then);
-            });
         }
     }
 
@@ -97,9 +90,16 @@ public final class QuorumReads implements AutoCloseable {
         boolean vouched = vouches(); // Before the version, which is thus one that it covers.
         History history = copy.history();
         Tip tip = history.tip();
-        Deltas deltas = tip.version() > ask.version() ? copy.after(ask.version(), Deltas.INLINE_BYTES) : Deltas.NONE;
+        // Thousands of questions may have waited out a pause, and each answer would carry the same entries.
+        Deltas deltas = tip.version() > ask.version() && keepsUp(reader)
+                ? copy.after(ask.version(), Deltas.INLINE_BYTES)
+                : Deltas.NONE;
         var answer = new Answer(ask.read(), history.state().identity(), tip, vouched, deltas);
         transport.send(reader, CHANNEL, Checksummed.encode(MESSAGES, answer));
+    }
+
+    private boolean keepsUp(int node) {
+        return transport.queuedBytes(node, CHANNEL) < BACKLOG_BYTES;
     }
 
     private void heard(int voter, Answer answer) {
@@ -115,7 +115,7 @@ public final class QuorumReads implements AutoCloseable {
 
     @Override
     public void close() {
-        applier.shutdownNow();
+        applier.close();
     }
 
     private final class Read {
@@ -192,7 +192,7 @@ public final class QuorumReads implements AutoCloseable {
         }
 
         private void send(int voter, Ask ask) {
-            if (voter != transport.self() && transport.queuedBytes(voter, CHANNEL) < BACKLOG_BYTES) {
+            if (voter != transport.self() && keepsUp(voter)) {
                 transport.send(voter, CHANNEL, Checksummed.encode(MESSAGES, ask));
             }
         }

@@ -3,8 +3,6 @@ package dev.tideline.catalog.copy;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
@@ -27,8 +25,7 @@ public final class Spread implements AutoCloseable {
     private final CatchUp catchUp;
     private final IntPredicate isUp;
     private final AtomicBoolean pushing = new AtomicBoolean();
-    private final ExecutorService applier = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("catalog-spread").daemon().factory());
+    private final Applier applier;
     private long pushed;
 
     public Spread(Transport transport, LocalCatalog copy, CatchUp catchUp, IntPredicate isUp) {
@@ -36,6 +33,7 @@ public final class Spread implements AutoCloseable {
         this.copy = copy;
         this.catchUp = catchUp;
         this.isUp = isUp;
+        this.applier = new Applier("catalog-spread", copy);
         transport.listen(CHANNEL, this::receive);
         copy.onChange(this::pushSoon);
     }
@@ -68,16 +66,14 @@ public final class Spread implements AutoCloseable {
 
     private void receive(int from, byte[] bytes) {
         Push push = Checksummed.decode(PUSHES, bytes);
-        if (push.version() > copy.version() && !applier.isShutdown()) {
-            applier.execute(() -> {
-                copy.extend(push.deltas());
-                catchUp.heard(from, push.version());
-            });
+        Runnable fetchTheRest = () -> catchUp.heard(from, push.version());
+        if (!applier.offer(push.deltas(), fetchTheRest)) {
+            fetchTheRest.run();
         }
     }
 
     @Override
     public void close() {
-        applier.shutdownNow();
+        applier.close();
     }
 }

@@ -13,6 +13,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
+import org.junit.jupiter.api.Timeout;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.transport.Channel;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
@@ -79,6 +86,64 @@ class QuorumReadsTest {
         var read = nodes.get(node).reads().read();
         assertThatThrownBy(() -> read.get(500, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
         read.cancel(false);
+    }
+
+    /** The copy's lock stands for an entry that takes long, or a thread that gets no processor. */
+    @Test
+    @Timeout(120)
+    void aReaderThatIsSlowToApplyEntriesDoesNotHoardThem() throws Exception {
+        vouch(0, 1, 2, 3, 4);
+        long version = commit(new Command.DropTable("x".repeat(100_000)), 0, 1, 2, 3, 4);
+        Node reader = nodes.get(5);
+        long before = usedHeap();
+        List<CompletableFuture<CatalogState>> reads;
+        synchronized (reader.copy()) {
+            reads = Stream.generate(reader.reads()::read).limit(20).toList();
+            while (reader.transport().traffic().bytes() < 150 << 20) {
+                Thread.sleep(10);
+            }
+            assertThat(usedHeap() - before).isLessThan(75 << 20);
+        }
+        for (var read : reads) {
+            assertThat(read.get().version()).isEqualTo(version);
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void aVoterDoesNotQueueTheSameEntriesForEachQuestionOfAReaderThatHasStalled() throws Exception {
+        vouch(0, 1, 2, 3, 4);
+        silence(3, 4);
+        read(5);
+        long version = commit(new Command.DropTable("x".repeat(100_000)), 0, 1, 2);
+        Node reader = nodes.get(5);
+        Transport voter = nodes.getFirst().transport();
+        var asking = new CompletableFuture<Void>();
+        var stall = new CompletableFuture<Void>();
+        reader.transport().execute(asking::join);
+        var reads = Stream.generate(reader.reads()::read).limit(300).toList();
+        reader.transport().execute(stall::join);
+        try {
+            long answered = voter.traffic().messages() + 2L * reads.size();
+            asking.complete(null);
+            for (int naps = 0; naps < 200 && voter.traffic().messages() < answered; naps++) {
+                Thread.sleep(10);
+            }
+            assertThat(voter.queuedBytes(5, Channel.urgent(10))).isLessThan(2 << 20);
+        } finally {
+            stall.complete(null);
+        }
+        for (var read : reads) {
+            assertThat(read.get().version()).isEqualTo(version);
+        }
+    }
+
+    private static long usedHeap() {
+        System.gc();
+        return ManagementFactory.getMemoryPoolMXBeans().stream()
+                .filter(pool -> pool.getType() == MemoryType.HEAP)
+                .mapToLong(pool -> pool.getCollectionUsage().getUsed())
+                .sum();
     }
 
     @Test
