@@ -57,7 +57,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-    private static final Channel DATAFLOW = Channel.urgent(0);
+    private static final Channel DATAFLOW = Channel.dataflow(0);
     private static final Duration STOP_PATIENCE = Duration.ofMinutes(1);
 
     private Node() {}
@@ -189,6 +189,8 @@ public final class Node {
             activity.received(message);
             engine.receive(from, message);
         });
+        transport.onPeerLost(DATAFLOW, engine::peerLost);
+        // Gossip finds a peer gone even while no query is talking to it.
         transport.onPeerLost(engine::peerLost);
         return engine;
     }

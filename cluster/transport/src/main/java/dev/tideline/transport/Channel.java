@@ -3,10 +3,8 @@ package dev.tideline.transport;
 /**
  * Names the listener that a message is for. Dataflow numbers its channels from 0, the catalog from
  * 10, storage from 20 and the server from 30.
- *
- * @param bulk whether its messages take a second connection, so that they do not delay the others
  */
-public record Channel(int number, boolean bulk) {
+public record Channel(int number, Lane lane) {
     static final int COUNT = 128;
 
     public Channel {
@@ -20,10 +18,14 @@ public record Channel(int number, boolean bulk) {
     }
 
     public static Channel urgent(int number) {
-        return new Channel(number, false);
+        return new Channel(number, Lane.URGENT);
     }
 
     public static Channel bulk(int number) {
-        return new Channel(number, true);
+        return new Channel(number, Lane.BULK);
+    }
+
+    public static Channel dataflow(int number) {
+        return new Channel(number, Lane.DATAFLOW);
     }
 }

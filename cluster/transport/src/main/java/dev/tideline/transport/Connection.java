@@ -120,7 +120,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Closeable
             return true;
         }
         header = FrameHeader.decode(prefix, link == null ? Hello.MAX_BYTES : Transport.MAX_MESSAGE_BYTES);
-        if (!peer.bulk() && !transport.allowance.mayReceive(this, header.length(), System.nanoTime())) {
+        if (peer.lane() != Lane.BULK && !transport.allowance.mayReceive(this, header.length(), System.nanoTime())) {
             toSkip = header.length();
             return false;
         }
@@ -151,7 +151,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Closeable
         greetedNanos = System.nanoTime();
         if (link == null && hello.from() != Hello.STRANGER) {
             transport.anonymous.remove(this);
-            link = transport.link(hello.from(), hello.bulk());
+            link = transport.link(hello.from(), hello.lane());
             sayHello();
             link.accepted(this, hello);
         }

@@ -12,7 +12,7 @@ import java.nio.charset.StandardCharsets;
  * @param incarnation differs each time that the sender starts
  * @param catalog what the sender {@linkplain Transport#belongTo belongs to}, or 0 while it has no catalog
  */
-record Hello(String cluster, int from, int to, long incarnation, boolean bulk, long catalog) {
+record Hello(String cluster, int from, int to, long incarnation, Lane lane, long catalog) {
     /** Stands for a node that has no number yet. */
     static final int STRANGER = -1;
 
@@ -22,7 +22,7 @@ record Hello(String cluster, int from, int to, long incarnation, boolean bulk, l
     private static final int FIXED_BYTES = 33;
 
     Hello naming(long catalog) {
-        return new Hello(cluster, from, to, incarnation, bulk, catalog);
+        return new Hello(cluster, from, to, incarnation, lane, catalog);
     }
 
     byte[] encode() {
@@ -33,7 +33,7 @@ record Hello(String cluster, int from, int to, long incarnation, boolean bulk, l
                 .putInt(from)
                 .putInt(to)
                 .putLong(incarnation)
-                .put((byte) (bulk ? 1 : 0))
+                .put((byte) lane.ordinal())
                 .putLong(catalog)
                 .put(name);
         return out.putInt(FrameHeader.checksum(out.array(), out.position())).array();
@@ -70,7 +70,14 @@ record Hello(String cluster, int from, int to, long incarnation, boolean bulk, l
             throw new RefusedException("its greeting was damaged on its way");
         }
         String cluster = new String(bytes, FIXED_BYTES, checked - FIXED_BYTES, StandardCharsets.UTF_8);
-        return new Hello(cluster, in.getInt(), in.getInt(), in.getLong(), in.get() != 0, in.getLong());
+        return new Hello(cluster, in.getInt(), in.getInt(), in.getLong(), lane(in.get()), in.getLong());
+    }
+
+    private static Lane lane(byte number) throws RefusedException {
+        if (number < 0 || number >= Lane.values().length) {
+            throw new RefusedException("it wants lane " + number);
+        }
+        return Lane.values()[number];
     }
 
     /** The other end is not who, or what, it should be. */

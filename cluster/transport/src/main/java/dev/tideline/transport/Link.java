@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The queue of urgent, or of bulk, messages for one peer. It sends on one connection at a time,
+ * The queue of one {@link Lane}'s messages for one peer. It sends on one connection at a time,
  * whichever end opened it. All but {@link #offer} runs on the network thread.
  */
 final class Link {
@@ -59,7 +59,7 @@ final class Link {
 
     boolean offer(Channel channel, byte[] message) {
         if (queuedBytes.get() >= QUEUE_BYTES
-                || !hello.bulk() && !transport.allowance.mayQueue(message.length, queuedBytes.get())) {
+                || hello.lane() != Lane.BULK && !transport.allowance.mayQueue(message.length, queuedBytes.get())) {
             return false;
         }
         count(message.length + BOOKKEEPING_BYTES);
@@ -74,7 +74,7 @@ final class Link {
 
     private void count(long moreBytes) {
         queuedBytes.addAndGet(moreBytes);
-        if (!hello.bulk()) {
+        if (hello.lane() != Lane.BULK) {
             transport.allowance.queued(moreBytes);
         }
     }
@@ -204,6 +204,6 @@ final class Link {
         while (!queue.isEmpty()) {
             removeFirst();
         }
-        transport.lost(hello.to(), hello.bulk());
+        transport.lost(hello.to(), hello.lane());
     }
 }

@@ -19,7 +19,7 @@ public final class Stranger {
             socket.connect(member.resolve(), (int) Sockets.CONNECT_TIMEOUT.toMillis());
             socket.setSoTimeout((int) timeout.toMillis());
             var out = new BufferedOutputStream(socket.getOutputStream());
-            out.write(new Hello(cluster, Hello.STRANGER, Hello.STRANGER, 0, false, 0).frame());
+            out.write(new Hello(cluster, Hello.STRANGER, Hello.STRANGER, 0, Lane.URGENT, 0).frame());
             out.write(FrameHeader.frame(question));
             out.flush();
             var in = new DataInputStream(socket.getInputStream());

@@ -9,6 +9,7 @@ import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,7 +30,7 @@ import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,11 +57,9 @@ public final class Transport implements AutoCloseable {
     private final Map<Integer, Address> addresses = new ConcurrentHashMap<>();
     final Allowance allowance = new Allowance(Runtime.getRuntime().maxMemory() / 16);
     final AnonymousConnections anonymous = new AnonymousConnections(MOST_ANONYMOUS);
-    private final Map<Integer, Link> urgentLinks = new ConcurrentHashMap<>();
-    private final Map<Integer, Link> bulkLinks = new ConcurrentHashMap<>();
+    private final Map<Lane, Map<Integer, Link>> links = forEachLane(ConcurrentHashMap::new);
     private final AtomicReferenceArray<Receiver> receivers = new AtomicReferenceArray<>(Channel.COUNT);
-    private final List<IntConsumer> urgentLossListeners = new CopyOnWriteArrayList<>();
-    private final List<IntConsumer> bulkLossListeners = new CopyOnWriteArrayList<>();
+    private final Map<Lane, List<IntConsumer>> lossListeners = forEachLane(CopyOnWriteArrayList::new);
     private long quietUntilNanos = System.nanoTime();
     private final LongAdder messages = new LongAdder();
     private final LongAdder bytes = new LongAdder();
@@ -90,6 +89,14 @@ public final class Transport implements AutoCloseable {
         }
     }
 
+    private static <T> Map<Lane, T> forEachLane(Supplier<T> make) {
+        Map<Lane, T> byLane = new EnumMap<>(Lane.class);
+        for (Lane lane : Lane.values()) {
+            byLane.put(lane, make.get());
+        }
+        return byLane;
+    }
+
     public int self() {
         return self;
     }
@@ -112,11 +119,11 @@ public final class Transport implements AutoCloseable {
             return true;
         }
         count(message);
-        return link(node, channel.bulk()).offer(channel, message);
+        return link(node, channel.lane()).offer(channel, message);
     }
 
     public Traffic traffic() {
-        long open = Stream.concat(urgentLinks.values().stream(), bulkLinks.values().stream())
+        long open = links.values().stream().flatMap(ofLane -> ofLane.values().stream())
                 .filter(Link::isConnected)
                 .count();
         return new Traffic(messages.sum(), bytes.sum(), (int) open);
@@ -129,12 +136,12 @@ public final class Transport implements AutoCloseable {
 
     /** How much is waiting to go to that node on the channel's connection. */
     public long queuedBytes(int node, Channel channel) {
-        return link(node, channel.bulk()).queuedBytes();
+        return link(node, channel.lane()).queuedBytes();
     }
 
     /** Whether the node's machine last said that nothing listens there. A paused node, or a dead machine, is only silent. */
     public boolean wasRefusedBy(int node, Channel channel) {
-        return link(node, channel.bulk()).wasRefused();
+        return link(node, channel.lane()).wasRefused();
     }
 
     /** Messages on a channel with no listener are dropped. */
@@ -146,12 +153,12 @@ public final class Transport implements AutoCloseable {
 
     /** Reports, on the network thread, each time that a node's urgent connection is refused or breaks. */
     public void onPeerLost(IntConsumer listener) {
-        urgentLossListeners.add(listener);
+        lossListeners.get(Lane.URGENT).add(listener);
     }
 
     /** Likewise for the connection that the channel uses. */
     public void onPeerLost(Channel channel, IntConsumer listener) {
-        (channel.bulk() ? bulkLossListeners : urgentLossListeners).add(listener);
+        lossListeners.get(channel.lane()).add(listener);
     }
 
     /** Answers {@link Stranger#ask}, on the network thread. */
@@ -214,13 +221,13 @@ public final class Transport implements AutoCloseable {
         return sockets;
     }
 
-    Link link(int node, boolean bulk) {
-        Map<Integer, Link> links = bulk ? bulkLinks : urgentLinks;
-        Link link = links.get(node);
+    Link link(int node, Lane lane) {
+        Map<Integer, Link> ofLane = links.get(lane);
+        Link link = ofLane.get(node);
         return link != null
                 ? link
-                : links.computeIfAbsent(
-                        node, _ -> new Link(this, new Hello(cluster, self, node, incarnation, bulk, 0)));
+                : ofLane.computeIfAbsent(
+                        node, _ -> new Link(this, new Hello(cluster, self, node, incarnation, lane, 0)));
     }
 
     /** Looks a node up off the network thread, since name servers can stall. Gives null for an unknown node. */
@@ -283,8 +290,8 @@ public final class Transport implements AutoCloseable {
         return strangers.apply(question);
     }
 
-    void lost(int node, boolean bulk) {
-        for (IntConsumer listener : bulk ? bulkLossListeners : urgentLossListeners) {
+    void lost(int node, Lane lane) {
+        for (IntConsumer listener : lossListeners.get(lane)) {
             execute(() -> listener.accept(node));
         }
     }

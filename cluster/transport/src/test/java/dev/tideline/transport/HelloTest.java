@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class HelloTest {
     @Test
     void anotherVersionIsRefusedByName() {
-        byte[] hello = new Hello("cluster", 0, 1, 2, false, 3).encode();
+        byte[] hello = new Hello("cluster", 0, 1, 2, Lane.URGENT, 3).encode();
         ByteBuffer.wrap(hello).putInt(Integer.BYTES, 99);
         assertThatThrownBy(() -> Hello.decode(hello))
                 .isInstanceOf(Hello.RefusedException.class)

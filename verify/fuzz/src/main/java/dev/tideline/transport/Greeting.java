@@ -7,7 +7,7 @@ public final class Greeting {
     private Greeting() {}
 
     public static byte[] of(Transport sender, int receiver) {
-        byte[] hello = sender.link(receiver, true).hello().frame();
+        byte[] hello = sender.link(receiver, Lane.BULK).hello().frame();
         return ByteBuffer.allocate(hello.length + FrameHeader.BYTES)
                 .put(hello)
                 .put(FrameHeader.frame(new byte[0]))
