@@ -85,6 +85,31 @@ class UnreadableCatalogTest {
         }
     }
 
+    @Test
+    void norDoesAnErrorInApplyingOneKeepItFromClosing() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            int leader = cluster.leader(0);
+            Object voter = Internals.get(cluster.node((leader + 1) % 5), "voter");
+            Object run = Internals.get(voter, "run");
+            var machine = (StateMachine) Internals.get(run, "machine");
+            var division = (RaftServer.Division) Internals.get(run, "division");
+            var failing = new LocalCatalog(Bookmark.NONE);
+            failing.onChange(() -> {
+                throw new StackOverflowError();
+            });
+            synchronized (machine) {
+                cluster.node(leader).submit(new Command.Nothing());
+                await(() -> lastCommand(division.getRaftLog()) > machine.getLastAppliedTermIndex().getIndex());
+                Internals.set(machine, "target", failing);
+                ((LocalCatalog) Internals.get(run, "copy")).met(new Fork(Position.EMPTY, Position.EMPTY, true));
+                await(() -> !division.getInfo().isAlive());
+                Thread.sleep(500);
+            }
+
+            await(() -> !((Voter) voter).hasCaughtUp());
+        }
+    }
+
     /** The index of the last that is committed. */
     private static long lastCommand(RaftLog log) {
         try {

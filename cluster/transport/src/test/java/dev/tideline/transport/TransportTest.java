@@ -102,6 +102,24 @@ class TransportTest {
         assertThat(inbox.take().length).isEqualTo(Transport.MAX_MESSAGE_BYTES);
     }
 
+    /** Heartbeats that waited behind a shuffle cost the catalog its leader, and writes failed. */
+    @Test
+    void anUrgentMessageOvertakesAShuffle() throws Exception {
+        Channel dataflow = Channel.dataflow(0);
+        Transport sender = open("c", 0);
+        var inbox = inbox(open("c", 1), URGENT, dataflow);
+        sender.send(1, URGENT, new byte[0]);
+        inbox.take();
+
+        sender.execute(() -> {
+            sender.send(1, dataflow, new byte[100 << 20]);
+            sender.send(1, URGENT, new byte[1]);
+        });
+
+        assertThat(inbox.take().length).isEqualTo(1);
+        assertThat(inbox.take().length).isEqualTo(100 << 20);
+    }
+
     @Test
     void aPeerThatDoesNotReadFillsABoundedQueue() throws Exception {
         Transport sender = open("c", 0);

@@ -119,7 +119,7 @@ public final class Heap {
         }
     }
 
-    static boolean isForWantOfThread(OutOfMemoryError failure) {
+    public static boolean isForWantOfThread(OutOfMemoryError failure) {
         return failure.getMessage() != null && failure.getMessage().startsWith(NO_THREAD);
     }
 

@@ -45,7 +45,7 @@ class CatalogMachine extends BaseStateMachine {
     private final Consumer<Throwable> onFailure;
     private volatile LocalCatalog target = new LocalCatalog(Bookmark.NONE);
     private volatile byte[] configuration;
-    private volatile Exception stoppedBy;
+    private volatile Throwable stoppedBy;
     private long noSnapshotBeforeNanos = System.nanoTime();
     private volatile Applied applied = new Applied(RaftLog.INVALID_LOG_INDEX, 0);
 
@@ -171,7 +171,7 @@ class CatalogMachine extends BaseStateMachine {
             if (stoppedBy == null && !target.applyLogged(version, bytes)) {
                 stoppedBy = refused(target);
             }
-        } catch (RuntimeException failure) {
+        } catch (RuntimeException | Error failure) {
             stoppedBy = failure;
             onFailure.accept(failure);
         }

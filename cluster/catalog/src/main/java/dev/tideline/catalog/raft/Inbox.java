@@ -136,21 +136,21 @@ final class Inbox implements AutoCloseable {
 
     /** Committed entries differ only if the cluster went on without them by an operator's override, or has forked. */
     private void checkSameHistory(AppendEntriesRequestProto request) throws IOException {
-        if (request.getLeaderTerm() >= run.division().getInfo().getCurrentTerm()) {
-            if (request.hasPreviousLog()) {
-                checkSameEntry(TermIndex.valueOf(request.getPreviousLog()), request.getLeaderTerm());
-            }
-            for (LogEntryProto entry : request.getEntriesList()) {
-                checkSameEntry(TermIndex.valueOf(entry), request.getLeaderTerm());
-            }
+        if (request.hasPreviousLog()) {
+            checkSameEntry(TermIndex.valueOf(request.getPreviousLog()), request.getLeaderTerm());
+        }
+        for (LogEntryProto entry : request.getEntriesList()) {
+            checkSameEntry(TermIndex.valueOf(entry), request.getLeaderTerm());
         }
     }
 
+    /** The term is read last: this voter may meanwhile have won a later one, and rightly committed other entries there. */
     private void checkSameEntry(TermIndex leaders, long leaderTerm) throws IOException {
         RaftLog log = run.division().getRaftLog();
         if (leaders.getIndex() <= log.getLastCommittedIndex()
                 && log.getTermIndex(leaders.getIndex()) instanceof TermIndex own
-                && own.getTerm() != leaders.getTerm()) {
+                && own.getTerm() != leaders.getTerm()
+                && leaderTerm >= run.division().getInfo().getCurrentTerm()) {
             throw run.machine.diverged(new Fork(RaftPeers.position(own), new Position(leaderTerm, leaders.getIndex())));
         }
     }

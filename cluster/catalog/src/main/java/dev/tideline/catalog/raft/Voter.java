@@ -6,6 +6,7 @@ import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.liveness.Liveness;
 import dev.tideline.catalog.raft.RaftMessage.Reply;
+import dev.tideline.columns.Heap;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
  * Keeps Ratis running on this node for as long as it is a voter, or other voters treat it as one.
  * Whatever goes wrong, the cure is the same: start again behind the fence, with no files if need be.
  * The exception is whole files that this build cannot read. They are left as they are, and the voter stops for good.
+ * And if the system refuses Ratis a thread to start or close with, the supervisor dies, which halts a node.
  */
 public final class Voter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
@@ -189,6 +191,10 @@ public final class Voter implements AutoCloseable {
                 }
                 pause(TICK_MILLIS);
             } catch (Exception | OutOfMemoryError e) {
+                // Ratis needs threads to start and to close. Left half-way it keeps its files locked, and may go on leading.
+                if (e instanceof OutOfMemoryError refusal && Heap.isForWantOfThread(refusal)) {
+                    throw refusal;
+                }
                 if (Failures.unreadable(e).orElse(null) instanceof Throwable cause) {
                     LOG.error(
                             "Node {} cannot read what its catalog has committed, and stops voting",
@@ -205,7 +211,8 @@ public final class Voter implements AutoCloseable {
     }
 
     private void live() throws IOException {
-        try (RaftRun started = start()) {
+        RaftRun started = start();
+        try {
             run = started;
             canvass = new Canvass(started, transport, calls, copy, settings, override);
             var scrubber = new LogScrubber(started, disk);
@@ -229,6 +236,15 @@ public final class Voter implements AutoCloseable {
                 knownDamaged = failure instanceof DamagedException;
                 throw new IOException(failure);
             }
+        } finally {
+            close(started);
+        }
+    }
+
+    /** Not try-with-resources, which would hide a failure to close behind the one that ended the run. */
+    private void close(RaftRun started) {
+        try {
+            started.close();
         } finally {
             run = null;
             canvass = null;
