@@ -156,6 +156,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Two nodes down during a change of voters stopped the cluster](two-nodes-down-after-voter-change-stop-cluster.md): a list of four needs three.
 - [A stalled disk on the leader failed every write for a minute](leader-with-stalled-disk-stops-writes.md): it went on sending heartbeats.
 - [Overload left the catalog without a leader](busy-machine-leaves-no-leader.md): timeouts and handovers did not back off.
+- [Commits waited behind shuffles](commits-wait-behind-shuffles.md): they shared a connection.
+- [A node ended while leaders were paused in turn](a-node-ended-while-leaders-were-paused.md): a copy that lagged hoarded the same entries for every read.
 - [A file that could not be read for a moment restarted its voter](scrubber-restarts-its-voter.md): with two others down, that stopped the cluster.
 - [A node whose joining an override gave up was refused for good](node-whose-joining-was-lost-is-refused.md): it remembered its number.
 
@@ -303,7 +305,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Nothing bounded work that was redone without end](work-that-is-redone-without-end.md)
 - [A slow gateway counted its deadline slowly](a-slow-gateway-counts-its-deadline-slowly.md)
 - [A query that waited for a lost partition kept other heavy queries waiting](a-stranded-query-keeps-others-waiting.md)
-- [A query that halted a worker was handed to its other replicas](a-query-halts-replicas-in-turn.md): and what else halted nodes. Partly open.
+- [A query that halted a worker was handed to its other replicas](a-query-halts-replicas-in-turn.md): and what else halts nodes.
 
 ### Queries refused for their size
 - [COPYs side by side failed each other](parallel-copies-get-53200.md): they now take turns. This is also `many-copies-fail-each-other`.
@@ -328,4 +330,3 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [What we had admitted, and what became of it](what-was-admitted.md): every caveat in the documents, judged against the contract.
 - [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come. A fix was tried, and undone.
 - [Tables that earlier builds made from a query still round](what-earlier-builds-defined.md)
-- [A node ended while leaders were paused in turn](a-node-ended-while-leaders-were-paused.md): seen once, and not explained.

@@ -30,7 +30,14 @@ A run of such rows is small, but on disk each of its pages has a copy of the tex
 
 Tests: `LargeRunsTest.pagesThatShareALongTextAreWrittenAndReadAFewAtATime`, `HeapTest`, `HaltedWorkerTest`, `FullHeapTest.aRelayIsChargedForThePiecesThatItGathers`, and the long `LongTextCrowdTest`, which sends the new shapes in `HostileQueries`.
 
-## Still open
-- A heap that is filled by code that passes none of those places still halts its node. No statement is known to do that. `OpenMemoryIssuesTest` shows it with a loop of its own, and is expected to fail.
-- Raft starts threads for elections. With real nodes forbidden any new thread, queries were answered, but each voter halted at its next election. That stays: starting Raft again without
-  threads could fail in ways that pass for damaged files. A process of the superuser cannot be limited so, and so `OpenMemoryIssuesTest` has a thread of its own refused in the same way. It is expected to fail.
+## What still halts a node
+Two halts remain, on purpose. Each is a crash, which the cluster survives and the service restarts. Carrying on would leave a node that looks healthy and is not.
+
+- **A heap that is full where nothing checks it.** Any thread may then have failed half-way. `HeapTest.aNodeSurvivesOnlyIfItsOtherThreadsHadRoom` requires the halt. Each way for clients to get there is a bug of its own,
+  as [one more was](a-node-ended-while-leaders-were-paused.md). None is known now, which does not prove that there is none.
+- **A thread that is refused to Raft**, as for an election. Clients cannot cause that under the service's limit of 16,384: the SQL port gives them 2,000 threads at most, and the HTTP port 4,000. A lower limit, or a machine
+  that has run out, is that machine's fault. `HeapTest.aThreadThatDiesForWantOfAnotherHaltsItsNode` requires the halt. We forbade one real node at a time any new thread while it or the leader was paused, eight times.
+  It halted five times, and each time, halted or not, it afterwards made up a majority with two others.
+
+  Ratis cannot be started afresh instead, since it needs a thread to close. That was a bug too: the voter hid such a failure, and went on with the old Ratis still holding its files, so it could never vote again.
+  It now halts: `RefusedThreadTest`.

@@ -21,4 +21,4 @@ may still cost one election.
 **With fifty nodes.** The same had been seen once with 50 nodes on six cores, 40 readers and six writers, where the term reached 91. We ran that twice more, for two minutes each,
 with only the first compiler and beside other work. With a voter killed and another node paused, the term stayed at 2; no statement failed, though 12 of 67 queries
 outlasted their clients' three minutes. With tables a tenth the size, the leader killed and a second voter paused, there was one election, and all 265 queries and 125 writes were answered rightly.
-The catalog still shares its thread and its connection with queries, so overload slows it: those writes took up to 21 s.
+Those writes took up to 21 s. The catalog then shared its connection with queries, which it [no longer does](commits-wait-behind-shuffles.md).

@@ -18,7 +18,7 @@ Choices within it:
 
 - **Two connections to a peer**, urgent and bulk, rather than streams within one. A 256 MB copy then cannot
   sit in front of a query's message. A large message is handed to Netty 128 KB at a time and read straight
-  into its final array, so it is never held twice.
+  into its final array, so it is never held twice. Queries [later got a third](commits-wait-behind-shuffles.md).
 - **Either end's connection serves both directions.** That halves the sockets, and lets a node answer a
   newcomer whose address it does not know yet.
 - **Unacknowledged data closes a connection after five seconds.** Otherwise TCP's back-off keeps a link silent

@@ -16,6 +16,10 @@ ran out. So a node keeps at most 20,000 such files.
 Beyond that they go, and such a query may fail: the disks lack room for it. A write that the gateway had not yet committed is still ended after five minutes, with nothing saved,
 since an open upload also holds up drains. A firewall that rejects connections, and does not just drop them, makes a gateway look dead, and it is given up after five minutes as before.
 
+We checked both on real nodes, with the five minutes shortened, and eight open blocks on a gateway that was first rejected and then paused. Blocks that had stored files or made a table got `58000` at `COMMIT`, whether they
+first read, wrote more or went back to a savepoint. Nothing of them was saved, and a repeat under a load id was saved once. The old snapshot gave its right answer after the pause, and `58000` after the rejection. A firewall's
+reset cannot be told from that of a machine whose node has died, and the files of a dead node must go, so this stays.
+
 **Tests.** In `CompactionAndDeletionTest`: `aGatewayKeepsItsSnapshotHoweverLongItIsPausedUnlessTheDisksNeedTheRoom` and `onlySoManyFilesAreKeptForAMachineThatStaysSilent`.
 
 **Cost.** While a machine is switched off or cut off, and not drained, old files may take up to a fifth of the space that would be free. The answers about pins changed.

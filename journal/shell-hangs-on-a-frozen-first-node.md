@@ -12,3 +12,6 @@ twenty seconds.
 **Test.** `RoamingClientTest.neitherItNorStatusWaitsForEverOnAFrozenNode`.
 
 **Cost.** With several URLs, a statement whose node is paused for over twenty seconds fails with `08006`, though the node might have woken.
+
+**Later.** With one URL, or in a session that could not move, both still waited for ever if the node froze during a statement. Such a session now tries a login every five seconds while it waits, and hangs up if one
+gets no answer in 45. So a longer pause fails its statement with `08006`. The test is `FrozenNodeTest`.

@@ -13,4 +13,6 @@ server already closing, went round its loop for ever.
 **Test.** `UnreadableCatalogTest.aVoterThatCannotApplyAnEntryWhileItIsClosingStillCloses`. The test that timed out now also waits, before it stops the nodes, until the log of the voter that it asks records the commit.
 Without that record a voter only waits for the others, which have stopped.
 
+**Later.** An `Error`, such as a lack of memory, still reached Ratis. It is now treated alike: `norDoesAnErrorInApplyingOneKeepItFromClosing`.
+
 **Cost.** Ratis closes up to half a second later.

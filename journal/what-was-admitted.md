@@ -41,7 +41,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | what was admitted | verdict |
 |---|---|
 | `EarlyDaysTest` once hung where it should have got 58000. | Bugs that would explain it are fixed, such as [a frozen gateway](first-query-freezes-gateway.md) and [a missed deadline](lost-segment-hangs-slow-scan.md). It left no dump, so which it was is not known. |
-| A heap that fills where no check is reached halts its node, and the wrong query may be blamed. Relays do not charge the pieces that they gather. | Relays now do, and the known ways to halt a node are fixed, such as [long texts](text-aggregates-halt-a-node.md), [large messages](large-copy-messages-halt-a-node.md) and [pages that share a text](a-query-halts-replicas-in-turn.md). **[Open](a-query-halts-replicas-in-turn.md)** for ways that are not known: `OpenMemoryIssuesTest`. |
+| A heap that fills where no check is reached halts its node, and the wrong query may be blamed. Relays do not charge the pieces that they gather. | Relays now do, and the known ways to halt a node are fixed, such as [long texts](text-aggregates-halt-a-node.md), [large messages](large-copy-messages-halt-a-node.md) and [pages that share a text](a-query-halts-replicas-in-turn.md). So is [a backlog of the catalog's entries](a-node-ended-while-leaders-were-paused.md). The halt itself is [meant](a-query-halts-replicas-in-turn.md#what-still-halts-a-node), and breaks no promise. |
 | The causes of one node's long silence, and of one failure each of `IdleCursorsTest` and `ManyMembersTest`, were only inferred. | They still are. No broken promise is known. |
 | A huge product that has moved to the workers writes until the disk is full, though its client wants few rows. | [Fixed](a-huge-product-fills-the-disks.md) for small tables, but **open** with a large one: `UnforeseenSizesTest`. |
 | An endless recursion goes on until the disks are nearly full. | Fixed. It can be cancelled, as in PostgreSQL, and [leaves room for saved data and for other queries](finite-recursion-gets-53200.md). |
@@ -50,7 +50,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | The rows of a burst that ran ahead are not sent before that error. | No broken promise. Rows before an error must be true, and need not be all. |
 | A slow holder of a large result, or a slow gateway, slows the query. One simulated seed is ten times slower than it was. A prompt node may be shunned. | No broken promise. These cost only time. |
 | A node whose disk hangs never came up. | [Fixed](node-with-a-hung-disk-never-starts.md) for reads of files. If even listing a folder hangs, it counts as a node that is down. |
-| A gateway that is paused for over five minutes loses its pins, and its query may get 58000. | [Fixed](paused-gateway-loses-its-snapshot.md), for as long as the disks have room. |
+| A gateway that is paused for over five minutes loses its pins, and its query may get 58000. | [Fixed](paused-gateway-loses-its-snapshot.md), for as long as the disks have room. Its uncommitted writes, and its snapshots behind a firewall that rejects, still end in `58000`, with nothing saved. |
 | After a full stop, one dead voter keeps the cluster down until the override. So does a third that restarts while two are down. | No broken promise. The contract says that a starting node may have to wait. |
 | The soak fails at 5 and 15 minutes, since resident memory still rises, and it imposes no faults. | [Fixed](nodes-outgrow-their-memory.md) for resident memory, which was level through an hour. That run, on a busy machine, **failed** on the count of files, which it [took too soon](the-soak-counted-files-too-soon.md). That is corrected, but the hour has not been run since. It still imposes no faults. |
 

@@ -30,6 +30,10 @@ public final class RoamingClient implements AutoCloseable {
     /** A node that is silent for so long is given up in the middle of a statement, which then fails. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(20);
 
+    /** A session that cannot move loses more by giving up, and so waits longer. */
+    private static final Duration LONGEST_SILENCE_WHEN_TIED = Duration.ofSeconds(45);
+
+    private static final int LOOKS_PER_SILENCE = 9;
     private static final int CANDIDATES = 3;
     private static final Set<String> BEGIN_STATE = Set.of("begin", "start", "declare");
     private static final Set<String> LEAVE_NO_STATE =
@@ -38,6 +42,7 @@ public final class RoamingClient implements AutoCloseable {
     private record Gateway(int index, StreamingClient client) {}
 
     private final List<String> urls;
+    private final Duration patienceWhenTied;
     private final List<String> settings = new ArrayList<>();
     private volatile Gateway gateway;
     private volatile boolean tied;
@@ -46,7 +51,12 @@ public final class RoamingClient implements AutoCloseable {
 
     /** Starts at the first node that takes the connection. */
     public RoamingClient(List<String> urls) throws SQLException {
+        this(urls, LONGEST_SILENCE_WHEN_TIED);
+    }
+
+    RoamingClient(List<String> urls, Duration patienceWhenTied) throws SQLException {
         this.urls = urls;
+        this.patienceWhenTied = patienceWhenTied;
         this.tied = urls.size() == 1;
         for (int index = 0; gateway == null; index++) {
             try {
@@ -211,6 +221,31 @@ public final class RoamingClient implements AutoCloseable {
         gateway = next;
         if (!tied) {
             Thread.startVirtualThread(() -> takePulse(next));
+        }
+        Thread.startVirtualThread(() -> hangUpIfFrozen(next));
+    }
+
+    /** A tied session has no pulse. While it waits, a login now and then tells a long statement from a frozen node. */
+    private void hangUpIfFrozen(Gateway watched) {
+        try {
+            while (!watched.client().isClosed()) {
+                Thread.sleep(patienceWhenTied.dividedBy(LOOKS_PER_SILENCE));
+                if (tied && waiting && isSilent(urls.get(watched.index())) && waiting) {
+                    watched.client().close();
+                }
+            }
+        } catch (InterruptedException _) {
+            // Nobody interrupts it.
+        }
+    }
+
+    private boolean isSilent(String url) {
+        try {
+            new StreamingClient(url, patienceWhenTied).close();
+            return false;
+        } catch (SQLException e) {
+            // A refusal is an answer.
+            return e.getCause() instanceof SocketTimeoutException;
         }
     }
 

@@ -129,6 +129,12 @@ class HeapTest {
         assertThat(run("Serial", "noThread")).isZero();
     }
 
+    /** Raft's timer starts an election's thread, and dies if that is refused. The voter would never stand again. */
+    @Test
+    void aThreadThatDiesForWantOfAnotherHaltsItsNode() throws IOException, InterruptedException {
+        assertThat(run("Serial", "noThreadUncaught")).isEqualTo(3);
+    }
+
     private static void keepWithoutChecking(Supplier<Object> copy) {
         assertThatThrownBy(() -> Cancellation.run(() -> {}, () -> {
                     List<Object> copies = new ArrayList<>();
@@ -273,6 +279,10 @@ class HeapTest {
             }
             case "cleanUp" -> cleanUpAfterBeingStopped();
             case "noThread" -> askForAThreadTooMany();
+            case "noThreadUncaught" ->
+                Thread.ofPlatform()
+                        .start(() -> Thread.ofPlatform().stackSize(1L << 50).start(() -> {}))
+                        .join();
             default -> beGreedy(arguments[0]);
         }
     }

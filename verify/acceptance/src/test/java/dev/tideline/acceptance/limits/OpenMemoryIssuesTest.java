@@ -1,60 +1,21 @@
 package dev.tideline.acceptance.limits;
 
-import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.Heap;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import java.lang.reflect.Method;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs that no statement is known to show at will, on a disk of any size. So these take the parts by themselves. */
 class OpenMemoryIssuesTest {
     private static final long POOL_BYTES = 512 << 10;
     private static final long DISK_BYTES = 200 * POOL_BYTES;
-
-    private static Object[] kept;
-
-    @Test
-    @KnownIssue(name = "a-query-halts-replicas-in-turn", failsWith = "halted")
-    void aNodeOutlastsWorkThatFillsItsHeapWithoutAnyCheck() throws Exception {
-        assertOutlasts("fullHeap");
-    }
-
-    /** Raft's timer starts an election's thread, and catches nothing if that is refused. A thread here does the same. */
-    @Test
-    @KnownIssue(name = "a-query-halts-replicas-in-turn", failsWith = "halted")
-    void aNodeOutlastsALibraryThatIsRefusedAThread() throws Exception {
-        assertOutlasts("noThread");
-    }
-
-    private static void assertOutlasts(String trouble) throws Exception {
-        Process process = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx64m",
-                        "-XX:+UseSerialGC",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        OpenMemoryIssuesTest.class.getName(),
-                        trouble)
-                .redirectError(ProcessBuilder.Redirect.DISCARD)
-                .start();
-        try {
-            assertThat(process.waitFor(3, TimeUnit.MINUTES)).isTrue();
-        } finally {
-            process.destroyForcibly();
-        }
-        assertThat(process.exitValue()).as("the process halted").isNotEqualTo(3);
-        assertThat(process.exitValue()).isZero();
-    }
 
     @Test
     @KnownIssue(name = "paused-cursor-gets-53200", failsWith = "Close some cursors")
@@ -71,26 +32,6 @@ class OpenMemoryIssuesTest {
         }
         if (cursor.isOver()) {
             cursor.next();
-        }
-    }
-
-    /** A node's heap, and what a task does with an error from it. */
-    public static void main(String[] arguments) throws InterruptedException {
-        Heap.guard();
-        if (arguments[0].equals("noThread")) {
-            Thread.ofPlatform()
-                    .start(() -> Thread.ofPlatform().stackSize(1L << 50).start(() -> {}))
-                    .join();
-            return;
-        }
-        Heap.survive(new OutOfMemoryError());
-        try {
-            while (true) {
-                kept = new Object[] {kept, new byte[1000]};
-            }
-        } catch (OutOfMemoryError failure) {
-            kept = null;
-            Heap.survive(failure);
         }
     }
 
