@@ -158,6 +158,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Overload left the catalog without a leader](busy-machine-leaves-no-leader.md): timeouts and handovers did not back off.
 - [Commits waited behind shuffles](commits-wait-behind-shuffles.md): they shared a connection.
 - [A node ended while leaders were paused in turn](a-node-ended-while-leaders-were-paused.md): a copy that lagged hoarded the same entries for every read.
+- [`restart` stopped a third node while two were frozen](restart-stops-a-third-node.md)
 - [A file that could not be read for a moment restarted its voter](scrubber-restarts-its-voter.md): with two others down, that stopped the cluster.
 - [A node whose joining an override gave up was refused for good](node-whose-joining-was-lost-is-refused.md): it remembered its number.
 

@@ -1,7 +1,9 @@
 package dev.tideline.cli;
 
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -16,7 +18,12 @@ final class RestartCommand implements Runnable {
     public void run() {
         LocalCluster cluster = LocalCluster.existing(directory);
         cluster.start();
-        for (int node : cluster.inService()) {
+        // A frozen node is already down to the others. With two, stopping a third would stop the cluster.
+        Set<Integer> notServing = cluster.waits().keySet();
+        List<Integer> order = cluster.inService().stream()
+                .sorted(Comparator.comparing(node -> !notServing.contains(node)))
+                .toList();
+        for (int node : order) {
             cluster.stop(node);
             if (!cluster.start(List.of(node))) {
                 throw new IllegalStateException("Node " + node + " is not serving yet, so no other is stopped.");

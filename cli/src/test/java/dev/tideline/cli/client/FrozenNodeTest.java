@@ -39,7 +39,8 @@ class FrozenNodeTest {
                         .withThrowableOfType(ExecutionException.class)
                         .havingCause()
                         .isInstanceOfSatisfying(
-                                SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("08006"));
+                                SQLException.class,
+                                e -> assertThat(e.getSQLState()).isEqualTo("08006"));
             }
         }
     }

@@ -32,7 +32,9 @@ class LateAppendTest {
             Thread checker = Thread.currentThread();
             var elected = new AtomicBoolean();
             DivisionInfo before = altered(
-                    DivisionInfo.class, division.getInfo(), (name, real) -> name.equals("getCurrentTerm") ? oldTerm : real);
+                    DivisionInfo.class,
+                    division.getInfo(),
+                    (name, real) -> name.equals("getCurrentTerm") ? oldTerm : real);
             Internals.set(run, "division", altered(Division.class, division, (name, real) -> {
                 if (Thread.currentThread() != checker) {
                     return real;

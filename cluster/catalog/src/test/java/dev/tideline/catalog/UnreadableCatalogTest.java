@@ -99,7 +99,8 @@ class UnreadableCatalogTest {
             });
             synchronized (machine) {
                 cluster.node(leader).submit(new Command.Nothing());
-                await(() -> lastCommand(division.getRaftLog()) > machine.getLastAppliedTermIndex().getIndex());
+                await(() -> lastCommand(division.getRaftLog())
+                        > machine.getLastAppliedTermIndex().getIndex());
                 Internals.set(machine, "target", failing);
                 ((LocalCatalog) Internals.get(run, "copy")).met(new Fork(Position.EMPTY, Position.EMPTY, true));
                 await(() -> !division.getInfo().isAlive());

@@ -123,7 +123,8 @@ public final class Transport implements AutoCloseable {
     }
 
     public Traffic traffic() {
-        long open = links.values().stream().flatMap(ofLane -> ofLane.values().stream())
+        long open = links.values().stream()
+                .flatMap(ofLane -> ofLane.values().stream())
                 .filter(Link::isConnected)
                 .count();
         return new Traffic(messages.sum(), bytes.sum(), (int) open);

@@ -191,7 +191,8 @@ public final class Voter implements AutoCloseable {
                 }
                 pause(TICK_MILLIS);
             } catch (Exception | OutOfMemoryError e) {
-                // Ratis needs threads to start and to close. Left half-way it keeps its files locked, and may go on leading.
+                // Ratis needs threads to start and to close. Left half-way it keeps its files locked, and may go on
+                // leading.
                 if (e instanceof OutOfMemoryError refusal && Heap.isForWantOfThread(refusal)) {
                     throw refusal;
                 }

@@ -4,30 +4,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.catalog.FreePorts;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.transport.Address;
+import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryType;
-import org.junit.jupiter.api.Timeout;
-import dev.tideline.catalog.state.CatalogState;
-import dev.tideline.transport.Channel;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Five voters and two other nodes with no Raft at all: the test hands out commits, to whom it likes. */
+@Isolated("One test weighs the heap")
 class QuorumReadsTest {
     private static final List<Integer> VOTERS = List.of(0, 1, 2, 3, 4);
 

@@ -1,6 +1,5 @@
 package dev.tideline.acceptance.limits;
 
-
 import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
