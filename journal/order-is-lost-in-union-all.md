@@ -18,4 +18,4 @@ Any rows of an unsorted branch will do, so such a branch gets the `LIMIT` too, w
 
 **Tests.** `sql/sequences.sql`, `FirstRowsTest.aSortedSubqueryKeepsItsOrderBesideManyUnsortedRows`, and `Idioms` in the query fuzzer.
 
-**Cost.** Such a union waits for a sort of all its branches, the unsorted ones too. A union with no order in any branch streams as before.
+**Cost.** Such a union waits for a sort of all its branches, the unsorted ones too. A union with no order in any branch streams as before, [except under `LIMIT 1`](default-wins-under-limit-one.md).
