@@ -1,16 +1,18 @@
 package dev.tideline.columns;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
  * The tasks that wait for a grant. Queries take turns, so one with hundreds of tasks does not keep the others behind
  * them. Each query also has one <em>pass</em>, on which a small task starts at once with no memory set aside, so a
- * lookup never waits for other queries. Guarded by the pool.
+ * lookup never waits for other queries. While the line stands still, a query may be allowed to use it for large tasks too.
+ * Guarded by the pool.
  */
 final class GrantLine {
     record Request(MemoryBudget grant, long bytes, boolean isSmall, Consumer<MemoryBudget> whenGranted) {}
@@ -20,9 +22,12 @@ final class GrantLine {
 
     private final Map<Object, MemoryBudget> passHolders = new HashMap<>();
 
+    private final Set<Object> overtaking = new HashSet<>();
+    private long moves;
+
     /** @param started gets the request at once, if it can use its query's pass */
     void add(Request request, List<Request> started) {
-        if (request.isSmall && passHolders.putIfAbsent(query(request.grant), request.grant) == null) {
+        if (mayUsePass(request) && passHolders.putIfAbsent(query(request.grant), request.grant) == null) {
             started.add(request);
         } else {
             waiting.computeIfAbsent(query(request.grant), _ -> new LinkedHashMap<>())
@@ -40,6 +45,8 @@ final class GrantLine {
 
     /** Removes the first request, and sends its query to the back. */
     void advance() {
+        moves++;
+        overtaking.clear();
         var first = waiting.pollFirstEntry();
         first.getValue().pollFirstEntry();
         if (!first.getValue().isEmpty()) {
@@ -47,20 +54,42 @@ final class GrantLine {
         }
     }
 
+    /** How often the line has advanced, or been overtaken. */
+    long moves() {
+        return moves;
+    }
+
+    boolean hasWaiting(Object query) {
+        return waiting.containsKey(query);
+    }
+
+    /** Until the line advances, the query's large tasks may use its pass too. */
+    void overtake(Object query, List<Request> started) {
+        if (overtaking.add(query)) {
+            moves++;
+            offerPass(query, started);
+        }
+    }
+
     /** Forgets a task that has ended or given up. If it had the pass, {@code started} gets the one that has it now. */
     void remove(MemoryBudget grant, List<Request> started) {
         stopWaiting(grant);
         if (passHolders.remove(query(grant), grant)) {
-            firstSmall(query(grant)).ifPresent(next -> {
+            offerPass(query(grant), started);
+        }
+    }
+
+    private void offerPass(Object query, List<Request> started) {
+        if (!passHolders.containsKey(query) && hasWaiting(query)) {
+            waiting.get(query).values().stream().filter(this::mayUsePass).findFirst().ifPresent(next -> {
                 stopWaiting(next.grant);
                 add(next, started);
             });
         }
     }
 
-    private Optional<Request> firstSmall(Object query) {
-        return Optional.ofNullable(waiting.get(query))
-                .flatMap(its -> its.values().stream().filter(Request::isSmall).findFirst());
+    private boolean mayUsePass(Request request) {
+        return request.isSmall || overtaking.contains(query(request.grant));
     }
 
     private void stopWaiting(MemoryBudget grant) {

@@ -150,6 +150,21 @@ public final class MemoryBudget implements AutoCloseable {
         pool.request(new GrantLine.Request(task, pool.grantable(bytes), isSmall, whenGranted));
     }
 
+    /** A count that stays the same for as long as the line for grants stands still. */
+    public long movesOfLine() {
+        return pool.movesOfLine();
+    }
+
+    /**
+     * If the line has not moved since that count, and memory is not short, this query's large tasks may start as small ones
+     * do until it moves. That counts as a move, so only one query at a time is let by.
+     *
+     * @return whether some of the query's tasks still wait
+     */
+    public boolean overtakeIfStill(long movesBefore) {
+        return pool.overtakeIfStill(terms, movesBefore);
+    }
+
     /** An empty file, which is deleted when this budget is closed. It may wait for the disk. */
     public SpillFile newSpillFile() throws IOException {
         SpillFile file = terms.space.newFile();

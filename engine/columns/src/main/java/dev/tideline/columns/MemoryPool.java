@@ -156,6 +156,26 @@ final class MemoryPool {
         settle();
     }
 
+    synchronized long movesOfLine() {
+        return line.moves();
+    }
+
+    /** A query that holds a grant is at work already. And in a tight pool, it is really memory that a task waits for. */
+    boolean overtakeIfStill(MemoryBudget.Terms work, long movesBefore) {
+        boolean stillWaits;
+        synchronized (this) {
+            if (line.moves() == movesBefore
+                    && line.hasWaiting(work.query())
+                    && !isTight()
+                    && grants.stream().noneMatch(grant -> isOfQuery(work, grant))) {
+                line.overtake(work.query(), started);
+            }
+            stillWaits = line.hasWaiting(work.query());
+        }
+        settle();
+        return stillWaits;
+    }
+
     synchronized void enter(MemoryBudget budget) {
         (budget.terms().job() == null ? queries : jobs).add(budget);
     }

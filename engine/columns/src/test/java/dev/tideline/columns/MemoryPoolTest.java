@@ -149,6 +149,33 @@ class MemoryPoolTest {
     }
 
     @Test
+    void aLineThatStandsStillLetsOneQueryByAtATimeWithOneTask() {
+        List<String> started = new ArrayList<>();
+        List<MemoryBudget> running = new ArrayList<>();
+        for (String task : List.of("a1", "a2", "b1", "b2", "b3", "c1")) {
+            node.forQuery(task.charAt(0)).grant(LIMIT, false, grant -> {
+                started.add(task);
+                running.add(grant);
+            });
+        }
+        long moves = node.movesOfLine();
+
+        running.getFirst().reserve(LIMIT / 2 + 1);
+        node.forQuery('c').overtakeIfStill(moves);
+        assertThat(started).as("while memory is short").containsExactly("a1");
+        running.getFirst().reserve(-LIMIT / 2);
+
+        "abc".chars().forEach(query -> node.forQuery((char) query).overtakeIfStill(moves));
+        assertThat(started).containsExactly("a1", "b1");
+        running.get(1).close();
+        assertThat(started).containsExactly("a1", "b1", "b2");
+
+        running.getFirst().close();
+        running.get(2).close();
+        assertThat(started).as("once the line has moved").containsExactly("a1", "b1", "b2", "a2");
+    }
+
+    @Test
     void aJobThatWouldFitWithoutItsQuerysOtherJobsIsOnlyCrowdedOut() {
         MemoryBudget query = node.forQuery("this");
         query.forJob(1).reserve(70_000);

@@ -4,6 +4,7 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.FieldSource;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.gateway.QueryOptions;
@@ -72,6 +73,18 @@ class FullNodesTest {
                 30 * SECOND);
 
         assertThat(large.rows()).containsExactly(List.of(25_000L));
+    }
+
+    @ParameterizedTest
+    @FieldSource("LARGE")
+    void tasksThatNeverEndDoNotKeepOtherQueriesFromRunning(String sql) {
+        Trial trial = trial(ROWS);
+        trial.cluster.nodes().forEach(SimulatedNode::runAnEndlessTask);
+
+        Client client = trial.start(sql, QueryOptions.DEFAULT);
+
+        assertThat(trial.cluster.runUntil(client::isOver, 20 * SECOND)).isTrue();
+        assertThat(client.rows()).containsExactly(List.of((long) ROWS));
     }
 
     /** The other query stands for one that can end only when this one has let go. */

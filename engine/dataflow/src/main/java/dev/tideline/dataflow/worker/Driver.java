@@ -75,7 +75,7 @@ final class Driver {
     Driver(TaskQueue taskQueue, Host host, boolean alone) {
         this.taskQueue = taskQueue;
         this.host = host;
-        this.grant = new TaskGrant(taskQueue.budget(), host.cores(), alone);
+        this.grant = new TaskGrant(taskQueue.budget(), host, alone);
         this.scannerMemory = new Reservation(taskQueue.budget());
     }
 

@@ -132,6 +132,11 @@ public final class SimulatedNode {
         return other;
     }
 
+    /** Another query's task takes all that can be granted, uses little of it, and never ends. */
+    public void runAnEndlessTask() {
+        process.budget.forQuery("endless").grant(cluster.memoryBytes, false, _ -> {});
+    }
+
     /** Its pool is full for a moment, and another query finds no room. */
     public void turnAwayAQuery() {
         try (MemoryBudget _ = occupy(cluster.memoryBytes - reservedBytes());
