@@ -293,6 +293,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Limits that honest use could meet](limits-that-were-too-tight.md), and what an independent review of the security fixes tried.
 
 ### Statements that never ended
+- [Two long queries kept others from starting](long-tasks-hold-every-grant.md): their tasks held every grant for hours.
 - [A node's first query could freeze it](first-query-freezes-gateway.md): two threads initialised a circle of classes from both ends.
 - [DDL ignored its timeout](ddl-ignores-its-timeout.md): waiting for the voters could not be cancelled.
 - [A LIMIT did not end a recursion](limit-does-not-end-a-recursion.md)
@@ -320,6 +321,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A cursor that paused over a large join got 53200](paused-cursor-gets-53200.md): the engine ran it ahead, and then blamed the client.
 - [CREATE TABLE AS of long texts got 53200](storing-long-texts-gets-53200.md): sorting, encoding and the shuffle's runs took more than they were charged.
 - [Groupings and sorts of long texts got 53200](long-texts-get-53200.md): batches were cut by rows and not by bytes.
+- [A join on long texts got 53200 on a half-empty heap](a-table-of-texts-doubles-past-the-heap.md): its table doubled just before it would have spilled.
 - [Long series and chains got 53200](long-series-gets-53200.md): the rows that the gateway found by running ahead could not spill.
 - [A query failed if its gateway's own disk did](gateway-needs-its-own-disk.md): nodes now lend each other their disks, which also serves a hot join key.
 - [A slow or dead lender held up a gateway](a-slow-lender-holds-up-a-gateway.md)

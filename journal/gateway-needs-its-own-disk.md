@@ -17,7 +17,7 @@ Losing a worker partway through a large piece failed a query only if the gateway
 
 **Not chosen.** Starting over with the work on other nodes cannot replace rows that wait for the client, or that an unordered `LIMIT` chose.
 
-**Tests.** `SpillDisksTest`: `aLargeSortOutlastsAGatewayThatCannotSpill`, `aCursorOutlastsDamageToItsUnreadRows` and `aHotKeyMayUseEveryDisk`. `SpreadFileTest` has the rules.
+**Tests.** `SpillDisksTest`: `aLargeSortOutlastsAGatewayThatCannotSpill`, `aCursorOutlastsDamageToItsUnreadRows` and `aHotKeyMayUseEveryDisk`. `SpreadFileTest` has the rules, with lenders that restart or whose replies are lost.
 The simulation has no lenders, and so still tries what happens when none has room.
 
 **Cost.** All that a gateway spills crosses the network, and takes twice the disk. A sort of 300 MB on a busy machine took about 10 s where it had taken 7 s.

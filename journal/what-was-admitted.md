@@ -81,7 +81,7 @@ none of the opposite. Roles had only been read, and attacking them found [two](d
 | Seven valid forms get other states than `0A000`, and an `INSERT` that races a `DROP` gets 42P01. | [Fixed](valid-sql-is-called-wrong.md). So is [the race](refusals-after-the-load-id-fixes.md). |
 | A portal sees writes made after its Bind. | [Fixed](portal-sees-writes-after-its-bind.md). |
 | A second Parse or Bind of a name, extra parameters and format code 2 are accepted. | [Fixed](invalid-messages-were-accepted.md). That any database name connects breaks no promise. |
-| `(a, b) NOT IN (SELECT ...)` on nullable columns tries all pairs. Once, a small query beside it had no answer for a minute. | Its own slowness breaks no promise. The other query's wait would, if it was more than a busy machine. Not explained, and not tested. |
+| `(a, b) NOT IN (SELECT ...)` on nullable columns tries all pairs. Once, a small query beside it had no answer for a minute. | Its own slowness breaks no promise. The other query's wait was reproduced beside two such queries, and is [fixed](long-tasks-hold-every-grant.md). |
 | One generated query with nested correlations passed a timeout of a minute. | Whether it was slow or stuck is not known. Not tested. |
 | `RANGE` with `'1 month'` differs at the ends of months. | No broken promise. The review found that Tideline follows the definition of the frame, and PostgreSQL does not. |
 | `power(1.1, $1)` got `0A000` after a Describe. | It is [now](powers-of-decimals-lose-a-cent.md) answered, and a refusal broke no promise. |

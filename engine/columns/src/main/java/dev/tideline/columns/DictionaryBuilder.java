@@ -99,7 +99,7 @@ public final class DictionaryBuilder {
     void makeRoom(int entries, int length) {
         int end = Math.addExact(offsets[size], length);
         if (end > bytes.length) {
-            bytes = Headroom.copyOf(bytes, end <= expectedBytes ? expectedBytes : Math.max(end, bytes.length * 2));
+            bytes = end <= expectedBytes ? Headroom.copyOf(bytes, expectedBytes) : Headroom.grow(bytes, end);
         }
         if (size + entries >= offsets.length) {
             offsets = Arrays.copyOf(offsets, Math.max(size + entries, 2 * size) + 1);

@@ -25,6 +25,11 @@ public final class Headroom {
     /** An alarm ends with room for any modest step, so one that still has none has only lost the race for it. */
     private static final int MOST_ALARMS = 20;
 
+    /** Twice this may fit in neither generation beside a full pool, and a table that large is about to spill anyway. */
+    private static final long MOST_DOUBLED_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+    private static final int LONGEST_ARRAY = Integer.MAX_VALUE - 16;
+
     /** For steps under way, whose arrays the heap may not show yet. */
     private static final AtomicLong CLAIMED = new AtomicLong();
 
@@ -57,6 +62,13 @@ public final class Headroom {
         return length >= LARGE_BYTES && Cancellation.isStoppable()
                 ? call(length, () -> Arrays.copyOf(bytes, length))
                 : Arrays.copyOf(bytes, length);
+    }
+
+    /** A copy with room for at least so many bytes. It is twice as long, unless that would be much of the heap. */
+    public static byte[] grow(byte[] bytes, int needed) {
+        long length = bytes.length;
+        long roomy = Math.max(length + length / 8, Math.min(2 * length, MOST_DOUBLED_BYTES));
+        return copyOf(bytes, (int) Math.max(needed, Math.min(roomy, LONGEST_ARRAY)));
     }
 
     private static void claim(long bytes) {

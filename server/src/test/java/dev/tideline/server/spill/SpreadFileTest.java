@@ -31,7 +31,7 @@ class SpreadFileTest implements SpreadFile.Disks {
 
     private final List<Disk> disks = Stream.generate(Disk::new).limit(4).toList();
     private final List<DiskLender> lenders =
-            disks.stream().map(disk -> new DiskLender(disk::newFile)).toList();
+            new ArrayList<>(disks.stream().map(disk -> new DiskLender(disk::newFile)).toList());
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<byte[]> written = new ArrayList<>();
     private final List<Spill.Block> blocks = new ArrayList<>();
@@ -59,6 +59,70 @@ class SpreadFileTest implements SpreadFile.Disks {
         assertThatThrownBy(() -> write(spill(1), 32 * MEGABYTE)).hasMessage("the disk is full");
 
         assertThat(disks.subList(1, 4)).allMatch(disk -> disk.roomBytes() >= 3 * MEGABYTE);
+    }
+
+    @Test
+    void thatHalfIsForAllBorrowersTogetherAndComesBack() throws IOException {
+        DiskLender lender = lenders.get(1);
+        byte[] bytes = new byte[MEGABYTE];
+        for (int borrower = 0; borrower < 3; borrower++) {
+            lender.serve(borrower, new LoanRequest.Append(1, 0, bytes));
+        }
+
+        assertThatThrownBy(() -> lender.serve(3, new LoanRequest.Append(1, 0, bytes)))
+                .hasMessage("it has no more room to lend");
+
+        lender.serve(3, new LoanRequest.Delete(1));
+        lender.serve(0, new LoanRequest.Delete(1));
+        lender.serve(3, new LoanRequest.Append(2, 0, bytes));
+    }
+
+    @Test
+    void aMirroredFileOutlastsALenderThatRestartsWhileItIsWritten() throws IOException {
+        disks.getFirst().capacity = 0;
+        Spill spill = spill(2);
+        write(spill, MEGABYTE);
+
+        restart(1);
+        write(spill, MEGABYTE);
+
+        assertAllIsRead(spill);
+    }
+
+    @Test
+    void whatOnlyThatLenderHadIsAnErrorAndTheRestIsKept() throws IOException {
+        disks.getFirst().capacity = 0;
+        Spill spill = spill(1);
+        write(spill, MEGABYTE);
+        List<Spill.Block> lost = List.copyOf(blocks);
+        blocks.clear();
+        written.clear();
+
+        restart(1);
+        write(spill, MEGABYTE);
+
+        assertAllIsRead(spill);
+        for (Spill.Block block : lost) {
+            assertThatThrownBy(() -> spill.readAll(List.of(block))).hasMessage("a borrowed file is gone");
+        }
+    }
+
+    /** As when a lender is paused, or only its replies are cut off. */
+    @Test
+    void aWriteThatIsTakenThoughItsReplyIsLostChangesNothing() throws IOException {
+        disks.getFirst().capacity = 0;
+        Spill spill = spill(1);
+        write(spill, MEGABYTE);
+
+        disks.get(1).losesReplies = true;
+        write(spill, MEGABYTE / 2);
+        disks.get(1).losesReplies = false;
+        now += 2 * SECOND;
+        write(spill, 6 * MEGABYTE);
+
+        assertAllIsRead(spill);
+        spill.close();
+        assertThat(disks).allMatch(disk -> disk.files.isEmpty());
     }
 
     @ParameterizedTest
@@ -237,11 +301,19 @@ class SpreadFileTest implements SpreadFile.Disks {
             return CompletableFuture.failedFuture(new IOException("no answer"));
         }
         try {
-            return CompletableFuture.completedFuture(
-                    lenders.get(node).serve(0, LoanRequest.CODEC.decode(LoanRequest.CODEC.encode(request))));
+            byte[] reply = lenders.get(node).serve(0, LoanRequest.CODEC.decode(LoanRequest.CODEC.encode(request)));
+            if (disks.get(node).losesReplies) {
+                throw new IOException("no answer");
+            }
+            return CompletableFuture.completedFuture(reply);
         } catch (IOException failure) {
             return CompletableFuture.failedFuture(failure);
         }
+    }
+
+    private void restart(int node) {
+        disks.get(node).files.clear();
+        lenders.set(node, new DiskLender(disks.get(node)::newFile));
     }
 
     private Spill spill(int copies) {
@@ -270,6 +342,7 @@ class SpreadFileTest implements SpreadFile.Disks {
         long nanosPerRequest;
         boolean isDamaged;
         boolean isSilent;
+        boolean losesReplies;
 
         long roomBytes() {
             return capacity

@@ -31,7 +31,7 @@ public final class Room {
     }
 
     public static byte[] ensure(byte[] array, long length) {
-        return length <= array.length ? array : Headroom.copyOf(array, grown(array.length, length));
+        return length <= array.length ? array : Headroom.grow(array, checked(length));
     }
 
     public static double[] ensure(double[] array, long length) {
@@ -54,10 +54,14 @@ public final class Room {
     }
 
     private static int grown(int length, long needed) {
+        return Math.clamp(2L * length, checked(needed), MAX_LENGTH);
+    }
+
+    private static int checked(long needed) {
         if (needed > MAX_LENGTH) {
             throw exhausted();
         }
         Cancellation.checkBeforeAllocating();
-        return Math.clamp(2L * length, (int) needed, MAX_LENGTH);
+        return (int) needed;
     }
 }
