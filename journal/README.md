@@ -293,6 +293,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Limits that honest use could meet](limits-that-were-too-tight.md), and what an independent review of the security fixes tried.
 
 ### Statements that never ended
+- [A fetch from a silent lender ignored its timeout](a-silent-lender-outlasts-a-timeout.md): it waited for each copy of its rows in turn.
 - [Two long queries kept others from starting](long-tasks-hold-every-grant.md): their tasks held every grant for hours.
 - [A node's first query could freeze it](first-query-freezes-gateway.md): two threads initialised a circle of classes from both ends.
 - [DDL ignored its timeout](ddl-ignores-its-timeout.md): waiting for the voters could not be cancelled.

@@ -1,11 +1,11 @@
 package dev.tideline.columns;
 
-import java.util.HashSet;
-import java.util.Set;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -81,10 +81,13 @@ final class GrantLine {
 
     private void offerPass(Object query, List<Request> started) {
         if (!passHolders.containsKey(query) && hasWaiting(query)) {
-            waiting.get(query).values().stream().filter(this::mayUsePass).findFirst().ifPresent(next -> {
-                stopWaiting(next.grant);
-                add(next, started);
-            });
+            waiting.get(query).values().stream()
+                    .filter(this::mayUsePass)
+                    .findFirst()
+                    .ifPresent(next -> {
+                        stopWaiting(next.grant);
+                        add(next, started);
+                    });
         }
     }
 

@@ -4,7 +4,6 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.FieldSource;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.gateway.QueryOptions;
@@ -21,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Five nodes with 1 MB each, whose pools other queries fill, or one of whose disks takes nothing. */

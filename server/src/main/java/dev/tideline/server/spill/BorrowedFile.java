@@ -1,11 +1,13 @@
 package dev.tideline.server.spill;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SpillFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
@@ -27,6 +29,8 @@ final class BorrowedFile implements SpillFile {
     /** No budget counts these bytes, so beyond this for all of a node's files, each write is awaited. */
     static final int MOST_UNSAVED_BYTES_OF_ALL =
             (int) Math.min(32, Runtime.getRuntime().maxMemory() / 32 >> 20) << 20;
+
+    private static final long POLL_MILLIS = 50;
 
     private record Block(long position, byte[] bytes) {
         long end() {
@@ -83,8 +87,7 @@ final class BorrowedFile implements SpillFile {
         for (int at = 0, count; at < saved; at += count) {
             count = Math.min(saved - at, LoanRequest.MOST_BYTES);
             try {
-                byte[] part = lender.ask(new LoanRequest.Read(number, position + at, count))
-                        .join();
+                byte[] part = await(lender.ask(new LoanRequest.Read(number, position + at, count)));
                 System.arraycopy(part, 0, bytes, at, Math.min(count, part.length));
             } catch (CompletionException lost) {
                 throw new IOException(lost.getCause().getMessage(), lost.getCause());
@@ -105,6 +108,17 @@ final class BorrowedFile implements SpillFile {
             forget(_ -> true);
         }
         lender.hangUp(new LoanRequest.Delete(number));
+    }
+
+    /** A client's own thread reads its cursor's rows, and a read changes nothing, so it can be stopped. */
+    private static byte[] await(CompletableFuture<byte[]> reply) {
+        while (!reply.isDone()) {
+            Cancellation.checkBeforeWaiting();
+            reply.copy()
+                    .completeOnTimeout(null, POLL_MILLIS, TimeUnit.MILLISECONDS)
+                    .join();
+        }
+        return reply.join();
     }
 
     private synchronized Block add(byte[] bytes) throws IOException {

@@ -3,8 +3,11 @@ package dev.tideline.server.spill;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillFile;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.spill.Spill;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,8 +33,8 @@ class SpreadFileTest implements SpreadFile.Disks {
     private static final long SECOND = 1_000_000_000;
 
     private final List<Disk> disks = Stream.generate(Disk::new).limit(4).toList();
-    private final List<DiskLender> lenders =
-            new ArrayList<>(disks.stream().map(disk -> new DiskLender(disk::newFile)).toList());
+    private final List<DiskLender> lenders = new ArrayList<>(
+            disks.stream().map(disk -> new DiskLender(disk::newFile)).toList());
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<byte[]> written = new ArrayList<>();
     private final List<Spill.Block> blocks = new ArrayList<>();
@@ -40,6 +43,7 @@ class SpreadFileTest implements SpreadFile.Disks {
     private final AtomicLong unsaved = new AtomicLong();
     private long files;
     private long now;
+    private boolean readsHang;
 
     /** If not null, every write to a lender but a file's first waits for this. */
     private CompletableFuture<Void> late;
@@ -209,6 +213,21 @@ class SpreadFileTest implements SpreadFile.Disks {
         assertThat(now).isEqualTo(20 * SECOND);
     }
 
+    @Test
+    void aReaderThatIsCancelledDoesNotWaitForItsLender() throws IOException {
+        disks.getFirst().capacity = 0;
+        Spill spill = spill(2);
+        write(spill, MEGABYTE);
+        readsHang = true;
+
+        assertThatThrownBy(() -> Cancellation.call(Cancellation.when(() -> true), () -> spill.readAll(blocks)))
+                .isInstanceOfSatisfying(
+                        SqlException.class, error -> assertThat(error.state()).isEqualTo(SqlState.CANCELLED));
+
+        readsHang = false;
+        assertAllIsRead(spill);
+    }
+
     /** What a lender has failed to take stays in memory for as long as its file does. */
     @Test
     void manyFilesKeepLittleInMemoryThoughTheirLenderFails() throws IOException {
@@ -296,6 +315,9 @@ class SpreadFileTest implements SpreadFile.Disks {
     }
 
     private CompletableFuture<byte[]> serve(int node, LoanRequest request) {
+        if (readsHang && request instanceof LoanRequest.Read) {
+            return new CompletableFuture<>();
+        }
         now += disks.get(node).nanosPerRequest;
         if (disks.get(node).isSilent) {
             return CompletableFuture.failedFuture(new IOException("no answer"));

@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
-import dev.tideline.columns.MemoryBudget;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -34,7 +34,8 @@ final class TaskGrant {
         this.job = job;
         this.host = host;
         this.alone = alone;
-        this.bytes = alone ? pool : Math.max(pool / GRANTS_IN_POOL_PER_CORE / host.cores(), Math.min(LEAST_BYTES, pool / 8));
+        this.bytes =
+                alone ? pool : Math.max(pool / GRANTS_IN_POOL_PER_CORE / host.cores(), Math.min(LEAST_BYTES, pool / 8));
     }
 
     /** Whether the task may start. If not, it has joined the line. */
