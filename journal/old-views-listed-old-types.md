@@ -8,7 +8,7 @@
 
 **Fix.** When a voter starts, `StaleViews` works out each view's types again. One that differs is dropped and made again, with the views that are built on it, in one ordinary transaction.
 At first all shared one transaction. An independent review showed that a single view whose text is now refused, such as one with `a = b = c`, then kept every other from being renewed.
-Such a view still answers, but it and the views that it is built on keep their old types until it is made again by hand.
+Such a view still answers, and is now renewed too, since its text is read as leniently as when it is queried.
 
 **Tests.** `OldFolderTest`, in `assertViewHasTodaysTypes`, and `StaleViewsTest`.
 

@@ -19,3 +19,5 @@ Any rows of an unsorted branch will do, so such a branch gets the `LIMIT` too, w
 **Tests.** `sql/sequences.sql`, `FirstRowsTest.aSortedSubqueryKeepsItsOrderBesideManyUnsortedRows`, and `Idioms` in the query fuzzer.
 
 **Cost.** Such a union waits for a sort of all its branches, the unsorted ones too. A union with no order in any branch streams as before, [except under `LIMIT 1`](default-wins-under-limit-one.md).
+Under a `LIMIT`, several rows of `VALUES` have an order. So `SELECT k FROM big UNION ALL VALUES (1), (2) LIMIT 3`, which streamed, is now labelled a barrier, though it reads little of `big`.
+Likewise `(VALUES ...) v LEFT JOIN big ... LIMIT 3` waits for all of `big`, where its first three matches used to end it: a later one may belong to an earlier row of `VALUES`. Both waits are the price of PostgreSQL's rows, and stay.

@@ -1,6 +1,6 @@
 # A subquery failed on rows that nobody asks for
 
-2027-01-05. Fixed, but for some forms in a recursion, and in a long chain.
+2027-01-05. Fixed, but for three rare forms in a recursion.
 
 **How it showed.** These failed with 22012 if some `x` was 0, though PostgreSQL never meets that row:
 
@@ -19,6 +19,12 @@ So did a subquery with several rows that no outer row reached, with 21000.
 An error that is asked for comes again in the second run.
 
 A recursion's rows cannot be read twice. There the subquery skips its rows that fail, and an anti join raises the error if an outer row would have met one (`FailingRowsApart`).
+That reaches beneath joins, unions and other subqueries. It reads only the subquery again, so it also serves from about the seventh in a chain of subqueries, where each semi join would double the plan.
+Under `USING KEY` it leaves out the conditions on the best value, so that timing does not decide who asks (`ImprovingValue`).
+A view that is joined to a recursion has its failing outputs worked out after the join, as in PostgreSQL (`ValuesAfterJoin`).
+The anti join [must see every outer row](an-error-that-was-asked-for-is-lost.md).
+
+A key that can fail, such as `code::int` or a recursion's `n + 1`, is worked out only if the subquery has any row. Asking that met all its rows, so in the careful plan only the outer rows whose key does fail ask.
 
 Timing must not decide whether the second run is possible. So if rows can leave before the subquery is done, the gateway remembers them, and changes plans before they get too many. If two plans could
 give different rows (a `LIMIT`, ties), the careful plan is used from the start, and `EXPLAIN` shows it.
@@ -28,10 +34,11 @@ give different rows (a `LIMIT`, ties), the careful plan is used from the start, 
 | The careful plan always | It reads the outer rows again, for queries that are answered without it. |
 | An error as a value of each key | Every operator and format would have to carry one. |
 
-**Tests.** `sql/unasked.sql`, `RandomSubqueries` in `SameAsPostgresTest`, and `UnaskedRowsTest` for rows that have been sent.
+**Tests.** `sql/unasked.sql`, `RandomSubqueries` in `SameAsPostgresTest`, and `UnaskedRowsTest` for rows that have been sent, `USING KEY` and chains.
 
 **Cost.** A query that does fail in a value runs twice, if it has a subquery or a joined view that could fail. One that streams a large result beside such a subquery starts over once, and one with a `LIMIT` or a sealed sort
 may read its outer rows twice. A plan whose subqueries the statistics clear is as it was.
+A recursion with `USING KEY` that could send rows early starts on the careful plan, and waits there for the tables of each subquery that could fail.
 
 **What an independent review found.** No row was lost or doubled in 1,200 simulated runs with faults, repeated rows, slow clients and stored results. `FallingBackTest` keeps some of them. Three things were wrong.
 
@@ -41,6 +48,11 @@ may read its outer rows twice. A plan whose subqueries the statistics clear is a
   Now a sorted result of at most 1,000 rows that has a barrier anyway is held back until its last row, and so can always start over. The cost is that its first rows come no sooner than that.
 - After starting over, `EXPLAIN ANALYZE` showed the first plan's steps, without figures (`UnaskedRowsTest.explainAnalyzeShowsThePlanThatGaveTheRows`).
 
-**What stays open.** `FailingRowsApart` reaches a subquery's conditions and values, but not a total that overflows, or what lies beneath a join or another subquery in it
-(`UnaskedRowsTest.aNestedSubqueryInARecursiveTermMeetsOnlyTheRowsThatAreAskedFor`, which is expected to fail). Nothing is done inside a recursion with `USING KEY`, where timing decides which rows ask.
-Nor for the later ones of about seven subqueries that can fail and that each depend on the one before, since each doubles the careful plan. `UnaskedRowsTest` has a test for each of these too.
+Later, random queries on shrunken thresholds found a 53200 on moving to the careful plan. Its `LIMIT` on rows without columns counted as a choice that another run might make otherwise
+(`FallingBackTest.aLimitOnRowsWithoutColumnsDoesNotKeepAQueryFromGoingOn`).
+
+**What stays open.** Where `FailingRowsApart` is used, these can still fail for a row that nobody asks for. Each gives an error, never a wrong row, and has a test in `UnaskedRowsTest` that is expected to fail.
+
+- A total that overflows, or an aggregate of one's own that fails. No aggregate can say that it failed without raising the error.
+- A subquery that holds a recursion itself. A second copy of that might never end.
+- Under `USING KEY`, a subquery whose only guard reads the best value, and is a branch of `OR` or `CASE`. Obeying it would let a worse value ask where the best does not, and so let timing decide.

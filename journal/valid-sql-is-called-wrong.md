@@ -10,6 +10,8 @@
 | `EXISTS (SELECT a.* ...)`, where `a` is an enclosing query's | 42P01 | answered |
 | `RANGE '0.5' PRECEDING`, or an untyped parameter with that text | 22P02 | answered |
 | `cot(0)`, which is infinite | 2201F | answered |
+| `cot(1e-320)`, which is too | 22003 | answered |
+| `pg_catalog.int4 '1'` | 42P01 | answered |
 | `RANGE` with an offset, over an interval | 42883 | `0A000` |
 | `(a, b) = (SELECT x, y)`, `PARTITION BY (SELECT ...)`, `2 ^ sum(x) OVER ()` | 42601 | `0A000` |
 

@@ -29,12 +29,16 @@ An independent review listed every fault, exception and doubt that these pages a
 | `USING KEY` gave its value or an overflow, by timing. | [Fixed](using-key-overflows-by-timing.md). |
 | So did a product whose factors cancel. | [Fixed](product-fails-by-timing.md). |
 | A failing row that the answer does not need may or may not be reached. | No broken promise. PostgreSQL leaves that to the plan too, and whatever is called final is right. |
-| A subquery fails on rows that nobody asks for. | [Fixed](subquery-fails-on-rows-nobody-asks-for.md), but **open** for some forms in a recursion, and in a long chain: `UnaskedRowsTest`. |
+| A subquery fails on rows that nobody asks for. | [Fixed](subquery-fails-on-rows-nobody-asks-for.md), but **open** for three rare forms in a recursion: `UnaskedRowsTest`. |
 | Large variances and products of averages overflow. | [Fixed](tiny-and-huge-decimals.md): `ValuesTest`. |
 | Some invalid SQL is accepted. | [Fixed](invalid-requests-are-accepted.md). |
 | An old view lists its old types. | [Fixed](old-views-listed-old-types.md). |
 | A query that has sent rows fails if its second plan is not repeatable, and we knew of none that did. | There was one. [Fixed](stored-limit-fails-after-starting-over.md). |
 | An exception on the control thread was only logged. | [Fixed](exceptions-on-the-control-thread.md). |
+| A second run might note its sent rows in another way than the first, and so repeat them. | Fixed. It must find a `ResumePoint` of the first run's kind, or else the query fails. |
+| An exception in launching a stage's last pass might let an earlier pass end the stage. | [Fixed](exceptions-on-the-control-thread.md) with the other exceptions there: it fails the query. |
+| Timing decided whether a finite recursion met a limit on its rows. | [Fixed](finite-recursion-gets-53200.md). There is no such limit. |
+| A COPY that failed in the middle of a message might read the rest as messages. | [Fixed](large-copy-messages-halt-a-node.md). The rest is skipped. |
 | The label may be false on large tables. | [Fixed](a-step-that-spills-stops-streaming.md) for a step that spills. That `streams` becomes `sealed` as partitions grow breaks nothing, since `EXPLAIN` says so. That a seal closes keys is still the planner's word alone; we know of no false `sealed`, and did not hunt for one. |
 
 ## Crashes and hangs
@@ -46,7 +50,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | A huge product that has moved to the workers writes until the disk is full, though its client wants few rows. | [Fixed](a-huge-product-fills-the-disks.md) for small tables, but **open** with a large one: `UnforeseenSizesTest`. |
 | An endless recursion goes on until the disks are nearly full. | Fixed. It can be cancelled, as in PostgreSQL, and [leaves room for saved data and for other queries](finite-recursion-gets-53200.md). |
 | A look at a frontier has no budget of time, and a new timer could starve scans. | No broken promise. The first costs time and can be cancelled, and the second is a warning about code that is not yet written. |
-| A long recursion in waves got its 58000 well after the deadline. | [Fixed](long-recursion-misses-its-deadline.md), but it then lacks rows that it could have proved, which is **open**: `OpenRecursionIssuesTest`. |
+| A long recursion in waves got its 58000 well after the deadline. | [Fixed](long-recursion-misses-its-deadline.md). That it then lacks rows which it could have proved breaks no promise, as that entry explains. |
 | The rows of a burst that ran ahead are not sent before that error. | No broken promise. Rows before an error must be true, and need not be all. |
 | A slow holder of a large result, or a slow gateway, slows the query. One simulated seed is ten times slower than it was. A prompt node may be shunned. | No broken promise. These cost only time. |
 | A node whose disk hangs never came up. | [Fixed](node-with-a-hung-disk-never-starts.md) for reads of files. If even listing a folder hangs, it counts as a node that is down. |
@@ -85,6 +89,9 @@ none of the opposite. Roles had only been read, and attacking them found [two](d
 | One generated query with nested correlations passed a timeout of a minute. | Whether it was slow or stuck is not known. Not tested. |
 | `RANGE` with `'1 month'` differs at the ends of months. | No broken promise. The review found that Tideline follows the definition of the frame, and PostgreSQL does not. |
 | `power(1.1, $1)` got `0A000` after a Describe. | It is [now](powers-of-decimals-lose-a-cent.md) answered, and a refusal broke no promise. |
+| A group or `DISTINCT` whose only key is -0 gives 0. | No broken promise. The two are equal, and one form for both keeps timing from choosing between them. |
+| A plain `UNION` over `x * 0.9 + 1` does not settle. | No broken promise. Over doubles it gives PostgreSQL's 328 rows, and rounded it gives PostgreSQL's too. Over `NUMERIC` both [run on through thousands of digits](what-numeric-broke.md). |
+| `pg_catalog.int4 '1'` got 42P01, and `cot(1e-320)` got 22003. | [Fixed](valid-sql-is-called-wrong.md). |
 | Half a microsecond in a time's text was rounded otherwise. | Not seen again: 2,001 such timestamps agreed with PostgreSQL. The review did not keep its example. |
 
 ## What the fixes left

@@ -21,6 +21,8 @@ SELECT TRIM()
 SELECT p AND k > 1 FROM a GROUP BY p AND k > 1 HAVING p AND k > 1
 SELECT id, count(*) OVER (ORDER BY f RANGE '0.5' PRECEDING), count(*) OVER (ORDER BY d RANGE BETWEEN '0.25' PRECEDING AND '1.5' FOLLOWING) FROM a
 SELECT cot(0), cot('-0'::float8), cot(f) FROM c
+SELECT cot(1e-320), cot(-1e-320), cot(5.562684646268003e-309), cot(1e-300)
+SELECT pg_catalog.int4 '1' + 1, pg_catalog.date '2026-01-02' + id FROM c
 SELECT id FROM a WHERE EXISTS (SELECT a.* FROM b WHERE b.k = a.id)
 SELECT id FROM c WHERE EXISTS (SELECT c.*)
 SELECT l.id, l.t FROM c, LATERAL (SELECT c.* FROM b WHERE b.k = c.k) l

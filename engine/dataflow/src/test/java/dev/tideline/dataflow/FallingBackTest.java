@@ -23,6 +23,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query that moves to its careful plan, perhaps after it has sent rows, gives each row as often as it is in the answer. */
 class FallingBackTest {
@@ -100,6 +101,41 @@ class FallingBackTest {
             assertThat(client.error()).as("seed %d", seed).isNull();
             rows.addAll(trial.cluster.storage().rowsOf(target, client.written()));
             assertThat(Scenario.bag(rows)).as("seed %d", seed).isEqualTo(answer);
+        }
+    }
+
+    /** The careful plan asks whether there is any outer row at all, by a LIMIT that may take a different one each time. */
+    @Test
+    void aLimitOnRowsWithoutColumnsDoesNotKeepAQueryFromGoingOn() {
+        Trial trial = new Trial()
+                .table("t", 40, 5)
+                .table("u", 7, 1)
+                .on(new Sizes(2, 8, 8, 0, 0, 0, 2, 65_536, new Memory(2048, 0, 4096, 2048)));
+        QueryPlans plans = trial.plans("""
+                WITH RECURSIVE r (n) AS (SELECT x FROM u WHERE x < 3 UNION SELECT n + 2 FROM r WHERE n < 6)
+                SELECT x, x * 2, x * 3, x * 4, x * 5, x * 6, x * 7, x * 8,
+                  sum(x) OVER (PARTITION BY x + 0 ORDER BY 0 + (SELECT count(DISTINCT n) FROM r WHERE n = x)) FROM t""");
+        Client client = new Client(trial.cluster, 0, plans, QueryOptions.DEFAULT, MILLISECOND);
+
+        assertThat(trial.cluster.runUntil(client::isOver, 300 * SECOND)).isTrue();
+        assertThat(client.error()).isNull();
+        assertThat(client.rows()).hasSize(40).doesNotHaveDuplicates();
+    }
+
+    /** The subquery skips the row that fails, and has none left, or none with that key. The outer row must still meet the error. */
+    @ParameterizedTest
+    @ValueSource(strings = {"x FROM i WHERE x = 600", "x FROM i WHERE x > 597"})
+    void aRowThatIsAskedForFailsThoughNothingMatches(String rows) {
+        for (Sizes sizes : List.of(Sizes.USUAL, Trial.BROADCAST)) {
+            Trial trial = new Trial(DATA, 1).on(sizes);
+            QueryPlans plans = trial.plans("""
+                    WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r WHERE n < 3)
+                    SELECT o.x FROM i o JOIN (SELECT n FROM r ORDER BY n LIMIT 2) q ON o.x %% 2 = n
+                    WHERE EXISTS (SELECT 1 FROM (SELECT %s) i WHERE i.x = o.x AND %s > 1 OFFSET 0)""".formatted(rows, RISKY));
+            Client client = new Client(trial.cluster, 0, plans, QueryOptions.DEFAULT, MILLISECOND);
+
+            assertThat(trial.cluster.runUntil(client::isOver, 300 * SECOND)).isTrue();
+            assertThat(client.error()).isNotNull().hasMessageContaining("division by zero");
         }
     }
 

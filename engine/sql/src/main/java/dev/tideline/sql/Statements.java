@@ -59,8 +59,13 @@ public final class Statements {
         return DeepStack.call(() -> read(text, false));
     }
 
+    /** For text from the catalog, which an earlier build may have accepted though this one would not. */
+    public static Statement parseStored(String text) {
+        return DeepStack.call(() -> read(text, true));
+    }
+
     static Statement.Query parseView(String text) {
-        return (Statement.Query) DeepStack.call(() -> read(text, true));
+        return (Statement.Query) parseStored(text);
     }
 
     private static Statement read(String text, boolean stored) {

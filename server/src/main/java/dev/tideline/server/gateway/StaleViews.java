@@ -66,7 +66,7 @@ public final class StaleViews {
         }
     }
 
-    /** One by one, so that a view whose text this build would refuse holds up only those that it is built on. */
+    /** One by one, so that a view which this build cannot answer holds up only those that it is built on. */
     private void renewAll() throws IOException {
         for (StoredView view : inOrderOfUse(List.copyOf(views.get().values()))) {
             try {
@@ -144,7 +144,7 @@ public final class StaleViews {
     }
 
     private static Request request(String sql) {
-        return new Request(sql, Statements.parse(sql), List.of());
+        return new Request(sql, Statements.parseStored(sql), List.of());
     }
 
     private static String quoted(String name) {

@@ -29,11 +29,19 @@ class StaleViewsTest {
     @Test
     void aViewThatCannotBeMadeAgainHoldsUpOnlyThoseThatItIsBuiltOn() {
         old("base", "SELECT 1");
-        old("chained", "SELECT 1 = 1 = true FROM base", "base");
+        old("broken", "SELECT (1 FROM base", "base");
         old("outer", "SELECT n FROM sound", "sound");
         old("sound", "SELECT 2");
         StaleViews.renew(_ -> new Renewal(), () -> views);
         assertThat(committed).containsExactly(List.of("sound", "outer"));
+    }
+
+    @Test
+    void aViewIsRenewedThoughItsTextWouldBeRefusedFromAClient() {
+        old("base", "SELECT 1");
+        old("chained", "SELECT 1 = 1 = true FROM base", "base");
+        StaleViews.renew(_ -> new Renewal(), () -> views);
+        assertThat(committed).containsExactly(List.of("base", "chained"));
     }
 
     private void old(String name, String query, String... relations) {

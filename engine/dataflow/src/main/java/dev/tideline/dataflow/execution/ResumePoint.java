@@ -59,11 +59,13 @@ record ResumePoint(PhysicalNode node, Kind kind, boolean fitsPlan, boolean gives
     }
 
     private static boolean isRepeatable(PhysicalNode node) {
+        // It does not matter which are taken of rows without columns.
+        boolean areAllAlike = node.columns().isEmpty();
         return switch (node.operation()) {
-            // Rows without columns are all alike, so it does not matter which are taken.
-            case Operation.Limit _ -> node.isSorted() || node.columns().isEmpty();
+            case Operation.Limit _ -> node.isSorted() || areAllAlike;
             case Operation.Exchange exchange
-            when exchange.to() instanceof Distribution.Ranged -> exchange.form().equals(OutputForm.Rows.ALL);
+            when exchange.to() instanceof Distribution.Ranged ->
+                exchange.form().equals(OutputForm.Rows.ALL) || areAllAlike;
             case Operation.Window window -> window.step().isRepeatable();
             default -> true;
         };

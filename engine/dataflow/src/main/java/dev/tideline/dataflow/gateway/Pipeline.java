@@ -9,6 +9,7 @@ import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * A fragment, with all that it reads.
@@ -41,6 +42,21 @@ public record Pipeline(PlanFragment fragment, List<Split> scanSplits, List<Input
                 || readerOf(input) instanceof Operation.KeysSoFar
                 || isFullJoin(readerOf(input));
         return input.side().entries() + (input.side().isComplete() && input.piecemeal() && endCounts ? 1 : 0);
+    }
+
+    /**
+     * Whether these parts give no rows, since a join has none to match, but must be run all the same. A {@linkplain
+     * Plan.Join#mayBeACheck check} may be about to raise the error for which those rows are missing.
+     */
+    boolean onlyChecks(int[] parts) {
+        return IntStream.range(0, parts.length).anyMatch(at -> parts[at] == 0 && matchesNothingIfEmpty(inputs.get(at)))
+                && fragment.subtree().stream()
+                        .anyMatch(node ->
+                                node.operation() instanceof Operation.Join(var join, var _) && join.mayBeACheck());
+    }
+
+    private boolean matchesNothingIfEmpty(Input input) {
+        return input.piecemeal() && (joinWith(input) == JoinKind.INNER || joinWith(input) == JoinKind.SEMI);
     }
 
     /** Which rows a pass gives that covers these parts of each input. */

@@ -7,6 +7,7 @@ import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,10 @@ public final class Stage {
     private boolean anyLaunched;
     private boolean allLaunched;
     private boolean rollCall;
+
+    /** The parts of each input that the last pass covered which {@linkplain Pipeline#onlyChecks only checked}, or null. */
+    private int[] checked;
+
     private Turns turns;
 
     public Stage(Query query, Pipeline pipeline, OutputSpec output, OutputConsumer outputConsumer) {
@@ -219,6 +224,10 @@ public final class Stage {
         }
         if (!anyPiecemeal) {
             launchUnlessEmpty(new int[inputs.size()], to);
+        }
+        if (pipeline.onlyChecks(present) && !Arrays.equals(checked, present)) {
+            checked = present;
+            launch(new int[inputs.size()], present.clone());
         }
         covered = present;
         frontier.launched();

@@ -1,6 +1,7 @@
 package dev.tideline.plan.rewrite;
 
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.PlanSize;
@@ -9,6 +10,7 @@ import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.estimate.Bounds;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 
@@ -51,13 +53,15 @@ public final class CarefulSubqueries {
     public Optional<Plan> plan() {
         readsAdded = 0;
         Plan unsorted = Plans.transformUp(original, SortRemoval::apply);
-        Plan guarded = new GuardLookups(failures).apply(Plans.transformUp(unsorted, TopRowsBeforeLookups::apply));
+        Plan guarded = new GuardLookups(failures, ImprovingValue.NONE)
+                .apply(Plans.transformUp(unsorted, TopRowsBeforeLookups::apply));
         if (!PlanSize.fits(guarded)) {
             return Optional.empty();
         }
         Plan pushed = Plans.transformUp(
-                PruneColumns.apply(new PushFilters(new Bounds(snapshot)).apply(guarded)), MergeProjections::apply);
-        return Optional.of(restricted(pushed, false))
+                PruneColumns.apply(new PushFilters(new Bounds(snapshot), true).apply(guarded)),
+                MergeProjections::apply);
+        return Optional.of(restricted(pushed, false, ImprovingValue.NONE))
                 .filter(careful -> careful != pushed && PlanSize.fits(careful))
                 .map(careful -> Rewriter.named(Rewriter.rewrite(careful, snapshot), original.columns()))
                 .filter(PlanSize::fits);
@@ -103,7 +107,7 @@ public final class CarefulSubqueries {
     }
 
     private boolean isNeededIn(Plan step) {
-        if (step instanceof Plan.Join join && suits(join)) {
+        if (step instanceof Plan.Join join && (suits(join) || new ValuesAfterJoin(failures).mayHelp(join))) {
             return true;
         }
         for (Plan input : step.inputs()) {
@@ -114,7 +118,7 @@ public final class CarefulSubqueries {
         return false;
     }
 
-    /** A recursion, and a table that it is joined to, are worked out in full, as in PostgreSQL. */
+    /** A recursion, and the conditions of a view that it is joined to, are worked out in full, as in PostgreSQL. */
     private boolean suits(Plan.Join join) {
         boolean isSubquery = !join.kind().keepsRightColumns() || isGrouped(join.right());
         return join.kind() != JoinKind.FULL
@@ -126,31 +130,35 @@ public final class CarefulSubqueries {
     private static boolean isGrouped(Plan plan) {
         return Plans.isRowByRow(plan)
                 ? isGrouped(plan.inputs().getFirst())
-                : plan instanceof Plan.Aggregate groups
-                        && !(groups.input() instanceof Plan.Recursion recursion
-                                && recursion.best().isPresent());
+                : plan instanceof Plan.Window
+                        || plan instanceof Plan.Aggregate groups
+                                && !(groups.input() instanceof Plan.Recursion recursion
+                                        && recursion.best().isPresent());
     }
 
     /** @param isLimited whether a LIMIT above may be all that ends a recursion, so that nothing may wait for its rows */
-    private Plan restricted(Plan step, boolean isLimited) {
-        // Under USING KEY, timing decides which rows ask.
-        if (!failures.within(step)
-                || step instanceof Plan.Recursion recursion && recursion.best().isPresent()) {
+    private Plan restricted(Plan step, boolean isLimited, ImprovingValue improving) {
+        if (!failures.within(step)) {
             return step;
         }
         if (!(step instanceof Plan.Join written)) {
-            return Plans.mapInputs(step, input -> restricted(input, isLimited || Askers.isLimit(step)));
+            ImprovingValue inside = step instanceof Plan.Recursion recursion ? ImprovingValue.of(recursion) : improving;
+            return Plans.mapInputs(step, input -> restricted(input, isLimited || Askers.isLimit(step), inside));
         }
+        UnaryOperator<Plan> restricted = input -> restricted(input, isLimited, improving);
         Plan.Join join = dropsRowsOfASubquery(written) ? withLeftRestricted(written) : written;
         if (!suits(join)) {
-            return Plans.mapInputs(join, input -> restricted(input, isLimited));
+            Plan later = new ValuesAfterJoin(failures).apply(join);
+            return Plans.mapInputs(later, later == join ? restricted : joined -> Plans.mapInputs(joined, restricted));
         }
-        if (Plans.readsFound(join.left())
-                || Askers.hasRecursion(join.left()) && (isLimited || !Plans.hasOneAnswer(join.left()))) {
-            return FailingRowsApart.apply(with(join, restricted(join.left(), isLimited), join.right()), failures);
-        }
-        Plan left = restricted(repeatable.apply(join.left()), isLimited);
-        return with(join, left, restricted(asked(with(join, left, join.right())), isLimited));
+        boolean isReadOnce = Plans.readsFound(join.left())
+                || Askers.hasRecursion(join.left()) && (isLimited || !Plans.hasOneAnswer(join.left()));
+        Plan left = restricted.apply(isReadOnce ? join.left() : repeatable.apply(join.left()));
+        Plan.Join asking = with(join, left, join.right());
+        return (isReadOnce ? Optional.<Plan>empty() : asked(asking))
+                .map(right -> with(join, left, restricted.apply(right)))
+                .or(() -> apart(asking, improving))
+                .orElseGet(() -> with(join, left, restricted.apply(join.right())));
     }
 
     /** As where a view with a subquery among its outputs is joined to a table. */
@@ -164,20 +172,35 @@ public final class CarefulSubqueries {
 
     private Plan.Join withLeftRestricted(Plan.Join join) {
         Plan right = repeatable.apply(join.right());
-        return with(join, asked(Plans.turnedRound(JoinKind.INNER, with(join, join.left(), right))), right);
+        Plan.Join turned = Plans.turnedRound(JoinKind.INNER, with(join, join.left(), right));
+        return with(join, asked(turned).orElse(join.left()), right);
     }
 
-    /** The join's right input, restricted if the plan has room for that. */
-    private Plan asked(Plan.Join join) {
-        if (readsAdded < MOST_READS) {
-            Plan asked = Askers.restrictRight(join, failures, repeatable);
-            long added = PlanSize.fits(asked) ? reads(asked) - reads(join.right()) : Long.MAX_VALUE;
-            if (added <= MOST_READS_COPIED) {
-                readsAdded += added;
-                return asked;
-            }
+    /** The join's right input, restricted, if the plan has room for that. */
+    private Optional<Plan> asked(Plan.Join join) {
+        return readsAdded < MOST_READS
+                ? Optional.of(Askers.restrictRight(join, failures, repeatable))
+                        .filter(asked -> takeRoom(asked, join.right(), MOST_READS_COPIED))
+                : Optional.empty();
+    }
+
+    /** This reads only the right input again, so a chain of them does not double the plan. */
+    private Optional<Plan.Join> apart(Plan.Join join, ImprovingValue improving) {
+        if (Askers.hasRecursion(join.right())) {
+            return Optional.empty();
         }
-        return join.right();
+        List<Expression> conditions = Correlations.of(join, failures).stream()
+                .filter(improving.isUnreadIn(join.left()))
+                .toList();
+        Plan.Join settled = with(join, join.left(), repeatable.apply(join.right()));
+        return Optional.of(FailingRowsApart.apply(settled, conditions, failures))
+                .filter(apart -> apart != settled && takeRoom(apart, join, MOST_READS - readsAdded));
+    }
+
+    private boolean takeRoom(Plan larger, Plan replaced, long mostAdded) {
+        long added = PlanSize.fits(larger) ? reads(larger) - reads(replaced) : Long.MAX_VALUE;
+        readsAdded += added <= mostAdded ? added : 0;
+        return added <= mostAdded;
     }
 
     private static Plan.Join with(Plan.Join join, Plan left, Plan right) {

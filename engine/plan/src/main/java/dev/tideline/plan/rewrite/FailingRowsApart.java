@@ -1,52 +1,87 @@
 package dev.tideline.plan.rewrite;
 
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
 /**
  * For outer rows that cannot be read twice, as a recursion's cannot. The subquery skips its rows that fail. An anti join
  * then looks those up for each outer row, and works out the failing value for any that it finds, which raises the error.
+ * So an outer row gets past only if nothing that bears on it was skipped.
  */
 final class FailingRowsApart {
+    /** Rows that were skipped. The conditions and the value are over an outer row, followed by one of these. */
+    private record Skipped(Plan rows, List<Expression> conditions, Expression value) {}
+
     private final FailingSteps failures;
     private final Correlations correlations;
-    private Plan checked;
+    private final List<Skipped> skipped = new ArrayList<>();
 
-    private FailingRowsApart(Plan left, FailingSteps failures) {
+    private FailingRowsApart(int outerWidth, FailingSteps failures) {
         this.failures = failures;
-        this.correlations = new Correlations(Plans.width(left));
-        this.checked = left;
+        this.correlations = new Correlations(outerWidth);
     }
 
-    static Plan apply(Plan.Join join, FailingSteps failures) {
-        FailingRowsApart apart = new FailingRowsApart(join.left(), failures);
-        Plan right = apart.skipping(join.right(), Correlations.of(join, failures));
-        return right == join.right() ? join : Plans.withInputs(join, List.of(apart.checked, right));
+    /**
+     * @param join whose right input is read several times, and so must be repeatable
+     * @param conditions that every matching pair meets, and that cannot fail
+     */
+    static Plan.Join apply(Plan.Join join, List<Expression> conditions, FailingSteps failures) {
+        FailingRowsApart apart = new FailingRowsApart(Plans.width(join.left()), failures);
+        Plan right = apart.skipping(join.right(), conditions);
+        Plan checked = join.left();
+        for (Skipped failing : apart.skipped) {
+            List<Expression> error = List.of(Expressions.test(Function.IS_NULL, failing.value()));
+            checked = new Plan.Join(
+                    JoinKind.ANTI,
+                    checked,
+                    failing.rows(),
+                    List.of(),
+                    Expressions.and(Lists.join(failing.conditions(), error)));
+        }
+        return apart.skipped.isEmpty() ? join : (Plan.Join) Plans.withInputs(join, List.of(checked, right));
     }
 
     private Plan skipping(Plan step, List<Expression> conditions) {
-        if (!(step instanceof Plan.Unary unary) || !failures.within(step) || Askers.hasRecursion(step)) {
+        if (!failures.within(step)) {
             return step;
         }
-        Plan input = unary.input();
-        List<Expression> values = switch (unary) {
+        return switch (step) {
+            case Plan.Aggregate total when isSingleValue(total) -> skipping(counted(total), conditions);
+            case Plan.Unary unary -> unary(unary, conditions);
+            case Plan.Join join -> join(join, conditions);
+            case Plan.Union _ -> Plans.mapInputs(step, input -> skipping(input, conditions));
+            case Plan.SetOperation _ -> {
+                List<Expression> passing = correlations.onGroups(conditions, Plans.positions(0, Plans.width(step)));
+                yield Plans.mapInputs(step, input -> skipping(input, passing));
+            }
+            case Plan.Leaf _, Plan.Recursion _ -> step;
+        };
+    }
+
+    private Plan unary(Plan.Unary step, List<Expression> conditions) {
+        Plan input = step.input();
+        List<Expression> values = switch (step) {
             case Plan.Filter filter -> List.of(filter.condition());
             case Plan.Project project -> project.expressions();
             default -> List.of();
         };
-        List<Expression> passing = beneath(unary, conditions, value -> !failures.of(input, value));
+        List<Expression> passing = beneath(step, conditions, value -> !failures.of(input, value));
         Plan sound = skipping(input, passing);
         for (Expression value : values) {
-            if (failures.of(input, value) && Plans.hasOneAnswer(input)) {
-                Expression succeeds = Expressions.test(Function.SUCCEEDS, value);
-                check(new Plan.Filter(sound, Expressions.test(Function.NOT, succeeds)), passing, value);
-                sound = new Plan.Filter(sound, succeeds);
+            if (failures.of(input, value)) {
+                skip(sound, passing, value);
+                sound = new Plan.Filter(sound, succeeds(value));
             }
         }
         return sound == input ? step : Plans.withInputs(step, List.of(sound));
@@ -64,14 +99,94 @@ final class FailingRowsApart {
                                 conditions, Plans.positions(0, groups.keys().size())),
                         Lists.map(groups.keys(), inputs::get));
             case Plan.Window window -> correlations.onGroups(conditions, window.partition());
+            case Plan.Sort sort when sort.limit() == Plan.Sort.ALL -> conditions;
             case Plan.Sort _, Plan.Limit _ -> correlations.onGroups(conditions, List.of());
         };
     }
 
-    private void check(Plan failing, List<Expression> conditions, Expression value) {
-        Expression error =
-                Expressions.test(Function.IS_NULL, Expressions.remap(value, column -> column + correlations.width()));
-        checked = new Plan.Join(
-                JoinKind.ANTI, checked, failing, List.of(), Expressions.and(Lists.join(conditions, List.of(error))));
+    private Plan join(Plan.Join join, List<Expression> conditions) {
+        int outerWidth = correlations.width();
+        int leftWidth = Plans.width(join.left());
+        int rightWidth = Plans.width(join.right());
+        // A pair that the conditions reject may still decide whether a row is padded with NULLs.
+        List<Expression> onPairs = correlations.reading(conditions, column -> switch (join.kind()) {
+            case INNER -> true;
+            case FULL -> false;
+            default -> column < leftWidth;
+        });
+        List<Expression> onMatches =
+                Lists.join(onPairs, Lists.map(Correlations.of(join, failures), this::afterOuterRow));
+        // If both inputs skip rows, two that match might each excuse the other.
+        boolean rightAsks =
+                (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI) && !failures.within(join.right());
+        Plan left = rightAsks
+                ? askedBy(
+                        join.right(),
+                        join.left(),
+                        Lists.map(
+                                onMatches,
+                                condition -> Expressions.remap(
+                                        condition,
+                                        column -> column < outerWidth
+                                                ? column
+                                                : column < outerWidth + leftWidth
+                                                        ? column + rightWidth
+                                                        : column - leftWidth)))
+                : skipping(join.left(), correlations.reading(onPairs, column -> column < leftWidth));
+        Plan right =
+                join.kind() == JoinKind.FULL ? skipping(join.right(), onPairs) : askedBy(left, join.right(), onMatches);
+        if (!failures.at(join)) {
+            return left == join.left() && right == join.right() ? join : Plans.withInputs(join, List.of(left, right));
+        }
+        Expression residual = join.residual();
+        skip(new Plan.Join(JoinKind.INNER, left, right, join.hashableKeys(), Expression.TRUE), onPairs, residual);
+        return new Plan.Join(
+                join.kind(), left, right, join.keys(), Expressions.and(List.of(succeeds(residual), residual)));
+    }
+
+    /** @param conditions over an outer row, then one of the askers, then one of the step's */
+    private Plan askedBy(Plan askers, Plan step, List<Expression> conditions) {
+        FailingRowsApart inner = new FailingRowsApart(correlations.width() + Plans.width(askers), failures);
+        Plan sound = inner.skipping(step, conditions);
+        for (Skipped failing : inner.skipped) {
+            Plan pairs = new Plan.Join(JoinKind.INNER, askers, failing.rows(), List.of(), Expression.TRUE);
+            skipped.add(new Skipped(pairs, failing.conditions(), failing.value()));
+        }
+        return sound;
+    }
+
+    private void skip(Plan rows, List<Expression> conditions, Expression value) {
+        Plan failing = new Plan.Filter(rows, Expressions.test(Function.NOT, succeeds(value)));
+        skipped.add(new Skipped(failing, conditions, afterOuterRow(value)));
+    }
+
+    private Expression afterOuterRow(Expression expression) {
+        return Expressions.remap(expression, column -> column + correlations.width());
+    }
+
+    private static Expression succeeds(Expression value) {
+        return Expressions.test(Function.SUCCEEDS, value);
+    }
+
+    private static boolean isSingleValue(Plan.Aggregate total) {
+        return total.keys().isEmpty()
+                && total.calls().size() == 1
+                && total.calls().getFirst().function() == BuiltIn.SINGLE_VALUE;
+    }
+
+    /** The same row, but a second input row is now an error in a value. The least of one row is that row. */
+    private static Plan counted(Plan.Aggregate total) {
+        AggregateCall only = total.calls().getFirst();
+        Plan counted = new Plan.Aggregate(
+                total.input(),
+                List.of(),
+                List.of(
+                        new AggregateCall(BuiltIn.MIN, only.arguments(), only.result()),
+                        new AggregateCall(BuiltIn.COUNT, List.of(), new Column("count", Type.BIGINT, false))));
+        Expression value = new Expression.Call(
+                Function.ONLY_VALUE,
+                Expressions.references(counted.columns()),
+                only.result().type());
+        return new Plan.Project(counted, List.of(value), total.columns());
     }
 }

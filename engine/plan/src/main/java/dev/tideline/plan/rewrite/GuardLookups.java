@@ -16,26 +16,28 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * A subquery that is used as a value is a <i>lookup</i>: a join that gives each left row once. Where only some rows read
  * what it finds, as in a branch of CASE, this makes that a condition of the join. The others find NULLs.
  */
-record GuardLookups(FailingSteps failures) {
+record GuardLookups(FailingSteps failures, ImprovingValue improving) {
     Plan apply(Plan plan) {
         return apply(plan, all(plan, Demand.ALWAYS));
     }
 
     private Plan apply(Plan plan, List<Demand> wanted) {
-        if (!failures.within(plan)
-                || plan instanceof Plan.Recursion recursion && recursion.best().isPresent()) {
+        if (!failures.within(plan)) {
             return plan;
         }
         return switch (plan) {
             case Plan.Join join -> join(join, wanted);
             case Plan.Union _ -> Plans.mapInputs(plan, input -> apply(input, wanted));
             case Plan.Unary unary -> Plans.mapInputs(plan, input -> apply(input, ofInput(unary, wanted)));
-            case Plan.Leaf _, Plan.SetOperation _, Plan.Recursion _ -> Plans.mapInputs(plan, this::apply);
+            case Plan.Recursion recursion ->
+                Plans.mapInputs(plan, new GuardLookups(failures, ImprovingValue.of(recursion))::apply);
+            case Plan.Leaf _, Plan.SetOperation _ -> Plans.mapInputs(plan, this::apply);
         };
     }
 
@@ -96,9 +98,11 @@ record GuardLookups(FailingSteps failures) {
         int width = leftWidth + Plans.width(join.right());
         List<Demand> read = Lists.join(wanted, Collections.nCopies(width - wanted.size(), Demand.NEVER));
         boolean isLookup = isLookup(join) && !Plans.readsFound(join.right());
+        Predicate<Expression> isGuard =
+                improving.isUnreadIn(join.left()).and(it -> Expressions.readsOnly(it, 0, leftWidth));
         Demand asking = isLookup
                 ? read.subList(leftWidth, width).stream()
-                        .map(demand -> demand.restated(it -> Expressions.readsOnly(it, 0, leftWidth), it -> it))
+                        .map(demand -> demand.restated(isGuard, it -> it))
                         .reduce(Demand.NEVER, Demand::or)
                 : Demand.ALWAYS;
         boolean isGuarded = isLookup && failures.within(join.right());

@@ -175,11 +175,13 @@ final class JoinConditions {
     }
 
     /** Joins the inputs, which have had their own conditions applied. Computed keys become extra columns. */
-    Plan join(Plan filteredLeft, Plan filteredRight) {
+    Plan join(Plan filteredLeft, Plan filteredRight, boolean isCareful) {
         boolean risky = addKeyThatCanFail();
         Projector leftSide = Projector.extending(
                 risky && bounds.mayFail(pairs.left(), equalities.getFirst().left())
-                        ? ifAny(filteredLeft, filteredRight)
+                        ? isCareful
+                                ? ifAnyWhereKeyFails(filteredLeft, filteredRight)
+                                : ifAny(filteredLeft, filteredRight)
                         : filteredLeft);
         Projector rightSide = Projector.extending(
                 risky && bounds.mayFail(pairs.right(), equalities.getFirst().right())
@@ -219,6 +221,20 @@ final class JoinConditions {
 
     private static Plan ifAny(Plan rows, Plan other) {
         return new Plan.Join(JoinKind.SEMI, rows, other, List.of(), Expression.TRUE);
+    }
+
+    /** To see whether the other side has any row may raise its errors. So only the rows whose key fails ask that. */
+    private Plan ifAnyWhereKeyFails(Plan rows, Plan other) {
+        Plan any = PruneColumns.apply(Plans.select(other, List.of()));
+        if (!new FailingSteps(bounds).within(any)) {
+            return ifAny(rows, other);
+        }
+        Expression key = equalities.getFirst().left();
+        Expression succeeds = Expressions.test(Function.SUCCEEDS, key);
+        Expression error = Expressions.and(
+                List.of(Expressions.test(Function.NOT, succeeds), Expressions.test(Function.IS_NULL, key)));
+        return new Plan.Filter(
+                new Plan.Join(JoinKind.ANTI, rows, new Plan.Limit(any, 0, 1), List.of(), error), succeeds);
     }
 
     private boolean dropsUnmatchedLeft() {

@@ -15,12 +15,18 @@ import java.util.function.IntUnaryOperator;
  *
  * <p>A conjunct that cannot fail may be tried anywhere, in any order. One that can fail moves only to
  * where it sees the same rows as before, and never ahead of an earlier conjunct, which may be its guard.
+ *
+ * @param isCareful whether it prepares the plan of {@link CarefulSubqueries}
  */
-record PushFilters(Bounds bounds) {
+record PushFilters(Bounds bounds, boolean isCareful) {
     private static final long LARGE_CONDITION_BYTES = 128 << 10;
 
     /** A long list of values is large too, but shallow, and must reach its scan. */
     private static final int DEEP_CONDITION = 32;
+
+    PushFilters(Bounds bounds) {
+        this(bounds, false);
+    }
 
     Plan apply(Plan plan) {
         return push(plan, List.of());
@@ -91,6 +97,6 @@ record PushFilters(Bounds bounds) {
         JoinConditions conditions = new JoinConditions(join, conjuncts, bounds);
         Plan left = push(join.left(), conditions.forLeft());
         Plan right = push(join.right(), conditions.forRight());
-        return conditions.join(left, right);
+        return conditions.join(left, right, isCareful);
     }
 }

@@ -260,7 +260,9 @@ public final class Respelling {
             }
         } else if (word.equals("isnull") || word.equals("notnull")) {
             write(tokens.next().is("isnull") ? "is null" : "is not null");
-        } else if (following.kind() == Kind.STRING || tokens.sees("timestamp", "without")) {
+        } else if (following.kind() == Kind.STRING
+                || tokens.sees("timestamp", "without")
+                || tokens.sees("pg_catalog", ".") && tokens.peek(3).kind() == Kind.STRING) {
             spellTypedLiteral();
         } else {
             write(quote('"', tokens.next().text()) + (!called && Vocabulary.BARE_FUNCTIONS.contains(word) ? "()" : ""));

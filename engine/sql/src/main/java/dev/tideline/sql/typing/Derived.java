@@ -22,7 +22,7 @@ record Derived(Library library, UnaryOperator<Expression> folder) {
         return NAMES.contains(name);
     }
 
-    /** At zero it is infinite, with the sign of that zero. */
+    /** At zero, or so near it that the inverse is out of range, it is infinite, with the sign of the angle. */
     private static TypedExpression cotangent(Expression tangent) {
         Expression zero = new Literal(0.0, Type.DOUBLE);
         Expression angle = new Call(Function.ATAN2, List.of(tangent, new Literal(-1.0, Type.DOUBLE)), Type.DOUBLE);
@@ -31,8 +31,11 @@ record Derived(Library library, UnaryOperator<Expression> folder) {
                 new Literal(Double.NEGATIVE_INFINITY, Type.DOUBLE),
                 new Literal(Double.POSITIVE_INFINITY, Type.DOUBLE));
         Expression inverse = new Call(Function.DIVIDE, List.of(new Literal(1.0, Type.DOUBLE), tangent), Type.DOUBLE);
-        return TypedExpression.of(
-                Conditions.choose(Expressions.test(Function.EQUAL, tangent, zero), infinity, inverse));
+        Expression isTiny = Expressions.test(
+                Function.LESS,
+                new Call(Function.ABS, List.of(tangent), Type.DOUBLE),
+                new Literal(Math.nextUp(0x1p-1024), Type.DOUBLE));
+        return TypedExpression.of(Conditions.choose(isTiny, infinity, inverse));
     }
 
     TypedExpression call(String name, List<TypedExpression> arguments) {

@@ -42,6 +42,21 @@ final class RandomSubqueries {
         };
     }
 
+    /** The outer rows are those of a recursion, which cannot be read twice. Some of these are refused. */
+    String inRecursion() {
+        String seed = pick("SELECT 1, 2, 0", "SELECT 2, 3, 0", "SELECT id, k, 0 FROM c WHERE k > 1");
+        String next = pick("o.id + 1, o.k", "o.id + 1, o.k + 1", "o.id + 1, o.k - 1");
+        String step = switch (random.nextInt(4)) {
+            case 0 -> "SELECT %s, v FROM r o WHERE o.id < 6 AND %s".formatted(next, test("o", 1));
+            case 1 ->
+                "SELECT %s, e.w FROM r o %s JOIN (SELECT k, %s AS w FROM b t) e ON e.k = o.k WHERE o.id < 4"
+                        .formatted(next, pick("", "LEFT"), risky("t"));
+            default -> "SELECT %s, (%s)::int FROM r o WHERE o.id < 5".formatted(next, value("o", 1));
+        };
+        return "WITH RECURSIVE r (id, k, v) AS (%s %s %s) SELECT * FROM r"
+                .formatted(seed, pick("UNION", "UNION ALL"), step);
+    }
+
     private String guard(String row) {
         return pick("(%s.k > 0)", "(%s.k > 1)", "(%s.k > 50)", "(%s.k = 2)", "(%s.id > 2)", "(%s.k IN (1, 3))")
                 .formatted(row);
@@ -99,7 +114,14 @@ final class RandomSubqueries {
     }
 
     private String correlation(String inner, String outer) {
-        return pick("%s.k = %s.k", "%s.k = %s.k", "%s.k = %s.id", "%s.k >= %s.k", "%s.k > %s.k", "%s.id > 0")
+        return pick(
+                        "%s.k = %s.k",
+                        "%s.k = %s.k",
+                        "%s.k = %s.k::text::int",
+                        "%s.k = %s.id",
+                        "%s.k >= %s.k",
+                        "%s.k > %s.k",
+                        "%s.id > 0")
                 .formatted(inner, outer);
     }
 

@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -245,8 +246,18 @@ class SameAsPostgresTest {
     @Test
     void randomSubqueriesFailOnlyOnRowsThatAreAskedFor() {
         assertThat(seeds(0).limit(COUNT / 5)
-                        .mapToObj(SameAsPostgresTest::differenceInSubqueries)
+                        .mapToObj(seed -> differenceInSubqueries(seed, RandomSubqueries::query))
                         .flatMap(Optional::stream)
+                        .limit(30))
+                .isEmpty();
+    }
+
+    @Test
+    void soDoThoseInARecursiveTerm() {
+        assertThat(seeds(0).limit(COUNT / 8)
+                        .mapToObj(seed -> differenceInSubqueries(seed, RandomSubqueries::inRecursion))
+                        .flatMap(Optional::stream)
+                        .filter(difference -> !difference.contains("correlated by more than equalities"))
                         .limit(30))
                 .isEmpty();
     }
@@ -255,15 +266,15 @@ class SameAsPostgresTest {
      * Where the quotient by zero bears on the answer, there must be an error. Where it does not, PostgreSQL may still meet
      * it, and either outcome will do.
      */
-    private static Optional<String> differenceInSubqueries(long seed) {
-        String query = new RandomSubqueries(seed, "10 / %s"::formatted).query();
+    private static Optional<String> differenceInSubqueries(long seed, Function<RandomSubqueries, String> form) {
+        String query = form.apply(new RandomSubqueries(seed, "10 / %s"::formatted));
         Answer expected = Answer.of(twins.postgres(), query);
         Answer actual = Answer.of(twins.tideline(), query);
         Stream<Answer> references = expected.error() == null || actual.error() != null
                 ? Stream.of(expected)
                 : Stream.of("10 / nullif(%s, 0)", "coalesce(10 / nullif(%s, 0), 99)")
                         .map(total ->
-                                Answer.of(twins.postgres(), new RandomSubqueries(seed, total::formatted).query()));
+                                Answer.of(twins.postgres(), form.apply(new RandomSubqueries(seed, total::formatted))));
         return references
                 .flatMap(reference -> reference.difference(actual, false).stream())
                 .findFirst()

@@ -1,5 +1,6 @@
 package dev.tideline.acceptance.sql;
 
+import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.KnownIssue;
@@ -62,7 +63,6 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void aNestedSubqueryInARecursiveTermMeetsOnlyTheRowsThatAreAskedFor() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 WITH RECURSIVE r (n) AS (
@@ -72,7 +72,6 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void soDoesASubqueryUnderUsingKey() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 WITH RECURSIVE r (n, cost) USING KEY (n, min(cost)) AS (
@@ -82,7 +81,6 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void soDoesTheLastOfManySubqueries() throws SQLException {
         CLUSTER.execute(
                 0,
@@ -90,5 +88,50 @@ class UnaskedRowsTest extends SharedCluster {
         String link = "SELECT (SELECT max(i.k / x + 1) FROM links i WHERE i.k = o.k) AS k FROM (";
         assertThat(CLUSTER.query(0, link.repeat(12) + "SELECT 1 AS k" + ") o".repeat(12)))
                 .containsExactly("13");
+    }
+
+    /** Every link raises k by one, so the last asks for the zero. */
+    @Test
+    void theLastOfManySubqueriesFailsOnARowThatIsAskedFor() {
+        String link = "SELECT (SELECT max(i.k / x + 1) FROM asked i WHERE i.k = o.k) AS k FROM (";
+        assertFails("22012", () -> CLUSTER.query(0, link.repeat(12) + "SELECT 99990 AS k" + ") o".repeat(12)));
+    }
+
+    @Test
+    void aViewOfEdgesMayFailOnThoseThatAreNotReached() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                WITH RECURSIVE r (n, cost) USING KEY (n, min(cost)) AS (
+                  SELECT 1, 0 UNION SELECT n + 1, cost + hours
+                  FROM r JOIN (SELECT k, 10 / x AS hours FROM asked) legs ON k = n WHERE n < 4)
+                SELECT max(cost) FROM r""")).containsExactly("30");
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "out of range")
+    void aTotalInARecursiveTermOverflowsOnlyIfItIsAskedFor() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                WITH RECURSIVE r (n) AS (
+                  SELECT 1 UNION ALL SELECT n + 1 FROM r
+                  WHERE n < (SELECT sum(x::float8) FROM (VALUES (1, '2'), (9, '1e308'), (9, '1e308')) v (k, x) WHERE k = n))
+                SELECT max(n) FROM r""")).containsExactly("2");
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void aSubqueryInARecursiveTermMayHoldARecursion() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                WITH RECURSIVE down (k) AS (SELECT 3 UNION ALL SELECT k - 1 FROM down WHERE k > 0),
+                r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < (SELECT max(10 / k) FROM down WHERE k = n))
+                SELECT max(n) FROM r""")).containsExactly("3");
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void aConditionOnTheBestValueGuardsASubqueryAcrossAnOr() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                WITH RECURSIVE r (n, cost) USING KEY (n, min(cost)) AS (
+                  SELECT 1, 0 UNION SELECT n + 1, cost + 1 FROM r
+                  WHERE n < 3 AND (cost < 5 OR (SELECT max(10 / x) FROM (VALUES (1, 0)) v (k, x) WHERE k = n) > 1))
+                SELECT max(n) FROM r""")).containsExactly("3");
     }
 }
