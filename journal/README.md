@@ -257,7 +257,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [ROLLUP merged columns that are alike](rollup-merges-columns-that-are-alike.md)
 - [CASE ran its subquery once for each WHEN](case-runs-its-subquery-for-each-when.md)
 - [A condition with a subquery guarded nothing](condition-with-a-subquery-guards-nothing.md)
-- [A subquery failed on rows that nobody asks for](subquery-fails-on-rows-nobody-asks-for.md) (open for three rare forms in a recursion)
+- [A subquery failed on rows that nobody asks for](subquery-fails-on-rows-nobody-asks-for.md) (open for four rare forms)
 - [An error that was asked for was lost, and the answer called final](an-error-that-was-asked-for-is-lost.md)
 - [Some valid SQL was refused as if it were wrong](valid-sql-is-called-wrong.md)
 - [Some invalid SQL was accepted](invalid-requests-are-accepted.md)

@@ -1,6 +1,6 @@
 # A subquery failed on rows that nobody asks for
 
-2027-01-05. Fixed, but for three rare forms in a recursion.
+2027-01-05. Fixed, but for four rare forms.
 
 **How it showed.** These failed with 22012 if some `x` was 0, though PostgreSQL never meets that row:
 
@@ -51,8 +51,12 @@ A recursion with `USING KEY` that could send rows early starts on the careful pl
 Later, random queries on shrunken thresholds found a 53200 on moving to the careful plan. Its `LIMIT` on rows without columns counted as a choice that another run might make otherwise
 (`FallingBackTest.aLimitOnRowsWithoutColumnsDoesNotKeepAQueryFromGoingOn`).
 
-**What stays open.** Where `FailingRowsApart` is used, these can still fail for a row that nobody asks for. Each gives an error, never a wrong row, and has a test in `UnaskedRowsTest` that is expected to fail.
+**What stays open.** These can still fail for a row that nobody asks for. Each gives an error, never a wrong row, and has a test in `UnaskedRowsTest` that is expected to fail.
 
-- A total that overflows, or an aggregate of one's own that fails. No aggregate can say that it failed without raising the error.
-- A subquery that holds a recursion itself. A second copy of that might never end.
+- In a recursion or late in a long chain, a total that overflows, or an aggregate of one's own that fails. No aggregate can say that it failed without raising the error.
+- There too, a subquery that holds a recursion itself. A second copy of that might never end.
 - Under `USING KEY`, a subquery whose only guard reads the best value, and is a branch of `OR` or `CASE`. Obeying it would let a worse value ask where the best does not, and so let timing decide.
+- Anywhere, a subquery whose own side of the correlation can fail, as in `i.code::int = o.k`, if it also has a `LIMIT`, a join or a nested subquery. What is worked out before that key meets all its rows.
+  A semi join beneath the key would try all pairs, and make queries that work today take hours.
+
+A view under a join with a recursion is worked out in full if it has a window or a condition that can fail, and a later `NOT IN` does not guard its outputs. PostgreSQL leaves those to its plan.

@@ -51,6 +51,7 @@ WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < (SELEC
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < (SELECT max(w) FROM (SELECT k, 10 / k AS w FROM a UNION ALL SELECT k, 9 / k FROM b) u WHERE k = n)) SELECT * FROM r
 SELECT id FROM c o WHERE 1 < (SELECT max(10 / b.k) FROM b WHERE b.k = o.id::text::int)
 WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r WHERE EXISTS (SELECT 1 FROM b WHERE b.k = n + 1 GROUP BY k HAVING max(10 / k) > 1 OFFSET 0)) SELECT * FROM r
+WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r WHERE n < (SELECT max(10 / k) FROM b WHERE k::text::int = n)) SELECT * FROM r
 -- Nor does it have too many rows for them.
 SELECT (SELECT id FROM c) FROM nothing
 SELECT id FROM c WHERE k > 50 AND id = (SELECT id FROM a)

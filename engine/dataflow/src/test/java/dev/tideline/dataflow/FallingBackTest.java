@@ -22,8 +22,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query that moves to its careful plan, perhaps after it has sent rows, gives each row as often as it is in the answer. */
 class FallingBackTest {
@@ -124,14 +124,14 @@ class FallingBackTest {
 
     /** The subquery skips the row that fails, and has none left, or none with that key. The outer row must still meet the error. */
     @ParameterizedTest
-    @ValueSource(strings = {"x FROM i WHERE x = 600", "x FROM i WHERE x > 597"})
-    void aRowThatIsAskedForFailsThoughNothingMatches(String rows) {
+    @CsvSource({"o.x, x = 600", "o.x, x > 597", "count(*), x > 597"})
+    void aRowThatIsAskedForFailsThoughNothingMatches(String output, String rows) {
         for (Sizes sizes : List.of(Sizes.USUAL, Trial.BROADCAST)) {
             Trial trial = new Trial(DATA, 1).on(sizes);
             QueryPlans plans = trial.plans("""
                     WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r WHERE n < 3)
-                    SELECT o.x FROM i o JOIN (SELECT n FROM r ORDER BY n LIMIT 2) q ON o.x %% 2 = n
-                    WHERE EXISTS (SELECT 1 FROM (SELECT %s) i WHERE i.x = o.x AND %s > 1 OFFSET 0)""".formatted(rows, RISKY));
+                    SELECT %s FROM i o JOIN (SELECT n FROM r ORDER BY n LIMIT 2) q ON o.x %% 2 = n
+                    WHERE EXISTS (SELECT 1 FROM (SELECT x FROM i WHERE %s) i WHERE i.x = o.x AND %s > 1 OFFSET 0)""".formatted(output, rows, RISKY));
             Client client = new Client(trial.cluster, 0, plans, QueryOptions.DEFAULT, MILLISECOND);
 
             assertThat(trial.cluster.runUntil(client::isOver, 300 * SECOND)).isTrue();

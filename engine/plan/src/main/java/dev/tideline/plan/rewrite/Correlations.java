@@ -33,7 +33,14 @@ record Correlations(int width) {
     }
 
     /** A pair on which the condition fails is kept for the join, which will raise the error if it is one. */
-    private static Expression orFails(Expression condition) {
+    static Expression orFails(Expression condition) {
+        if (condition instanceof Expression.Call choice
+                && choice.function() == Function.CASE
+                && choice.arguments().getFirst() instanceof Expression.Call test
+                && test.function() == Function.SUCCEEDS
+                && choice.arguments().equals(List.of(test, test.arguments().getFirst(), Expression.TRUE))) {
+            return condition;
+        }
         Expression succeeds = Expressions.test(Function.SUCCEEDS, condition);
         return Expressions.test(Function.CASE, succeeds, condition, Expression.TRUE);
     }

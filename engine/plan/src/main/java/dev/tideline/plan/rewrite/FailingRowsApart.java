@@ -92,7 +92,15 @@ final class FailingRowsApart {
         return switch (step) {
             case Plan.Filter _ -> conditions;
             case Plan.Project(Plan _, List<Expression> values, var _) ->
-                correlations.over(correlations.reading(conditions, column -> isSafe.test(values.get(column))), values);
+                correlations.over(
+                        Lists.map(
+                                conditions,
+                                condition -> correlations.columnsRead(condition).stream()
+                                                .map(values::get)
+                                                .allMatch(isSafe)
+                                        ? condition
+                                        : Correlations.orFails(condition)),
+                        values);
             case Plan.Grouped groups ->
                 correlations.over(
                         correlations.onGroups(

@@ -134,4 +134,12 @@ class UnaskedRowsTest extends SharedCluster {
                   WHERE n < 3 AND (cost < 5 OR (SELECT max(10 / x) FROM (VALUES (1, 0)) v (k, x) WHERE k = n) > 1))
                 SELECT max(n) FROM r""")).containsExactly("3");
     }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void aCorrelationThatCanFailOnTheSubquerysSideGuardsWhatLiesBeneathIt() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                SELECT sum((SELECT 10 / x FROM (VALUES ('1', 5), ('2', 0)) i (code, x) WHERE code::int = k ORDER BY 1 LIMIT 1))
+                FROM (VALUES (1), (3)) o (k)""")).containsExactly("2");
+    }
 }
