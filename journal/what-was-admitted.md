@@ -53,6 +53,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | A long recursion in waves got its 58000 well after the deadline. | [Fixed](long-recursion-misses-its-deadline.md). That it then lacks rows which it could have proved breaks no promise, as that entry explains. |
 | The rows of a burst that ran ahead are not sent before that error. | No broken promise. Rows before an error must be true, and need not be all. |
 | A slow holder of a large result, or a slow gateway, slows the query. One simulated seed is ten times slower than it was. A prompt node may be shunned. | No broken promise. These cost only time. |
+| Once, on a busy machine that left the catalog without a leader, a drain had not ended after three minutes. | Its cause is not known. Three bugs that each stop a drain are fixed: [no leader](busy-machine-leaves-no-leader.md), [a merge that always fails](repeated-long-texts-block-compaction-and-drain.md) and [a cut link](one-cut-link-stops-deletion.md). The same check has passed since. |
 | A node whose disk hangs never came up. | [Fixed](node-with-a-hung-disk-never-starts.md) for reads of files. If even listing a folder hangs, it counts as a node that is down. |
 | A gateway that is paused for over five minutes loses its pins, and its query may get 58000. | [Fixed](paused-gateway-loses-its-snapshot.md), for as long as the disks have room. Its uncommitted writes, and its snapshots behind a firewall that rejects, still end in `58000`, with nothing saved. |
 | After a full stop, one dead voter keeps the cluster down until the override. So does a third that restarts while two are down. | No broken promise. The contract says that a starting node may have to wait. |
