@@ -12,3 +12,6 @@
 **Tests.** `ClientBuffersTest.copiesInLargeMessagesAreAllSaved` and `theRestOfAFailedCopysMessageIsNotReadAsMessages`.
 
 **Cost.** A frame of over an eighth of the heap gets 53200. That is 30 MB on the smallest node.
+
+**A suspicion that was not borne out.** Any other message is read whole before its statement begins, where running out of memory would halt the node. Four times its length is first charged to its user, and
+it is skipped if that does not fit. An independent review had three users send messages of 3 to 14 MB to a node of 512 MB for 45 seconds, beside a query that fills the heap. They were answered or got 53200, and no bystander failed.
