@@ -4,12 +4,16 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +43,29 @@ class NoWayBackTest {
         assertThat(rows).hasSize(10).containsOnlyOnce(List.of((long) ROWS));
     }
 
+    /** So few short texts would fit. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT x, repeat(md5(x::text), 16) AS note FROM few",
+                "SELECT x, 'No. ' || lpad(x::text, 500, '0') AS note FROM few",
+                "SELECT x, upper(note) AS note FROM few"
+            })
+    void aBroadcastOfFewLongTextsThatProvesLargeAfterRowsHaveLeft(String notes) {
+        Trial trial = new Trial().table("t", 20_000, 40).table("s", 70, 5);
+        List<Column> columns = List.of(new Column("x", Type.BIGINT, true), new Column("note", Type.TEXT, true));
+        trial.dataset.load(
+                new Table(7, "few", columns, List.of(0), 50),
+                LongStream.range(0, 1000)
+                        .mapToObj(x -> List.<Object>of(x, "%500d".formatted(x)))
+                        .toList());
+
+        List<List<Object>> rows = trial.onRing(SIZES, 5, BUDGET).answer(ANY_NINE + """
+                SELECT count(*) FROM t a JOIN (%s WHERE x - x = 0 AND x * 0 = 0) b ON a.x / 20 = b.x AND b.note <> a.x::text""".formatted(notes));
+
+        assertThat(rows).hasSize(10).containsOnlyOnce(List.of(20_000L));
+    }
+
     @Test
     void rowsToScatterThatProveManyAfterRowsHaveLeft() {
         List<List<Object>> rows = trial().answer(ANY_NINE + """
@@ -50,6 +77,16 @@ class NoWayBackTest {
     @Test
     void aBroadcastThatCannotBeLargeIsLeftAlone() {
         Client client = trial().run(ANY_NINE + "SELECT count(a.x + b.x) FROM t a JOIN s b ON a.x / 2 = b.x");
+
+        assertThat(client.rows()).hasSize(10);
+        assertThat(client.tactics()).contains(Tactic.BROADCAST).doesNotContain(Tactic.START_OVER);
+    }
+
+    @Test
+    void norIsOneOfShortTexts() {
+        Client client = trial().run(ANY_NINE + """
+                SELECT count(*) FROM t a JOIN (SELECT x, 'D' || lpad(x::text, 4, '0') AS code FROM s) b
+                    ON a.x / 2 = b.x AND b.code <> a.x::text""");
 
         assertThat(client.rows()).hasSize(10);
         assertThat(client.tactics()).contains(Tactic.BROADCAST).doesNotContain(Tactic.START_OVER);

@@ -229,6 +229,37 @@ class RoundsTest {
         }
     }
 
+    /** Likewise a window with no order must number its rows as it did. A LIMIT by ranges cannot, so then it moves at once. */
+    @ParameterizedTest
+    @CsvSource({"t, 1000", "(SELECT x FROM t LIMIT 150) s, 1000", "(SELECT x FROM t LIMIT 150) s, 10"})
+    void aRecursionMovesThoughAWindowNumberedItsRowsAsTheyCame(String rows, long mostBroadcastRows) {
+        Sizes sizes = new Sizes(
+                200,
+                1000,
+                1000,
+                8,
+                2000,
+                mostBroadcastRows,
+                20_000,
+                20_000,
+                new Memory(1 << 20, 1 << 20, 1 << 20, 60_000));
+        for (int late = 1; late <= 5; late++) {
+            Trial trial = new Trial().table("t", 150, 10).on(sizes);
+            trial.cluster.node(late).pause(SECOND);
+            Client client = inRounds(trial.run("""
+                    WITH RECURSIVE r(origin, number, hops) AS (
+                      SELECT x, row_number() OVER (), 0 FROM %s
+                      UNION SELECT origin, number, hops + 1 FROM r WHERE hops < 39)
+                    SELECT * FROM r""".formatted(rows)));
+
+            assertThat(client.error()).isNull();
+            assertThat(client.rows()).hasSize(6000).doesNotHaveDuplicates();
+            assertThat(client.rows().stream().map(row -> row.subList(0, 2)).distinct())
+                    .hasSize(150);
+            assertThat(client.rows().stream().map(row -> row.get(1)).distinct()).hasSize(150);
+        }
+    }
+
     /** Each round once kept a list of all rounds before it. */
     @Test
     void whatTheGatewayKeepsGrowsNoFasterThanTheRounds() {

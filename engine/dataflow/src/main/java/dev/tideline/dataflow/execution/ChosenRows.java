@@ -12,25 +12,26 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The rows that the nested LIMITs with no order have taken, over all runs of a query. A run that starts over gives each
- * those rows first, so that it chooses as before. They are kept only for a recursion, which cannot spill and so must be able to move.
+ * The rows that the nested LIMITs and windows with no order have taken, over all runs of a query. A run that starts over
+ * gives each those rows first, in the same order, so that it chooses as before. They are kept only for a recursion, which
+ * cannot spill and so must be able to move.
  */
 public final class ChosenRows {
-    /** By the LIMIT's step, which is the same object in every run. */
+    /** By the step, which is the same object in every run. */
     private final Map<Plan, SentRows> taken = new IdentityHashMap<>();
 
     /** Call for a run that is free to choose afresh. */
     void reset(List<PhysicalNode> nodes) {
         taken.clear();
         if (nodes.stream().anyMatch(ChosenRows::mayMove)) {
-            nodes.stream().filter(ChosenRows::chooses).forEach(limit -> taken.put(stepOf(limit), new SentRows()));
+            nodes.stream().filter(ChosenRows::chooses).forEach(node -> taken.put(stepOf(node), new SentRows()));
         }
         if (!fits(nodes)) {
             taken.clear();
         }
     }
 
-    /** Whether each of those LIMITs is still on the gateway, and only once. */
+    /** Whether each of those steps is still on the gateway, and only once. */
     boolean fits(List<PhysicalNode> nodes) {
         return nodes.stream().filter(this::covers).count() == taken.size();
     }
@@ -39,7 +40,7 @@ public final class ChosenRows {
         return chooses(node) && taken.containsKey(stepOf(node));
     }
 
-    Set<Plan> limits() {
+    Set<Plan> steps() {
         return taken.keySet();
     }
 
@@ -52,15 +53,14 @@ public final class ChosenRows {
     }
 
     /**
-     * The input of a LIMIT that this covers. Call while wiring, before the input is connected.
+     * The input of a step that this covers. Call while wiring, before the input is connected.
      *
      * @param whenTooMany may start the query over. If it returns, the rows are forgotten.
      */
-    Sink feeding(PhysicalNode node, Sink limiter, Query query, Runnable whenTooMany) {
-        Plan.Limit limit = ((Operation.Limit) node.operation()).step();
+    Sink feeding(PhysicalNode node, Sink input, Query query, Runnable whenTooMany) {
         SentRows rows = taken.get(stepOf(node));
         MemoryBudget remembered = query.budget().child();
-        query.later(() -> rows.replay(limiter));
+        query.later(() -> rows.replay(input));
         Sink recording = Sink.of(
                 batch -> {
                     if (rows.bytes() > query.sizes().memory().mostGatewayBytes() && rows.areRemembered()) {
@@ -68,15 +68,15 @@ public final class ChosenRows {
                         rows.forget();
                         remembered.close();
                     }
-                    if (rows.areRemembered() && rows.count() - limit.offset() < limit.count()) {
-                        rows.send(batch, ResumePoint.Kind.BENEATH_LIMIT, limiter);
+                    if (rows.areRemembered() && wantsMore(node, rows.count())) {
+                        rows.send(batch, ResumePoint.Kind.BENEATH_LIMIT, input);
                         remembered.reserve(rows.bytes() - remembered.usedBytes());
                     } else {
-                        limiter.accept(batch);
+                        input.accept(batch);
                     }
                 },
-                limiter::finish);
-        return rows.subtract(node.columns(), query.budget(), recording);
+                input::finish);
+        return rows.subtract(node.input().columns(), query.budget(), recording);
     }
 
     private static boolean mayMove(PhysicalNode node) {
@@ -85,14 +85,19 @@ public final class ChosenRows {
     }
 
     private static boolean chooses(PhysicalNode node) {
-        return node.operation() instanceof Operation.Limit
-                && node.isOnGateway()
-                && !node.isSorted()
-                && !node.columns().isEmpty()
-                && node.origin().step().isPresent();
+        boolean goesByArrival = switch (node.operation()) {
+            case Operation.Limit _ -> !node.isSorted() && !node.columns().isEmpty();
+            case Operation.Window window -> !window.step().isRepeatable();
+            default -> false;
+        };
+        return goesByArrival && node.isOnGateway() && node.origin().step().isPresent();
     }
 
-    private static Plan stepOf(PhysicalNode limit) {
-        return limit.origin().step().orElseThrow();
+    private static boolean wantsMore(PhysicalNode node, long rows) {
+        return !(node.operation() instanceof Operation.Limit(var limit)) || rows - limit.offset() < limit.count();
+    }
+
+    private static Plan stepOf(PhysicalNode node) {
+        return node.origin().step().orElseThrow();
     }
 }

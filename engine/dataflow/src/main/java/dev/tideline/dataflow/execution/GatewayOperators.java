@@ -174,7 +174,8 @@ public final class GatewayOperators {
         AtomicReference<Runnable> startLast = new AtomicReference<>(() -> {});
         for (int index = 0; index < node.inputs().size(); index++) {
             PhysicalNode from = node.inputs().get(index);
-            Sink input = replanning.watchMemory(node, kept, source.taking(operator.input(index)));
+            Sink input = replanning.choosingAsBefore(
+                    node, replanning.watchMemory(node, kept, source.taking(operator.input(index))));
             if (index == last) {
                 startLast.set(query.wireForLater(() -> source.reads(connect(from, Downstream.to(input)))));
                 query.decideAfter(HEAD_START, startLast.get());

@@ -42,7 +42,7 @@ public final class Replanning {
         }
 
         public Past knowing(LargeSteps more) {
-            return new Past(hasSentRows() ? more.resuming(chosen.limits()) : more, sent, chosen, lostSpills, crowdings);
+            return new Past(hasSentRows() ? more.resuming(chosen.steps()) : more, sent, chosen, lostSpills, crowdings);
         }
 
         Past afterLostSpill() {
@@ -208,6 +208,9 @@ public final class Replanning {
         Sink recording = Sink.of(
                 batch -> {
                     if (!isRepeatable() && !past.hasSentRows() && batch.size() > 0) {
+                        // A recursion cannot spill on the gateway, and this is its last chance to leave.
+                        startOverIfNews(growing.values().stream()
+                                .filter(each -> each.operation() instanceof Operation.Recursion));
                         giveUpRiskyHopes();
                     }
                     if (!point.isRepeatable() || !past.chosen().isEmpty()) {
@@ -239,15 +242,15 @@ public final class Replanning {
                 });
     }
 
-    /** A LIMIT's input, which begins with the rows that it took in earlier runs. */
-    Sink choosingAsBefore(PhysicalNode limit, Sink limiter) {
+    /** A step's input. If its result depends on their order, it begins with the rows that it took in earlier runs. */
+    Sink choosingAsBefore(PhysicalNode node, Sink input) {
         Runnable moveWhileItCan = () -> {
             if (past.hasSentRows()) {
                 startOverIfNews(growing.values().stream());
                 giveUpRiskyHopes();
             }
         };
-        return past.chosen().covers(limit) ? past.chosen().feeding(limit, limiter, query, moveWhileItCan) : limiter;
+        return past.chosen().covers(node) ? past.chosen().feeding(node, input, query, moveWhileItCan) : input;
     }
 
     /** What is left of a LIMIT, once the rows that earlier runs gave it are taken into account. */
@@ -394,7 +397,7 @@ public final class Replanning {
         query.startOver(() -> runAgain.accept(more));
     }
 
-    /** That plan has other steps, which would not know what the LIMITs chose. */
+    /** That plan has other steps, which would not know what the LIMITs and windows chose. */
     private boolean canDeferErrors() {
         return canStartOver() && (!past.hasSentRows() || past.chosen().isEmpty());
     }

@@ -42,7 +42,7 @@ record ResumePoint(PhysicalNode node, Kind kind, boolean fitsPlan, boolean gives
         return new ResumePoint(node, kind, fitsPlan, node.subtree().stream().allMatch(ResumePoint::isRepeatable));
     }
 
-    /** The same point, given that some LIMITs choose as they did before. */
+    /** The same point, given that some steps choose as they did before. */
     ResumePoint repeating(ChosenRows chosen) {
         List<PhysicalNode> nodes = node.subtree();
         boolean alike =

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.execution;
 
-import dev.tideline.columns.Type;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
@@ -8,14 +7,8 @@ import dev.tideline.plan.source.ScanInput;
 
 /** The most that a plan's nodes could give, however wrong its estimates are. It may be infinite. */
 record SizeBounds(PhysicalPlan plan) {
-    /** Only a guess, unlike the number of rows. */
-    private static final int BYTES_PER_TEXT = 64;
-
     double mostBytes(PhysicalNode node) {
-        int width = node.columns().stream()
-                .mapToInt(column -> column.type().layout() == Type.Layout.TEXT ? BYTES_PER_TEXT : Long.BYTES)
-                .sum();
-        return mostRows(node) * Math.max(1, width);
+        return mostRows(node) * Math.max(1, new RowWidths(plan).of(node));
     }
 
     private double mostRows(PhysicalNode node) {

@@ -15,6 +15,7 @@ import dev.tideline.operators.group.GroupingInput;
 import dev.tideline.plan.physical.OutputForm;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * One attempt's rows, kept apart until it has succeeded. A join can make a great many of them from one morsel. So
@@ -22,6 +23,13 @@ import java.util.List;
  * go to the shuffle store in parts, which nobody can read unless the attempt succeeds.
  */
 final class AttemptOutput implements AutoCloseable {
+    /** Unwinds an attempt whose output has all the rows that a LIMIT could want. */
+    static final class Enough extends RuntimeException {
+        Enough() {
+            super(null, null, false, false);
+        }
+    }
+
     /** Rows without columns take no memory, but a part must still be able to count them. */
     private static final int MOST_LOOSE_BATCHES = 1 << 14;
 
@@ -75,6 +83,15 @@ final class AttemptOutput implements AutoCloseable {
 
     long rows() {
         return rowsAdded;
+    }
+
+    /** How many rows the gateway could want of it, if there is a limit to that. */
+    OptionalLong mostRowsWanted() {
+        return output.route() instanceof OutputSpec.Route.Send
+                        && output.form() instanceof OutputForm.Rows(long limit)
+                        && limit < Long.MAX_VALUE
+                ? OptionalLong.of(limit)
+                : OptionalLong.empty();
     }
 
     private void add(Batch rows) {

@@ -25,6 +25,7 @@ import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -159,9 +160,11 @@ final class Driver {
         try (AttemptOutput result =
                 new AttemptOutput(job, taskQueue.shuffleStore(), scratch, Gauges.of(job, host::nanos), host.sizes())) {
             try {
-                if (!attempt(task, injectedFailure, scratch, result.gauges(), result.sink(mergesAtOnce))) {
+                if (!attempt(task, injectedFailure, scratch, result.gauges(), untilEnough(task, result))) {
                     result.close();
                 }
+            } catch (AttemptOutput.Enough _) {
+                confirmData(task);
             } catch (SpillLostException | ShardIndex.LostException _) {
                 // A loss after this point would be a draft's, and so is the whole job's.
                 taskQueue.giveBack(task.split(), Reason.FAILED);
@@ -183,6 +186,30 @@ final class Driver {
                 mergesAtOnce = job.output().form() instanceof OutputForm.Partials
                         && rows >= Math.max(LEAST_ROWS_MERGED_AT_ONCE, LEAST_ROWS_PER_GROUP * first.rows());
             }
+        }
+    }
+
+    /** A join may make billions of rows from one batch, so beneath a LIMIT it is stopped as soon as it has given enough. */
+    private Sink untilEnough(Task task, AttemptOutput result) {
+        Sink sink = result.sink(mergesAtOnce);
+        OptionalLong wanted = result.mostRowsWanted();
+        if (wanted.isEmpty() || !taskQueue.fragment().joins() || task.claim() != null) {
+            return sink;
+        }
+        return Sink.of(
+                rows -> {
+                    sink.accept(rows);
+                    if (result.rows() >= wanted.getAsLong()) {
+                        throw new AttemptOutput.Enough();
+                    }
+                },
+                sink::finish);
+    }
+
+    /** A split counts only where all its data is, even if some of it is not needed. */
+    private void confirmData(Task task) {
+        if (task.work() instanceof SplitData.Scan scan) {
+            scan.allMorsels().forEach(taskQueue.readAhead()::open);
         }
     }
 
@@ -252,8 +279,8 @@ final class Driver {
                         ? taskQueue.fragment().with(scan.partners(), scratch)
                         : taskQueue.fragment();
         if (task.work() instanceof SplitData.Scan scan && !scan.neighbours().isEmpty() && pass == null) {
-            // A join may skip one side, but a split counts only where all its data is.
-            scan.allMorsels().forEach(taskQueue.readAhead()::open);
+            // A join may skip one side.
+            confirmData(task);
         }
         BiConsumer<Map<Integer, Iterable<Batch>>, ShardIndex> run = (slice, index) -> {
             Map<Integer, Iterable<Batch>> inputs = new TreeMap<>(slice);

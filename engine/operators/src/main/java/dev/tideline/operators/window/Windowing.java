@@ -70,7 +70,10 @@ public final class Windowing implements Sink {
         this.out = out;
         Sink sorted = Sink.of(this::take, () -> {});
         Plan.Sort sort = new Plan.Sort(window.input(), window.sortKeys(), Plan.Sort.ALL);
-        in = inOrder ? sorted : new Sorter(sort, budget, sorted).keepingTogether(window.partition());
+        // OVER () takes its rows as they come, and a sort that has spilled does not keep ties in that order.
+        in = inOrder || sort.keys().isEmpty()
+                ? sorted
+                : new Sorter(sort, budget, sorted).keepingTogether(window.partition());
     }
 
     /** For rows that come with each partition's together, and in order. */

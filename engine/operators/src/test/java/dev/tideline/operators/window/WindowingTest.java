@@ -74,6 +74,28 @@ class WindowingTest {
         assertThat(disk.openFiles).isZero();
     }
 
+    @Property(tries = 50)
+    void withNoOrderRowsAreNumberedAsTheyComeInAnyMemory(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        Plan.Window window = new Plan.Window(
+                RandomRows.input(List.of(Type.BIGINT)),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(new WindowCall.Position(WindowCall.Position.Kind.ROW_NUMBER, RESULT)));
+        List<List<Object>> rows =
+                LongStream.rangeClosed(1, 3000).mapToObj(List::<Object>of).toList();
+        Recording out = new Recording();
+
+        Windowing windowing = new Windowing(window, new FakeDisk().anyBudget(random), out);
+        random.batches(List.of(Type.BIGINT), rows).forEach(windowing::accept);
+        windowing.finish();
+
+        assertThat(out.bag().keySet())
+                .hasSize(3000)
+                .allMatch(row -> row.getFirst().equals(row.getLast()));
+    }
+
     @Property(tries = 600)
     void andTheSameInRanges(@ForAll long seed) {
         RandomRows random = new RandomRows(seed);

@@ -19,7 +19,7 @@ public final class LargeSteps {
     /** Windows and percentiles with one key that has too many of their rows for a shuffle by hash. */
     private final Set<Plan> skewed = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    /** LIMITs that must go on from the rows that they took on the gateway. */
+    /** LIMITs and windows that must go on from the rows that they took on the gateway. */
     private final Set<Plan> resumed = Collections.newSetFromMap(new IdentityHashMap<>());
 
     private final boolean overflowedGateway;
@@ -59,14 +59,14 @@ public final class LargeSteps {
         return all;
     }
 
-    public LargeSteps resuming(Set<Plan> limits) {
+    public LargeSteps resuming(Set<Plan> more) {
         LargeSteps all = plus(List.of());
-        all.resumed.addAll(limits);
+        all.resumed.addAll(more);
         return all;
     }
 
-    boolean isResumed(Plan limit) {
-        return resumed.contains(limit);
+    boolean isResumed(Plan step) {
+        return resumed.contains(step);
     }
 
     public boolean isSkewed(Plan window) {

@@ -103,7 +103,9 @@ final class WindowPlacement {
         PhysicalNode input = planner.place(step.input());
         boolean keyed = !window.partition().isEmpty();
         if (!keyed
-                && (input.isOnGateway() || input.isSorted() && window.sortKeys().isEmpty() && !window.isRepeatable())) {
+                && (input.isOnGateway()
+                        || planner.large.isResumed(window)
+                        || input.isSorted() && window.sortKeys().isEmpty() && !window.isRepeatable())) {
             return wholeOnGateway(input);
         }
         if (keyed && (Distribution.keepsTogether(input.gives(), window.partition()) || isWorthCuttingByKey())) {

@@ -1,6 +1,7 @@
 package dev.tideline.plan.source;
 
 import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.columns.table.TableSnapshot;
 import java.util.List;
@@ -28,13 +29,23 @@ public sealed interface ScanInput {
             return segments.rows();
         }
 
+        /** Roughly what a row takes in its file, with all its columns. */
+        public double rowBytes() {
+            List<Segment> some = sampled().toList();
+            return (double) some.stream().mapToLong(Segment::bytes).sum()
+                    / Math.max(1, some.stream().mapToLong(Segment::rows).sum());
+        }
+
         @Override
         public List<ColumnStatistics> sample(int ordinal) {
-            return evenly(segments.slices(), PAGES_SAMPLED)
-                    .flatMap(slice -> slice.segments().stream())
+            return sampled()
                     .filter(segment -> ordinal < segment.statistics().size())
                     .map(segment -> segment.statistics().get(ordinal))
                     .toList();
+        }
+
+        private Stream<Segment> sampled() {
+            return evenly(segments.slices(), PAGES_SAMPLED).flatMap(slice -> slice.segments().stream());
         }
     }
 

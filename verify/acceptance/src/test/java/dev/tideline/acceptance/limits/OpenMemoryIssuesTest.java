@@ -5,7 +5,9 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillFile;
+import dev.tideline.columns.spill.Spill;
 import dev.tideline.dataflow.gateway.RunningQuery;
+import java.io.IOException;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Random;
@@ -34,6 +36,22 @@ class OpenMemoryIssuesTest {
         }
     }
 
+    /** Nine tenths of the disk, which any other query may have. */
+    @Test
+    @KnownIssue(name = "finite-recursion-gets-53200", failsWith = "three quarters")
+    void aRecursionMayUseAllTheRoomThatTheDiskHas() throws IOException {
+        CountingFile disk = new CountingFile();
+        MemoryBudget query = new MemoryBudget(POOL_BYTES)
+                .spillingTo(() -> disk, POOL_BYTES / 2)
+                .forQuery("query");
+        query.diskShare().recursionRuns("rounds");
+        try (Spill spill = new Spill(query)) {
+            for (long bytes = 0; bytes < DISK_BYTES / 10 * 9; bytes += POOL_BYTES) {
+                spill.write(new byte[(int) POOL_BYTES]);
+            }
+        }
+    }
+
     /** Plays the engine's part. */
     private static <T> void call(RunningQuery query, String name, Class<T> type, T argument) throws Exception {
         Method method = RunningQuery.class.getDeclaredMethod(name, type);
@@ -41,7 +59,7 @@ class OpenMemoryIssuesTest {
         method.invoke(query, argument);
     }
 
-    /** The cursor is never read. */
+    /** Nothing is read back. */
     private static final class CountingFile implements SpillFile {
         long bytes;
 

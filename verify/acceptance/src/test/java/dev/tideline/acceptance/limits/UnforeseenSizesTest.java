@@ -7,13 +7,16 @@ import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.StreamingClient;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Joins that prove far larger than the place that they were given. The disks are small, so that none can fill a real one. */
+/** Joins and recursions that prove far larger than the place that they were given. The disks are small, so that none can fill a real one. */
 @Timeout(value = 200, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class UnforeseenSizesTest {
     private static final int ROWS = 100_000;
@@ -51,9 +54,23 @@ class UnforeseenSizesTest {
         assertThat(rows.size()).as("rows that came").isEqualTo(5);
     }
 
+    /** One task would make hundreds of billions of rows. */
+    @ParameterizedTest
+    @CsvSource({"5, 0, 0", "30000, 7, 0", "5, 0, 0.3"})
+    void aLimitDoesNotWaitForTheWholeProduct(int count, int offset, double failureRate) throws SQLException {
+        List<String> rows = new ArrayList<>();
+        try (StreamingClient client = new StreamingClient(cluster.url(2))) {
+            client.run("SET statement_timeout = '60s'; SET tideline.task_failure_rate = " + failureRate);
+            client.run(
+                    "SELECT a.x, b.x, c.x FROM numbers a, numbers b, small c LIMIT %d OFFSET %d"
+                            .formatted(count, offset),
+                    row -> rows.add(String.join(" ", row)));
+        }
+        assertThat(new HashSet<>(rows).size()).isEqualTo(rows.size()).isEqualTo(count);
+    }
+
     /** The first branch's row leaves at once, and another run might give another. The texts are 100 MB. */
     @Test
-    @KnownIssue(name = "a-broadcast-that-cannot-start-over", failsWith = "give the nodes more memory")
     void aBroadcastOfLongTextsMayProveLargeAfterRowsHaveLeft() throws SQLException {
         assertThat(cluster.query(1, """
                 SELECT -1::bigint UNION ALL
@@ -61,5 +78,15 @@ class UnforeseenSizesTest {
                 SELECT count(*) FROM numbers a
                 JOIN (SELECT x, repeat(md5(x::text), 32) AS t FROM numbers WHERE x - x = 0 AND x * 0 = 0 AND x % 1 = 0) b
                     ON a.x / 2 = b.x AND b.t <> a.x::text""")).containsExactlyInAnyOrder("-1", String.valueOf(ROWS));
+    }
+
+    /** The seed's rows leave at once, and another run might number them otherwise. The rows found are 300 MB. */
+    @Test
+    void aRecursionMayOutgrowTheGatewayAfterAWindowHasNumberedTies() throws SQLException {
+        assertThat(cluster.query(1, """
+                WITH RECURSIVE r (number, hops, note) AS (
+                  SELECT row_number() OVER (), 0, repeat(md5(x::text), 32) FROM numbers WHERE x < 1000
+                  UNION SELECT number, hops + 1, md5(note) || substr(note, 33) FROM r WHERE hops < 299)
+                SELECT number || ' ' || hops FROM r WHERE hops % 100 = 0""")).hasSize(3000).doesNotHaveDuplicates();
     }
 }
