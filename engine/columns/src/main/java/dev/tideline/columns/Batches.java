@@ -2,6 +2,7 @@ package dev.tideline.columns;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,9 @@ import java.util.function.Supplier;
 /** Joins, cuts, measures and fills batches. */
 public final class Batches {
     private static final int MOST_BYTES_AHEAD = 8 << 20;
+
+    /** A smaller dictionary is not worth a look at which of its entries are used. */
+    private static final int LEAST_UNEVEN_BYTES = 64 << 10;
 
     private Batches() {}
 
@@ -145,7 +149,7 @@ public final class Batches {
                 + switch (column) {
                     case LongVector _, DoubleVector _ -> size * Long.BYTES;
                     case WideVector _ -> size * 2 * Long.BYTES;
-                    case TextVector text -> size * Integer.BYTES + share(text.dictionary(), size);
+                    case TextVector text -> size * Integer.BYTES + share(text);
                 };
     }
 
@@ -160,9 +164,31 @@ public final class Batches {
         return one.build().gather(new int[count], count);
     }
 
-    private static long share(Dictionary dictionary, long rows) {
+    /** Its rows' part of the dictionary. A filter or a sort may have picked just those whose texts are far above the average. */
+    private static long share(TextVector text) {
+        Dictionary dictionary = text.dictionary();
         long whole = dictionary.usedBytes();
-        return rows >= dictionary.size() ? whole : whole * rows / dictionary.size();
+        if (text.size() >= dictionary.size()) {
+            return whole;
+        }
+        long average = whole * text.size() / dictionary.size();
+        return whole < LEAST_UNEVEN_BYTES || bytesWithRepeats(text) <= 2 * average
+                ? average
+                : Math.max(average, bytesWithoutRepeats(text));
+    }
+
+    private static long bytesWithRepeats(TextVector text) {
+        long bytes = 0;
+        for (int row = 0; row < text.size(); row++) {
+            bytes += text.dictionary().length(text.codes()[row]);
+        }
+        return bytes;
+    }
+
+    private static long bytesWithoutRepeats(TextVector text) {
+        BitSet used = new BitSet();
+        Arrays.stream(text.codes(), 0, text.size()).forEach(used::set);
+        return used.stream().mapToLong(text.dictionary()::length).sum();
     }
 
     private static Vector concatenate(List<Vector> parts, int size, Supplier<DictionaryBuilder> dictionaries) {
@@ -201,7 +227,7 @@ public final class Batches {
         for (Vector part : parts) {
             Dictionary its = ((TextVector) part).dictionary();
             entries += Math.min(part.size(), its.size());
-            length += share(its, part.size());
+            length += share((TextVector) part);
         }
         merged.makeRoom((int) entries, (int) Math.min(length, MOST_BYTES_AHEAD));
         if (length > MOST_BYTES_AHEAD) {
@@ -220,10 +246,7 @@ public final class Batches {
         Map<Dictionary, Long> used = new IdentityHashMap<>();
         for (Vector part : parts) {
             TextVector text = (TextVector) part;
-            long bytes = 0;
-            for (int row = 0; row < text.size(); row++) {
-                bytes += text.dictionary().length(text.codes()[row]);
-            }
+            long bytes = bytesWithRepeats(text);
             // A stretch of a dictionary may be copied with some entries that no row uses.
             used.merge(text.dictionary(), bytes + bytes / 4, Long::sum);
         }

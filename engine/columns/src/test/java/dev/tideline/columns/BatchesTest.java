@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -26,6 +28,18 @@ class BatchesTest {
         assertThat(trimmed.columns())
                 .allMatch(column -> !(column instanceof TextVector text)
                         || text.dictionary().size() <= 2 * few.size() + 1);
+    }
+
+    @Example
+    void theFewLongTextsOfADictionaryCountInFullButOnlyOnce() {
+        Batch all = Batch.ofRows(
+                List.of(Type.TEXT),
+                IntStream.range(0, 1000)
+                        .mapToObj(row -> List.of((row < 3 ? "%50000d" : "%d").formatted(row)))
+                        .toList());
+
+        assertThat(Batches.bytes(all.gather(new int[] {0, 1, 2, 2, 2}, 5))).isBetween(150_000L, 151_000L);
+        assertThat(Batches.bytes(all.gather(new int[] {3, 4, 5}, 3))).isLessThan(1000);
     }
 
     @Property(tries = 200)

@@ -1,5 +1,6 @@
 package dev.tideline.operators.join;
 
+import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.DictionaryBuilder;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
@@ -80,6 +81,8 @@ abstract sealed class StoredColumn {
         /** Once this many strings have come without a repeat, few more are to be expected. */
         private static final int SAMPLE_ROWS = 1 << 12;
 
+        private static final long MOST_BYTES_WITH_REPEATS = 2 << 20;
+
         /** Exactly one of these holds the strings. */
         private TextKeys distinct = new TextKeys();
 
@@ -119,9 +122,22 @@ abstract sealed class StoredColumn {
         Vector gather(int[] rows, int count, Scratchpad scratchpad) {
             TextVector coded = new TextVector(codes, null, nulls, codes.length).gather(rows, count);
             // Whoever gets a dictionary may work through all of it, so a large one is not passed on.
-            return distinct != null
-                    ? distinct.sharingDictionary(coded.codes(), count)
-                    : TextVector.oneForEachRow(copies.build().gather(coded.codes(), count), coded.nulls());
+            return distinct != null ? distinct.sharingDictionary(coded.codes(), count) : copyOf(coded, copies.build());
+        }
+
+        /** A long text that very many rows match is copied only once. */
+        private static TextVector copyOf(TextVector coded, Dictionary all) {
+            int[] codes = coded.codes();
+            long bytes = 0;
+            for (int code : codes) {
+                bytes += all.length(code);
+            }
+            if (bytes <= MOST_BYTES_WITH_REPEATS) {
+                return TextVector.oneForEachRow(all.gather(codes, codes.length), coded.nulls());
+            }
+            int[] used = Arrays.stream(codes).sorted().distinct().toArray();
+            Arrays.setAll(codes, row -> Arrays.binarySearch(used, codes[row]));
+            return new TextVector(codes, all.gather(used, used.length), coded.nulls(), codes.length);
         }
 
         @Override

@@ -6,6 +6,7 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RadixPartitioner;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.RowHash;
+import dev.tideline.columns.Slices;
 import dev.tideline.columns.spill.BlockStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,8 @@ public final class HashPartitions implements AutoCloseable {
 
     /** By now only keys whose whole hashes are equal can still be together. */
     private static final int DEEPEST_LEVEL = 12;
+
+    private static final long LEAST_SLICE_BYTES = 256 << 10;
 
     private final List<Integer> keys;
     private final int level;
@@ -48,13 +51,9 @@ public final class HashPartitions implements AutoCloseable {
         if (rows.size() == 0) {
             return;
         }
-        buffered.add(Batches.copy(rows));
-        bufferedBytes += Batches.bytes(rows);
-        // Dealing them out takes as much again.
-        memory.resize(2 * bufferedBytes);
-        if (2 * bufferedBytes >= budget.workingBytes()) {
-            flush();
-        }
+        // One batch of long texts may be all that a join has kept, and there is no room to deal that out at once.
+        Slices.even(rows, Math.max(budget.workingBytes() / 4, LEAST_SLICE_BYTES))
+                .forEach(this::buffer);
     }
 
     /** One partition, with all the rows that have been added. */
@@ -78,6 +77,16 @@ public final class HashPartitions implements AutoCloseable {
         buffered.clear();
         memory.resize(0);
         store.close();
+    }
+
+    private void buffer(Batch rows) {
+        buffered.add(Batches.copy(rows));
+        bufferedBytes += Batches.bytes(rows);
+        // Dealing them out takes as much again.
+        memory.resize(2 * bufferedBytes);
+        if (2 * bufferedBytes >= budget.workingBytes()) {
+            flush();
+        }
     }
 
     private void flush() {

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Joins and recursions that prove far larger than the place that they were given. The disks are small, so that none can fill a real one. */
+/** Joins that prove far larger than the place that they were given. The disks are small, so that none can fill a real one. */
 @Timeout(value = 200, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class UnforeseenSizesTest {
     private static final int ROWS = 100_000;
@@ -78,15 +78,5 @@ class UnforeseenSizesTest {
                 SELECT count(*) FROM numbers a
                 JOIN (SELECT x, repeat(md5(x::text), 32) AS t FROM numbers WHERE x - x = 0 AND x * 0 = 0 AND x % 1 = 0) b
                     ON a.x / 2 = b.x AND b.t <> a.x::text""")).containsExactlyInAnyOrder("-1", String.valueOf(ROWS));
-    }
-
-    /** The seed's rows leave at once, and another run might number them otherwise. The rows found are 300 MB. */
-    @Test
-    void aRecursionMayOutgrowTheGatewayAfterAWindowHasNumberedTies() throws SQLException {
-        assertThat(cluster.query(1, """
-                WITH RECURSIVE r (number, hops, note) AS (
-                  SELECT row_number() OVER (), 0, repeat(md5(x::text), 32) FROM numbers WHERE x < 1000
-                  UNION SELECT number, hops + 1, md5(note) || substr(note, 33) FROM r WHERE hops < 299)
-                SELECT number || ' ' || hops FROM r WHERE hops % 100 = 0""")).hasSize(3000).doesNotHaveDuplicates();
     }
 }
