@@ -324,12 +324,13 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [CREATE TABLE AS of long texts got 53200](storing-long-texts-gets-53200.md): sorting, encoding and the shuffle's runs took more than they were charged.
 - [Groupings and sorts of long texts got 53200](long-texts-get-53200.md): batches were cut by rows and not by bytes.
 - [A join on long texts got 53200 on a half-empty heap](a-table-of-texts-doubles-past-the-heap.md): its table doubled just before it would have spilled.
+- [Joins and sorts of a few long texts got 53200](uneven-texts-get-53200.md): they were charged as average ones, and copied for every match.
 - [Long series and chains got 53200](long-series-gets-53200.md): the rows that the gateway found by running ahead could not spill.
 - [A query failed if its gateway's own disk did](gateway-needs-its-own-disk.md): nodes now lend each other their disks, which also serves a hot join key.
 - [A slow or dead lender held up a gateway](a-slow-lender-holds-up-a-gateway.md)
 - [A step that spilled stopped streaming](a-step-that-spills-stops-streaming.md): it now catches up when the query stands still.
-- [A broadcast proved large when its query could no longer start over](a-broadcast-that-cannot-start-over.md): open for long texts.
-- [A huge product fills the disks](a-huge-product-fills-the-disks.md): open if one of its tables is large.
+- [A broadcast proved large when its query could no longer start over](a-broadcast-that-cannot-start-over.md): it now looks ahead, by rows and by the length of texts.
+- [A huge product fills the disks](a-huge-product-fills-the-disks.md): open for a cursor with no `LIMIT`, if one of its tables is large.
 - [One group's string_agg must fit in memory](one-string-agg-must-fit.md): open.
 
 ### Admitted, and still open

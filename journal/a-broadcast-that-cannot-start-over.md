@@ -1,6 +1,6 @@
 # A broadcast proved large when its query could no longer start over
 
-2027-01-05. Fixed, but **open** for long texts.
+2027-01-05.
 
 **How it showed.** A join's right side was misjudged and broadcast. Another branch of the query, with an unordered `LIMIT`, had sent a row by the time that it outgrew the gateway. The query got 53200.
 So did one whose gateway had to scatter many rows from such a `LIMIT`.
@@ -14,9 +14,12 @@ If that might not fit, it starts over at once: with shuffles in their place, or 
 
 **Cost.** Such a query may now shuffle, or join on its gateway, where a broadcast would have fitted.
 
-**Still open.** A text is taken to be 64 bytes, since nothing bounds it. A broadcast of rather few, long texts can thus still get 53200: `UnforeseenSizesTest` has one, and is expected to fail.
-Taking every text as endless would make a join with a hundred depots shuffle the largest table. The cure would be a broadcast that spills, on the gateway and on every worker.
-For the same reason, rows that are scattered beside a recursion on the workers are left as they are, since the recursion could not spill on the gateway.
+**Long texts.** At first every text was taken to be 64 bytes, so a broadcast of rather few, long texts still got 53200. Taking every text as endless would make a join with a hundred depots shuffle the largest table.
+A stored text is now taken to be as long as a whole row of its table's files, and is followed through `||`, `repeat`, `lpad` and `rpad` (`RowWidths`).
+Tests: `NoWayBackTest.aBroadcastOfFewLongTextsThatProvesLargeAfterRowsHaveLeft`, and `UnforeseenSizesTest` on real nodes.
+
+**What remains.** A width is an average, and no bound. It is too low if a `LIMIT` takes just the longest rows of a table, if `replace` multiplies a text, or if a long text is stored once for many rows.
+Only a broadcast that spills, on the gateway and on every worker, would need no guess. Rows that are scattered beside a recursion on the workers are left as they are, since the recursion could not spill on the gateway.
 
 **Not reproduced.** Two older admissions were tried in the simulation, with one to three broadcasts of three sizes, and three chains of joins without keys in four orders each, on nodes of 16 MB.
 No worker lacked room for a broadcast that its gateway had held, and no chain got 53200. Chains did on nodes of 1 MB, where one batch is a fifth of the pool, but not on real nodes of 512 MB.

@@ -17,7 +17,7 @@ passes. Workers now keep only the latest 128 idle jobs of a query. The gateway k
 
 **Cost.** A `UNION ALL` over a cycle, or a cycle of negative cost, no longer fails by itself within seconds.
 
-## Three things that this left
+## Four things that this left
 **An endless recursion took all the room to spill**, and the queries beside it failed with it. While a recursion runs, its query may now take three quarters of the room on each node's disk,
 or as much as the node's memory if that is more (`DiskShare`). It then fails, and frees it all. A finite recursion that needs the last quarter fails too, since nothing tells the two apart.
 Test: `RoundsTest.anEndlessRecursionLeavesOthersRoomToSpill`.
@@ -25,6 +25,10 @@ Test: `RoundsTest.anEndlessRecursionLeavesOthersRoomToSpill`.
 **A recursion could not leave the gateway** once rows had been sent that a nested `LIMIT` with no order had chosen, as in a seed of `SELECT ... LIMIT 200`. Another run might choose others.
 The gateway now remembers what each such `LIMIT` took, and gives it those rows first in the next run (`ChosenRows`). That costs up to 64 MB for each.
 Test: `RoundsTest.aRecursionMovesThoughItsRowsWereChosenByALimit`.
+
+**Nor could it once a window with no order had numbered its rows**, as in a seed of `row_number() OVER ()`. Settling those ties by the whole row would have changed the numbers that small queries get.
+So `ChosenRows` keeps such a window's input too, and the window no longer passes it through a sort, which changed its order when it spilled. If a query has such choices that cannot be kept, its recursions move before its first row.
+Tests: `RoundsTest.aRecursionMovesThoughAWindowNumberedItsRowsAsTheyCame`, `WindowingTest.withNoOrderRowsAreNumberedAsTheyComeInAnyMemory` and `NumberedSeedTest`.
 
 **Thousands of rounds filled a small gateway.** Each round kept the list of all earlier rounds' pieces, and its own splits, in case it had to be done again. It now works both out when it must,
 so the memory grows with the rounds and not with their square. On nodes of 512 MB, that raises the limit from about 4,000 rounds to about 10,000, and it now grows in proportion to the memory.
@@ -35,7 +39,5 @@ Beyond that a finite recursion that cannot run ahead still gets 53200. A heap du
 so the gateway cannot forget one. The cure is to fold old rounds into a checkpoint with copies on several nodes, and was not built. A larger gateway helps, and so does an `ORDER BY`
 for a `LIMIT` in the step. `ManyRoundsTest`, which is a long test, shows it and is expected to fail.
 
-A recursion still cannot leave the gateway once it has sent rows that depend on how a window there numbered its ties, and gets 53200 if its rows do not fit. Windows on workers settle their ties by the whole row.
-To do so on the gateway too should mend it, and was not tried. `OpenRecursionIssuesTest` shows it and is expected to fail.
-
-No test shows a finite recursion that needs the last quarter of a disk. Its error is that of any query with no room, and a size that only the quarter stops was not found on real nodes.
+A finite recursion that needs the last quarter of a disk gets 53200. Without that rule an endless one fails the queries beside it, as it did. To have both, a query that finds the disk full would have to stop the
+recursion and wait for its files to go, on every node and lender; that was not built. `OpenMemoryIssuesTest.aRecursionMayUseAllTheRoomThatTheDiskHas` shows it and is expected to fail.

@@ -27,4 +27,4 @@ rows a slice at a time, and counts those of over a kilobyte four times.
 
 **Cost.** A shuffle of long texts goes to disk sooner, at worst at half the size.
 
-**What remains.** Other holders of batches are still charged for the bytes of their texts, and not for the arrays. No statement is known to fail for that.
+**What remains.** Other holders of batches are still charged for the bytes of their texts, and not for the arrays. No statement is known to fail for that. A review that looked for one found [other faults](uneven-texts-get-53200.md).

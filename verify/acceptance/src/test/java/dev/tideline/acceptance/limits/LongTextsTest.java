@@ -9,7 +9,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Joins and sorts of notes of which one in a hundred is long, on the smallest nodes. The long ones are 190 MB. */
+/** Joins and sorts of notes of which one in a hundred is long, on the smallest nodes. The long ones are 240 MB. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LongTextsTest {
     private static TestCluster cluster;
@@ -20,7 +20,7 @@ class LongTextsTest {
         cluster.execute(0, """
                 CREATE TABLE notes PARTITION BY HASH (id) PARTITIONS 3 AS
                 SELECT id, id % 100 AS kind, repeat(md5(id::text), CASE WHEN id % 100 = 0 THEN 1500 ELSE 1 END) AS body
-                FROM generate_series(1, 400000) g (id)""");
+                FROM generate_series(1, 500000) g (id)""");
     }
 
     @AfterAll
@@ -32,7 +32,7 @@ class LongTextsTest {
     void aFilterMayPickOnlyTheLongOnes() throws SQLException {
         assertThat(cluster.query(1, """
                 SELECT sum(length(a.body) + length(b.body)) FROM notes a JOIN notes b ON a.id = b.id + 100
-                WHERE a.kind = 0 AND b.kind = 0""")).containsExactly(String.valueOf(3999L * 96_000));
+                WHERE a.kind = 0 AND b.kind = 0""")).containsExactly(String.valueOf(4999L * 96_000));
     }
 
     @Test
