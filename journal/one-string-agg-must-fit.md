@@ -12,4 +12,7 @@
 By that rule a default node of 2 GB holds about 650 MB, and one of 4 GB reaches the 1 GB that is PostgreSQL's limit too. Very short texts take more: three million of one character fit.
 Sorting the rows on disk would at best double that, since the value must still be whole, so it was not done.
 
+**Tried again.** We stopped charging for the finished value, to see whether only the charge stood in the way. It does not: 60 MB then filled the heap itself, and so did 75 MB while the rows' array grew. That was undone.
+PostgreSQL too holds such a value whole in memory.
+
 **Test.** `OneLargeGroupTest`, which is expected to fail.

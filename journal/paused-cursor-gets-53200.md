@@ -21,4 +21,7 @@ Each node now counts how often a query held memory while another was crowded out
 **Still open.** Two cases end in 53200 although the disk is not full, and both protect other users. One is several idle queries that hold half of the pool and have used their share
 of the disk, while another query is crowded out (`OpenMemoryIssuesTest`, expected to fail). The other is a join on the gateway that makes a quarter of the disk from one batch. The cure would be a join that can pause, and give its table back.
 
+We looked for a smaller cure, and built none. Letting such a cursor take more of the disk only moves the limit, and takes the room that the crowded query needs to spill. Letting it wait shuts that query out for as long as
+the cursor is open. Starting it over later needs the rows that it has sent, which are by then too many to remember.
+
 A query that has sent too many rows to start over, and holds memory while it waits for workers, likewise gets 53200 if its gateway turns others away meanwhile. `FullNodesTest.evenThenItShouldGetItsAnswer` shows it, and is expected to fail.
