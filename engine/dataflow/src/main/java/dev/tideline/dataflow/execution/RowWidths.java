@@ -17,8 +17,8 @@ record RowWidths(PhysicalPlan plan) {
     /** Enough for a number, a time or a hash as text. */
     private static final int LEAST_TEXT_BYTES = 64;
 
-    /** REPEAT, LPAD and RPAD give no more characters than this. */
-    private static final int MOST_PADDED_BYTES = 1 << 16;
+    /** For a REPEAT, LPAD or RPAD whose count is no constant. */
+    private static final int UNKNOWN_COUNT = 1 << 12;
 
     double of(PhysicalNode node) {
         long texts = texts(node);
@@ -54,8 +54,7 @@ record RowWidths(PhysicalPlan plan) {
             case Expression.Call(var function, List<Expression> arguments, Type _) ->
                 switch (function) {
                     case CONCAT -> textBytes(arguments.getFirst(), input) + textBytes(arguments.getLast(), input);
-                    case REPEAT ->
-                        Math.min(textBytes(arguments.getFirst(), input) * count(arguments.get(1)), MOST_PADDED_BYTES);
+                    case REPEAT -> textBytes(arguments.getFirst(), input) * count(arguments.get(1));
                     case LPAD, RPAD -> count(arguments.get(1));
                     default -> longest(arguments, input);
                 };
@@ -63,9 +62,7 @@ record RowWidths(PhysicalPlan plan) {
     }
 
     private static double count(Expression number) {
-        return number instanceof Expression.Literal(Long value, Type _)
-                ? Math.clamp(value, 0, MOST_PADDED_BYTES)
-                : MOST_PADDED_BYTES;
+        return number instanceof Expression.Literal(Long value, Type _) ? Math.max(value, 0) : UNKNOWN_COUNT;
     }
 
     private static long texts(PhysicalNode node) {
