@@ -42,7 +42,7 @@ The last three divide decimals, which is now done row by row, [so that no digits
 A sort of 300 MB on a gateway took about 10 s against 7, on a busy machine, since what it spills [has a second copy](gateway-needs-its-own-disk.md).
 
 ## Upgrading
-- It takes one full stop, since `WIRE` is 6. Folders of 43ed0e0 and 82c65289 open in place (`OldFolderTest`), and [there is no way back](last-release-opens-upgraded-folders.md) but a copy of them.
+- It takes one full stop, since `WIRE` is 7. Folders of 43ed0e0 and 82c65289 open in place (`OldFolderTest`), and [there is no way back](last-release-opens-upgraded-folders.md) but a copy of them.
 - `load` must be of the nodes' build.
 - Until every member has started once with this build, or been drained, only the gateway checks a write's rights and the catalog's budget.
 - A file that is tiled from now on takes [two or three more bytes for each row](override-deletes-rows-that-it-lists.md).
