@@ -27,6 +27,8 @@ import javax.net.ssl.HttpsURLConnection;
 record LocalNode(Path cluster, int number, int sqlPort) {
     static final String HOST = "127.0.0.1";
 
+    private static final Duration LONGEST_EXEC = Duration.ofSeconds(10);
+
     Path dataDirectory() {
         return file("");
     }
@@ -41,19 +43,11 @@ record LocalNode(Path cluster, int number, int sqlPort) {
         synchronized (LocalNode.class) {
             try (FileChannel lock = FileChannel.open(cluster.resolve("launch.lock"), CREATE, WRITE)) {
                 lock.lock();
-                return process().or(this::processAfterExec).orElseGet(() -> start(command));
+                return process().orElseGet(() -> start(command));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         }
-    }
-
-    /** A process that was launched a moment ago has no command line while it changes from one program to the next. */
-    private Optional<ProcessHandle> processAfterExec() {
-        if (wasLaunched()) {
-            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
-        }
-        return process();
     }
 
     private ProcessHandle start(List<String> command) {
@@ -81,11 +75,24 @@ record LocalNode(Path cluster, int number, int sqlPort) {
         String marker = NodeResources.marker(dataDirectory()) + " ";
         try {
             return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()))
-                    .filter(process -> process.info().commandLine().orElse("").contains(marker));
+                    .filter(process -> commandLine(process).contains(marker));
         } catch (NoSuchFileException | NumberFormatException e) {
             return Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A process has a program and no command line while it changes from one program to the next. One that is ending has neither. */
+    private static String commandLine(ProcessHandle process) {
+        long deadline = System.nanoTime() + LONGEST_EXEC.toNanos();
+        while (true) {
+            ProcessHandle.Info info = process.info();
+            String line = info.commandLine().orElse("");
+            if (!line.isBlank() || info.command().isEmpty() || System.nanoTime() - deadline > 0) {
+                return line;
+            }
+            LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
         }
     }
 
