@@ -16,4 +16,8 @@ did not have yet. It now does that once it has one.
 
 **Test.** `NodeFolderTest.theReleaseOfRevisionOneCannotOpenAFolderThatHasServed`, and `WaitingVotersTest.aNodeThatWaitsForTheVotersLogsNoFailureOfItsOwn`.
 
+**Again, one revision later.** An independent review started a build of revision 3 on folders whose commits had [a new part in their load ids](load-ids-under-random-histories.md).
+It took that part for a table, so on replay it refused a second commit under the same id, and served that commit's tables without their rows. The revision is now 4, and the mark is named after it.
+`NodeFolderTest.norCanThatOfRevisionThree`, and `FolderVersionTest`.
+
 **Cost.** There is no way back from an upgrade that is half done, but from a copy of the folders.

@@ -22,4 +22,4 @@ and a guess repeats another only after its own `40003`.
 Their clients also reset the id after `55000`. As after any mistake, it would otherwise go to the next write.
 
 **Cost.** A block under an id, or a statement of over 256 KB, keeps 16 more bytes in the catalog. So a catalog holds half as many ids of blocks that write one table. A commit's load id has one more kind of part,
-which no older log holds. A block that is open while a guess is saved gets `40001`, even if their tables differ.
+which no older log holds. Earlier builds would misread it, so [they are kept off the folders](last-release-opens-upgraded-folders.md). A block that is open while a guess is saved gets `40001`, even if their tables differ.

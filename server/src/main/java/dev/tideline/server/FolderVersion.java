@@ -18,12 +18,14 @@ final class FolderVersion {
     private static final String PREFIX = "format-";
 
     /**
-     * Builds of revision 1 share this disk format. Until every node is upgraded they could read the catalog's log, but would
-     * judge its commits otherwise. They refuse a folder with a second mark, and those of revision 2 one with any but their own.
+     * Builds of earlier revisions share this disk format. They could read much of the catalog's log, but would judge its
+     * commits otherwise. Those of revision 1 refuse a folder with a second mark, and the others one with a later mark than their own.
      */
-    static final String REVISED = PREFIX + "revision-3";
+    static final String REVISED = PREFIX + "revision-" + Versions.REVISION;
 
-    private static final String REVISED_EARLIER = PREFIX + "revision-2";
+    private static final List<String> REVISIONS = IntStream.rangeClosed(2, Versions.REVISION)
+            .mapToObj(revision -> PREFIX + "revision-" + revision)
+            .toList();
 
     private FolderVersion() {}
 
@@ -35,7 +37,7 @@ final class FolderVersion {
         List<String> found;
         try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
             found = files.map(file -> file.getFileName().toString())
-                    .filter(name -> name.startsWith(PREFIX) && !name.equals(REVISED) && !name.equals(REVISED_EARLIER))
+                    .filter(name -> name.startsWith(PREFIX) && !REVISIONS.contains(name))
                     .map(name -> name.substring(PREFIX.length()))
                     .toList();
         }

@@ -89,6 +89,14 @@ class NodeFolderTest {
         assertThat(marks()).filteredOn(mark -> mark.startsWith("format-")).hasSize(2);
     }
 
+    /** It would take a part of a commit's load id for a table, and drop saved rows as it replayed the log. */
+    @Test
+    void norCanThatOfRevisionThree() {
+        assertThat(marks())
+                .filteredOn(mark -> mark.startsWith("format-") && !mark.matches("format-revision-[23]"))
+                .hasSize(2);
+    }
+
     private void assertNodeThreeIsKeptOffTheFolderOfNodeFour() throws IOException {
         cluster.kill(3);
         Path own = Files.move(folder(3), elsewhere.resolve("own"));

@@ -1,0 +1,23 @@
+package dev.tideline.server;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tideline.columns.wire.Versions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FolderVersionTest {
+    @Test
+    void theMarksOfEarlierRevisionsAreAcceptedAndALaterOneIsNot(@TempDir Path folder) throws IOException {
+        for (String mark : List.of("format-3", "format-revision-2", "format-revision-3", FolderVersion.REVISED)) {
+            Files.write(folder.resolve(mark), new byte[0]);
+            FolderVersion.check(folder);
+        }
+        Files.createFile(folder.resolve("format-revision-" + (Versions.REVISION + 1)));
+        assertThatThrownBy(() -> FolderVersion.check(folder)).hasMessageContaining("Nothing was changed");
+    }
+}
