@@ -17,4 +17,4 @@
 **Cost.** `SELECT $1` gives a `CHAR` back without its padding.
 
 **What held.** Literals, `COPY` and casts of every type. A `NUMERIC` column kept 30,000 random values through `COPY`, a partition key, binary results, and export and `load` as CSV.
-Its export as Parquet [is rounded, with a notice](what-numeric-broke.md), if no Parquet decimal holds all of a column.
+Its export as Parquet [was rounded](parquet-export-rounds.md), if no decimal of 38 digits held all of a column.

@@ -11,4 +11,7 @@ DuckDB's infinite `TIMESTAMP_NS`, and fastparquet's missing time in a required c
 
 **Tests.** `LoadCommandTest.aDurationWithoutItsUnitIsRefused` and `nanosecondsAreRoundedAsTheirTextIsAndInfinityIsRefused`.
 
+**What that broke.** DuckDB's infinities are pandas' `Timestamp.max` and `min`, which often stand for an open end, and such files were refused too. They are now infinite only in a file that DuckDB wrote
+(`LoadCommandTest.theExtremesOfNanosecondsAreTimesToOtherWriters`).
+
 **Cost.** Integers that really are seconds must be loaded into a `BIGINT`, and multiplied by `interval '1 second'`.

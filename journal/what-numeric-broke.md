@@ -5,7 +5,7 @@
 An independent review of [decimals whose scale varies](tiny-and-huge-decimals.md) found five things that had worked before.
 
 **A Parquet export had averages, quotients and powers as text.** A Parquet decimal has one scale, which must be known before the first row. The rows now wait in a temporary file
-until all are measured (`MeasuredParquetWriter`), and the column is a `DECIMAL(38,s)` that holds them exactly. If there is none, a notice says what it was rounded to.
+until all are measured (`MeasuredParquetWriter`), and the column is a `DECIMAL(38,s)` that holds them exactly. If there is none, [it stays text](parquet-export-rounds.md).
 The cost is room for the result in the temporary folder, and that two exports of one query may differ in scale. `ToolsTest.averagesQuotientsAndPowersAreExportedAsNumbers`.
 
 **`USING KEY` refused `v / 2`, and took minutes over `v * 0.9 + 1` on a cycle.** A `NUMERIC`'s own digits decide where its quotient is rounded, so a better value could give a worse one.

@@ -34,6 +34,9 @@ final class ParquetFiles {
 
     private record Range(int from, int to) {}
 
+    /** Where the rows that have been read come from. */
+    private record Source(Path file, String writer, long rowsBefore) {}
+
     private interface Step<T> {
         T take() throws IOException;
     }
@@ -54,11 +57,9 @@ final class ParquetFiles {
                         .build();
             })) {
                 for (long before = 0; reading(file, readers::nextBatch); before += readers.getRecordCount()) {
-                    long rowsBefore = before;
+                    Source source = new Source(file, parquet.getFileMetaData().createdBy(), before);
                     for (Range rows : reading(file, () -> cut(readers, target.mapping()))) {
-                        target.out()
-                                .accept(reading(
-                                        file, () -> convert(readers, rows, target.mapping(), file, rowsBefore)));
+                        target.out().accept(reading(file, () -> convert(readers, rows, target.mapping(), source)));
                     }
                 }
             }
@@ -115,16 +116,16 @@ final class ParquetFiles {
         return ranges;
     }
 
-    private static Batch convert(ColumnReaders readers, Range rows, ColumnMapping mapping, Path file, long rowsBefore) {
+    private static Batch convert(ColumnReaders readers, Range rows, ColumnMapping mapping, Source source) {
         List<Vector> vectors = new ArrayList<>();
         for (int i = 0; i < mapping.given().size(); i++) {
             vectors.add(
-                    convert(readers.getColumnReader(i), rows, mapping.given().get(i), file, rowsBefore));
+                    convert(readers.getColumnReader(i), rows, mapping.given().get(i), source));
         }
         return mapping.complete(rows.to() - rows.from(), vectors);
     }
 
-    private static Vector convert(ColumnReader reader, Range rows, Column column, Path file, long rowsBefore) {
+    private static Vector convert(ColumnReader reader, Range rows, Column column, Source source) {
         VectorBuilder out = new VectorBuilder(column.type());
         Validity validity = reader.getLeafValidity();
         int row = rows.from();
@@ -133,7 +134,7 @@ final class ParquetFiles {
             for (; row < rows.to(); row++) {
                 if (validity.isNotNull(row)) {
                     // Made late, because a column of nothing but NULLs may have any type.
-                    copier = copier == null ? ParquetValues.copier(reader, column, out) : copier;
+                    copier = copier == null ? ParquetValues.copier(reader, source.writer(), column, out) : copier;
                     copier.copy(row);
                 } else if (column.nullable()) {
                     out.addNull();
@@ -145,7 +146,8 @@ final class ParquetFiles {
         } catch (SqlException e) {
             throw new SqlException(
                     e.state(),
-                    "%s, row %d, column %s: %s".formatted(file, rowsBefore + row + 1, column.name(), e.getMessage()));
+                    "%s, row %d, column %s: %s"
+                            .formatted(source.file(), source.rowsBefore() + row + 1, column.name(), e.getMessage()));
         }
     }
 }

@@ -42,7 +42,11 @@ final class ParquetValues {
     private final Type target;
     private final VectorBuilder out;
 
-    private ParquetValues(ColumnReader reader, Column column, VectorBuilder out) {
+    /** DuckDB writes infinity as the extremes of nanoseconds. To pandas they are times, which often stand for an open end. */
+    private final boolean extremeNanosAreInfinite;
+
+    private ParquetValues(ColumnReader reader, String writer, Column column, VectorBuilder out) {
+        this.extremeNanosAreInfinite = writer != null && writer.startsWith("DuckDB");
         this.reader = reader;
         this.physical = reader.getColumnSchema().type();
         this.column = column;
@@ -50,8 +54,9 @@ final class ParquetValues {
         this.out = out;
     }
 
-    static Copier copier(ColumnReader reader, Column column, VectorBuilder out) {
-        return new ParquetValues(reader, column, out).choose(reader.getColumnSchema());
+    /** @param writer the program that the file says it was made by, or null */
+    static Copier copier(ColumnReader reader, String writer, Column column, VectorBuilder out) {
+        return new ParquetValues(reader, writer, column, out).choose(reader.getColumnSchema());
     }
 
     private Copier choose(ColumnSchema schema) {
@@ -160,7 +165,11 @@ final class ParquetValues {
         return switch (unit) {
             case MILLIS -> row -> scaled(values[row], 1000);
             case MICROS -> row -> scaled(values[row], 1);
-            case NANOS -> row -> rounded(scaled(values[row], 1));
+            case NANOS ->
+                row -> rounded(
+                        extremeNanosAreInfinite || values[row] == Long.MIN_VALUE
+                                ? scaled(values[row], 1)
+                                : values[row]);
         };
     }
 

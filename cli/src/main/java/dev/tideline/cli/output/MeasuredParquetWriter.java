@@ -84,11 +84,11 @@ final class MeasuredParquetWriter implements RowWriter {
     public List<String> notices() {
         List<String> notices = new ArrayList<>();
         for (int i = 0; i < columns.size(); i++) {
-            String name = names.get(i);
-            digits.get(i)
-                    .loss()
-                    .ifPresent(loss -> notices.add(
-                            "No Parquet decimal holds all its digits, so \"%s\" is %s.".formatted(name, loss)));
+            if (!digits.get(i).fitsADecimal()) {
+                notices.add(
+                        "No DECIMAL of 38 digits holds all its values, so \"%s\" is text. For numbers, round it or cast it to DOUBLE PRECISION."
+                                .formatted(names.get(i)));
+            }
         }
         return notices;
     }

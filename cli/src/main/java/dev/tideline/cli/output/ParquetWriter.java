@@ -14,7 +14,6 @@ import dev.tideline.columns.text.ValueText;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
@@ -23,7 +22,7 @@ import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 
-/** Every value that fits its column's type is kept exactly. Parquet's own intervals have no sign and no microseconds, so ours are text. So is a NUMERIC that {@link MeasuredParquetWriter} finds no other type for. */
+/** Every value is kept exactly. Parquet's own intervals have no sign and no microseconds, so ours are text. So is a NUMERIC that {@link MeasuredParquetWriter} finds no other type for. */
 final class ParquetWriter implements RowWriter {
     private static final int WIDE_DECIMAL_BYTES = 16;
     private static final LocalDateTime EPOCH = LocalDate.EPOCH.atStartOfDay();
@@ -89,7 +88,7 @@ final class ParquetWriter implements RowWriter {
             case BIGINT -> row.setLong(index, Long.parseLong(text));
             case REAL -> row.setFloat(index, Float.parseFloat(text));
             case DOUBLE -> row.setDouble(index, Double.parseDouble(text));
-            case DECIMAL -> row.setDecimal(index, new BigDecimal(text).setScale(type.scale(), RoundingMode.HALF_UP));
+            case DECIMAL -> row.setDecimal(index, new BigDecimal(text).setScale(type.scale()));
             case DATE -> row.setDate(index, LocalDate.ofEpochDay((long) ValueText.parse(type, text)));
             case TIMESTAMP ->
                 row.setLocalTimestamp(index, EPOCH.plus((long) ValueText.parse(type, text), ChronoUnit.MICROS));

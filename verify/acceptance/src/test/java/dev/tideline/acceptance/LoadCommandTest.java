@@ -1,5 +1,6 @@
 package dev.tideline.acceptance;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.cli.Loader;
@@ -98,6 +99,20 @@ class LoadCommandTest extends SharedCluster {
         Path endless = write(
                 "SELECT CAST('infinity' AS TIMESTAMP_NS) AS seen, NULL AS said", "endless.parquet", "FORMAT parquet");
         assertThat(load("fine", endless).errors()).contains("timestamp out of range");
+    }
+
+    /** To pandas, what DuckDB writes for infinity is Timestamp.max and min, which often stand for an open end. */
+    @Test
+    void theExtremesOfNanosecondsAreTimesToOtherWriters() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE ends (valid TIMESTAMP)");
+        Path ends = write(
+                "SELECT CAST(unnest(['infinity', '-infinity']) AS TIMESTAMP_NS) AS valid",
+                "ends.parquet",
+                "FORMAT parquet");
+        Files.writeString(ends, Files.readString(ends, ISO_8859_1).replace("DuckDB", "pandas"), ISO_8859_1);
+        assertThat(load("ends", ends).errors()).isEmpty();
+        assertThat(CLUSTER.query(1, "SELECT valid::text FROM ends ORDER BY 1"))
+                .containsExactly("1677-09-21 00:12:43.145224", "2262-04-11 23:47:16.854776");
     }
 
     @Test

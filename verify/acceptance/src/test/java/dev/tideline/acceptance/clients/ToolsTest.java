@@ -217,26 +217,32 @@ class ToolsTest {
                   nullif(n, n) / 2.0 AS nothing, 'é' || n AS name FROM generate_series(1, 3) n GROUP BY n""");
         CLUSTER.execute(0, "CREATE TABLE ratios_again AS SELECT * FROM ratios WHERE false");
         Path exact = export("ratios", "ratios.parquet");
-        Path rounded = folder.resolve("rounded.parquet");
-        String tooLong =
-                "SELECT 1e6 + third * third AS square, exp(100.0 * (n - 2)) AS spread, n * 1e400 AS huge FROM ratios";
-        assertThat(Finished.tideline("export", "--url", url(0), tooLong, rounded.toString())
-                        .errors())
-                .contains("\"square\" is rounded", "\"spread\" is rounded", "\"huge\" is text", "FINAL: 3 rows");
         try (Connection duck = DriverManager.getConnection("jdbc:duckdb:")) {
             String types = "SELECT string_agg(column_type, ' ') FROM (DESCRIBE '%s')";
             assertThat(TestCluster.query(duck, types.formatted(exact)))
                     .containsExactly("INTEGER DECIMAL(38,18) DECIMAL(38,20) DECIMAL(38,2) DECIMAL(38,18) VARCHAR");
-            assertThat(TestCluster.query(duck, types.formatted(rounded)))
-                    .containsExactly("DECIMAL(38,30) DOUBLE VARCHAR");
-            assertThat(TestCluster.query(duck, "SELECT max(square)::text, min(spread) > 0 FROM '" + rounded + "'"))
-                    .containsExactly("1000000.111111111111111111108888888889|true");
         }
         assertThat(Finished.tideline("load", "--url", url(1), "ratios_again", exact.toString())
                         .output())
                 .startsWith("Saved 3 rows");
         assertThat(CLUSTER.query(0, "SELECT * FROM ratios_again ORDER BY n"))
                 .isEqualTo(CLUSTER.query(0, "SELECT * FROM ratios ORDER BY n"));
+    }
+
+    @Test
+    void numbersThatNoDecimalHoldsAreExportedWithAllTheirDigits() throws Exception {
+        CLUSTER.execute(0, """
+                CREATE TABLE spans AS SELECT n, 1e6 + (1 / (n * 3.0)) * (1 / (n * 3.0)) AS square,
+                  exp(100.0 * (n - 2)) AS spread, n * 1e400 AS huge FROM generate_series(1, 3) n""");
+        CLUSTER.execute(0, "CREATE TABLE spans_again AS SELECT * FROM spans WHERE false");
+        String file = folder.resolve("spans.parquet").toString();
+        Finished export = Finished.tideline("export", "--url", url(0), "spans", file);
+        assertThat(Finished.tideline("load", "--url", url(1), "spans_again", file)
+                        .output())
+                .startsWith("Saved 3 rows");
+        assertThat(CLUSTER.query(0, "SELECT * FROM spans_again ORDER BY n"))
+                .isEqualTo(CLUSTER.query(0, "SELECT * FROM spans ORDER BY n"));
+        assertThat(export.errors()).contains("\"square\" is text", "\"spread\" is text", "\"huge\" is text");
     }
 
     @Test
