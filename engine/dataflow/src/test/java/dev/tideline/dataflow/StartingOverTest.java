@@ -19,6 +19,7 @@ import dev.tideline.dataflow.simulation.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,26 @@ class StartingOverTest {
         Map<List<Object>, Integer> answer = GRAPH.answer(all);
         assertThat(stored.size()).isEqualTo(clause.startsWith("LIMIT") ? 9000 : answer.size() - 10);
         assertThat(answer).containsAllEntriesOf(Scenario.bag(stored));
+    }
+
+    /** Each grouping is thought to fit on the gateway, and none does. A run for each would repeat all those before it. */
+    @Test
+    void manyWrongHopesDoNotEachCostARun() {
+        assertThat(tasksForGroupings(96)).isLessThan(5 * tasksForGroupings(24));
+    }
+
+    private static long tasksForGroupings(int count) {
+        String totals = LongStream.range(0, count)
+                .mapToObj("SELECT count(*) FROM (SELECT 1 FROM t GROUP BY x + %d HAVING avg(x) <> -1) g"::formatted)
+                .collect(Collectors.joining(" UNION ALL "));
+        Client client = new Trial()
+                .table("t", 400, 2)
+                .on(new Sizes(1000, 1000, 1000, 8192, 20_000, 100, 1000, 65_536, new Memory(16384, 16384, 65536, 1024)))
+                .run("SELECT sum(n) FROM (" + totals + ") u (n)");
+        assertThat(client.error()).isNull();
+        assertThat(client.tactics()).contains(Tactic.START_OVER);
+        assertThat(client.rows().toString()).isEqualTo("[[" + 400 * count + "]]");
+        return client.counts().tasks();
     }
 
     private static List<Column> columns(String... names) {

@@ -62,6 +62,9 @@ public final class Replanning {
 
     private static final int MOST_DOUBLINGS = 8;
 
+    /** Each costs a run. After this many the rest are given up together, or a plan of hundreds of steps might run as often. */
+    private static final int MOST_WRONG_HOPES = 16;
+
     private final Query query;
     private final Past past;
     private final Consumer<Past> runAgain;
@@ -389,8 +392,16 @@ public final class Replanning {
 
     void startOverIfLarge(List<Plan> steps) {
         if (!steps.stream().allMatch(past.large()::contains) && canStartOver()) {
-            startOver(past.knowing(past.large().plus(steps)));
+            LargeSteps large = past.large().plus(steps);
+            boolean givesUp = past.large().count() >= MOST_WRONG_HOPES && !past.hasSentRows();
+            startOver(past.knowing(givesUp ? large.plus(hopesLeft()) : large));
         }
+    }
+
+    private List<Plan> hopesLeft() {
+        return growing.values().stream()
+                .flatMap(node -> node.origin().thoughtSmall().stream())
+                .toList();
     }
 
     private void startOver(Past more) {

@@ -65,6 +65,10 @@ public final class LargeSteps {
         return all;
     }
 
+    public int count() {
+        return steps.size();
+    }
+
     boolean isResumed(Plan step) {
         return resumed.contains(step);
     }
