@@ -3,6 +3,7 @@ package dev.tideline.sql.bind;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -20,22 +21,45 @@ final class FirstBranch {
     private FirstBranch() {}
 
     /** Empty if the rows are no union. A recursion is left to the plain LIMIT, which may be all that ends it. */
-    static Optional<Plan> oneRow(Plan rows) {
-        List<Plan> branches = branches(rows);
-        if (branches.size() < 2 || Depths.hasRecursion(rows) || Plans.readsFound(rows)) {
+    static Optional<Relation> oneRow(Relation rows) {
+        Plan plan = rows.plan();
+        List<Plan> branches = branches(plan);
+        if (branches.size() < 2 || Depths.hasRecursion(plan) || Plans.readsFound(plan)) {
             return Optional.empty();
         }
+        Relation first = rows.isCorrelated() ? forEachOuterRow(rows, branches) : rows.withPlan(once(plan, branches));
+        return Optional.of(first.withOrder(ImpliedOrder.NONE));
+    }
+
+    private static Plan once(Plan rows, List<Plan> branches) {
         int width = Plans.width(rows);
+        List<Plan> firsts = branches.stream()
+                .<Plan>map(branch -> new Plan.Limit(branch, 0, 1))
+                .toList();
+        Plan earliest = new Plan.Sort(numbered(rows, firsts), List.of(new SortKey(width, false, false)), 1);
+        return Plans.select(earliest, Plans.positions(0, width));
+    }
+
+    /** Which rows of a branch count is not known until they meet the outer row, so no branch can stop early. */
+    private static Relation forEachOuterRow(Relation rows, List<Plan> branches) {
+        Reference branch = new Reference(rows.binding().freshNumber(), Type.BIGINT);
+        List<Reference> variables = new ArrayList<>(rows.variables());
+        variables.add(branch);
+        Relation all =
+                new Relation(rows.binding(), numbered(rows.plan(), branches), variables, rows.correlations(), false);
+        return WindowStep.firstRows(all, List.of(), List.of(WindowStep.Key.ascending(branch)), 0, 1);
+    }
+
+    private static Plan numbered(Plan rows, List<Plan> branches) {
         List<Column> columns = new ArrayList<>(rows.columns());
         columns.add(new Column("branch", Type.BIGINT, false));
         List<Plan> numbered = new ArrayList<>();
         for (Plan branch : branches) {
             List<Expression> values = Expressions.references(branch.columns());
             values.add(Literals.bigint(numbered.size()));
-            numbered.add(new Plan.Project(new Plan.Limit(branch, 0, 1), values, columns));
+            numbered.add(new Plan.Project(branch, values, columns));
         }
-        Plan earliest = new Plan.Sort(new Plan.Union(numbered, columns), List.of(new SortKey(width, false, false)), 1);
-        return Optional.of(Plans.select(earliest, Plans.positions(0, width)));
+        return new Plan.Union(numbered, columns);
     }
 
     /** Each with the filters and projections that stand above the union. */

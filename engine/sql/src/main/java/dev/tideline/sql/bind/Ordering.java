@@ -82,11 +82,10 @@ record Ordering(SqlNodeList keys, SqlNode offset, SqlNode limit) {
         List<WindowStep.Key> order = keys(sortValues);
         if (order.isEmpty()) {
             order = rows.order().keysFor(ImpliedOrder.Reach.LIMITS);
-            Optional<Plan> first = order.isEmpty() && skipped == 0 && kept == 1 && !rows.isCorrelated()
-                    ? FirstBranch.oneRow(rows.plan())
-                    : Optional.empty();
+            Optional<Relation> first =
+                    order.isEmpty() && skipped == 0 && kept == 1 ? FirstBranch.oneRow(rows) : Optional.empty();
             if (first.isPresent()) {
-                return new Result(rows.withPlan(first.get()).withOrder(ImpliedOrder.NONE), result.fields());
+                return new Result(first.get(), result.fields());
             }
             rows = withoutSpareRows(rows, order, rowsNeeded(skipped, kept));
         } else if (rows.order().startsWith(order)) {
