@@ -259,7 +259,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [ROLLUP merged columns that are alike](rollup-merges-columns-that-are-alike.md)
 - [CASE ran its subquery once for each WHEN](case-runs-its-subquery-for-each-when.md)
 - [A condition with a subquery guarded nothing](condition-with-a-subquery-guards-nothing.md)
-- [A subquery failed on rows that nobody asks for](subquery-fails-on-rows-nobody-asks-for.md) (open for four rare forms)
+- [A subquery failed on rows that nobody asks for](subquery-fails-on-rows-nobody-asks-for.md) (open for five forms)
 - [An error that was asked for was lost, and the answer called final](an-error-that-was-asked-for-is-lost.md)
 - [Some valid SQL was refused as if it were wrong](valid-sql-is-called-wrong.md)
 - [Some invalid SQL was accepted](invalid-requests-are-accepted.md)
@@ -296,6 +296,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Limits that honest use could meet](limits-that-were-too-tight.md), and what an independent review of the security fixes tried.
 
 ### Statements that never ended
+- [A large plan started over for every step that proved large](a-run-for-every-wrong-hope.md)
 - [A fetch from a silent lender ignored its timeout](a-silent-lender-outlasts-a-timeout.md): it waited for each copy of its rows in turn.
 - [Two long queries kept others from starting](long-tasks-hold-every-grant.md): their tasks held every grant for hours.
 - [A node's first query could freeze it](first-query-freezes-gateway.md): two threads initialised a circle of classes from both ends.

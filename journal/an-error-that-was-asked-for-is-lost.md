@@ -15,6 +15,10 @@ Three savings took the subquery's rows for complete, and dropped outer rows befo
 
 **Fix.** `Join.mayBeACheck` knows such an anti join by its form. No semi join or runtime filter moves beneath it, and its stage runs even if a side is empty (`Pipeline.onlyChecks`).
 
-**Tests.** `sql/unasked.sql`, and `FallingBackTest.aRowThatIsAskedForFailsThoughNothingMatches`.
+**What an independent review found.** A fourth saving. The anti join raised the error by asking whether the value is NULL. For a value such as `coalesce(10 / x, 4)` the planner
+could show that this is never so, concluded that no padded row mattered, and made inner joins of the left joins that lead to the skipped rows. A sum then came out without the failing row, and was called final.
+The condition is now one that is true unless it fails (`Expressions.trueUnlessItFails`). The review found it by giving PostgreSQL several values in place of each error: an answer that depends on which is a lost error.
 
-**Cost.** A `NOT EXISTS` that tests a computed value of both sides for NULL has the same form, and loses those savings too.
+**Tests.** `sql/unasked.sql`, `FallingBackTest.aRowThatIsAskedForFailsThoughNothingMatches`, and `UnaskedRowsTest.anErrorIsRaisedThoughItsValueCouldNeverBeNull`.
+
+**Cost.** Careful plans lose those savings.

@@ -44,6 +44,22 @@ public final class Expressions {
         return new Call(function, List.of(arguments), Type.BOOLEAN);
     }
 
+    /**
+     * A condition that is there only for the value's error. It is true otherwise, since one that can be shown never to be
+     * true would let a rewrite drop the rows that lead to it.
+     */
+    public static Expression trueUnlessItFails(Expression value) {
+        Expression isNull = test(Function.IS_NULL, value);
+        return test(Function.NOT_DISTINCT, isNull, isNull);
+    }
+
+    static boolean isTrueUnlessItFails(Expression condition) {
+        return condition instanceof Call same
+                && same.function() == Function.NOT_DISTINCT
+                && same.arguments().stream()
+                        .allMatch(side -> side instanceof Call test && test.function() == Function.IS_NULL);
+    }
+
     /** A reference to each column, in order. */
     public static List<Expression> references(List<Column> columns) {
         List<Expression> references = new ArrayList<>(columns.size());

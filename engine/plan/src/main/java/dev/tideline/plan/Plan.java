@@ -223,10 +223,7 @@ public sealed interface Plan {
          */
         public boolean mayBeACheck() {
             return kind == JoinKind.ANTI
-                    && Expressions.conjuncts(residual).stream()
-                            .anyMatch(condition -> condition instanceof Expression.Call test
-                                    && test.function() == Function.IS_NULL
-                                    && test.arguments().getFirst() instanceof Expression.Call);
+                    && Expressions.conjuncts(residual).stream().anyMatch(Expressions::isTrueUnlessItFails);
         }
 
         @Override

@@ -23,6 +23,19 @@ final class FailingRowsApart {
     /** Rows that were skipped. The conditions and the value are over an outer row, followed by one of these. */
     private record Skipped(Plan rows, List<Expression> conditions, Expression value) {}
 
+    /** A filter stops at a conjunct that is NULL. An AND that is worked out as a value would go on, and might fail. */
+    private record Guarded(List<Expression> conjuncts) {
+        Expression value() {
+            List<Expression> guards = Lists.map(
+                    conjuncts.subList(0, conjuncts.size() - 1), guard -> Expressions.test(Function.IS_TRUE, guard));
+            return Expressions.and(Lists.join(guards, List.of(conjuncts.getLast())));
+        }
+
+        Expression whereItSucceeds() {
+            return Expressions.and(List.of(succeeds(value()), value()));
+        }
+    }
+
     private final FailingSteps failures;
     private final Correlations correlations;
     private final List<Skipped> skipped = new ArrayList<>();
@@ -41,7 +54,7 @@ final class FailingRowsApart {
         Plan right = apart.skipping(join.right(), conditions);
         Plan checked = join.left();
         for (Skipped failing : apart.skipped) {
-            List<Expression> error = List.of(Expressions.test(Function.IS_NULL, failing.value()));
+            List<Expression> error = List.of(Expressions.trueUnlessItFails(failing.value()));
             checked = new Plan.Join(
                     JoinKind.ANTI,
                     checked,
@@ -71,13 +84,14 @@ final class FailingRowsApart {
 
     private Plan unary(Plan.Unary step, List<Expression> conditions) {
         Plan input = step.input();
-        List<Expression> values = switch (step) {
-            case Plan.Filter filter -> List.of(filter.condition());
-            case Plan.Project project -> project.expressions();
-            default -> List.of();
-        };
         List<Expression> passing = beneath(step, conditions, value -> !failures.of(input, value));
         Plan sound = skipping(input, passing);
+        if (step instanceof Plan.Filter filter && failures.at(filter)) {
+            Guarded guarded = guarded(input, filter.condition());
+            skip(sound, passing, guarded.value());
+            return new Plan.Filter(sound, guarded.whereItSucceeds());
+        }
+        List<Expression> values = step instanceof Plan.Project project ? project.expressions() : List.of();
         for (Expression value : values) {
             if (failures.of(input, value)) {
                 skip(sound, passing, value);
@@ -146,10 +160,23 @@ final class FailingRowsApart {
         if (!failures.at(join)) {
             return left == join.left() && right == join.right() ? join : Plans.withInputs(join, List.of(left, right));
         }
-        Expression residual = join.residual();
-        skip(new Plan.Join(JoinKind.INNER, left, right, join.hashableKeys(), Expression.TRUE), onPairs, residual);
-        return new Plan.Join(
-                join.kind(), left, right, join.keys(), Expressions.and(List.of(succeeds(residual), residual)));
+        Plan pairs = new Plan.Join(JoinKind.INNER, join.left(), join.right(), join.keys(), Expression.TRUE);
+        Guarded residual = guarded(pairs, join.residual());
+        skip(
+                new Plan.Join(JoinKind.INNER, left, right, join.hashableKeys(), Expression.TRUE),
+                onPairs,
+                residual.value());
+        return new Plan.Join(join.kind(), left, right, join.keys(), residual.whereItSucceeds());
+    }
+
+    /** Those that cannot fail come first, as they may in the usual plan, which this one must not be worse than. */
+    private Guarded guarded(Plan rows, Expression condition) {
+        List<Expression> safe = new ArrayList<>();
+        List<Expression> risky = new ArrayList<>();
+        for (Expression conjunct : Expressions.conjuncts(condition)) {
+            (failures.of(rows, conjunct) ? risky : safe).add(conjunct);
+        }
+        return new Guarded(Lists.join(safe, risky));
     }
 
     /** @param conditions over an outer row, then one of the askers, then one of the step's */

@@ -231,8 +231,8 @@ final class JoinConditions {
         }
         Expression key = equalities.getFirst().left();
         Expression succeeds = Expressions.test(Function.SUCCEEDS, key);
-        Expression error = Expressions.and(
-                List.of(Expressions.test(Function.NOT, succeeds), Expressions.test(Function.IS_NULL, key)));
+        Expression error =
+                Expressions.and(List.of(Expressions.test(Function.NOT, succeeds), Expressions.trueUnlessItFails(key)));
         return new Plan.Filter(
                 new Plan.Join(JoinKind.ANTI, rows, new Plan.Limit(any, 0, 1), List.of(), error), succeeds);
     }

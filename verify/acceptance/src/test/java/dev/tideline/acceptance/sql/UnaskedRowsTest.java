@@ -11,6 +11,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query may have sent rows when its subquery fails on one that nobody asks for. It must then give each just once. */
 class UnaskedRowsTest extends SharedCluster {
@@ -97,6 +98,38 @@ class UnaskedRowsTest extends SharedCluster {
         assertFails("22012", () -> CLUSTER.query(0, link.repeat(12) + "SELECT 99990 AS k" + ") o".repeat(12)));
     }
 
+    /** This starts on the careful plan. The zero has the key that is asked for, but its guard is NULL. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            guarded WHERE k = n AND width > 0 AND 10 / x > 1
+            guarded WHERE k = n AND 10 / width > 0 AND 10 / x > 1
+            guarded a LEFT JOIN guarded b ON a.k = b.k AND a.width > b.k - 9 AND 10 / (a.x + b.x) > 1 WHERE a.k = n
+            """)
+    void aGuardThatIsNullStillGuardsUnderUsingKey(String rows) throws SQLException {
+        CLUSTER.execute(0, """
+                CREATE TABLE IF NOT EXISTS guarded AS
+                SELECT * FROM (VALUES (1, 1, 1), (1, NULL, 0), (2, 1, 1), (7, 0, 1)) v (k, width, x)""");
+        assertThat(CLUSTER.query(0, """
+                WITH RECURSIVE r (n, cost) USING KEY (n, min(cost)) AS (
+                  SELECT 1, 0 UNION SELECT n + 1, cost + 1 FROM r WHERE EXISTS (SELECT 1 FROM %s))
+                SELECT * FROM r""".formatted(rows))).containsExactlyInAnyOrder("1|0", "2|1", "3|2");
+    }
+
+    /** The row of a that asks for the zero is one that the left join pads. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "USING KEY (n, min(cost))"})
+    void anErrorIsRaisedThoughItsValueCouldNeverBeNull(String key) {
+        assertFails("22012", () -> CLUSTER.query(0, """
+                WITH RECURSIVE r (n, cost) %s AS (
+                  SELECT 1, 0 UNION SELECT n + 1, cost + (
+                    SELECT sum(share)::int FROM (VALUES (1, 1), (1, 2)) a (k, id)
+                    LEFT JOIN (VALUES (1), (7)) b (id) ON b.id = a.id
+                    LEFT JOIN (SELECT id, coalesce(10 / x, 4) AS share FROM (VALUES (1, 5), (2, 0)) t (id, x)) c ON c.id = a.id
+                    WHERE a.k = n)
+                  FROM r WHERE n < 2)
+                SELECT * FROM r""".formatted(key)));
+    }
+
     @Test
     void aViewOfEdgesMayFailOnThoseThatAreNotReached() throws SQLException {
         assertThat(CLUSTER.query(0, """
@@ -141,5 +174,13 @@ class UnaskedRowsTest extends SharedCluster {
         assertThat(CLUSTER.query(0, """
                 SELECT sum((SELECT 10 / x FROM (VALUES ('1', 5), ('2', 0)) i (code, x) WHERE code::int = k ORDER BY 1 LIMIT 1))
                 FROM (VALUES (1), (3)) o (k)""")).containsExactly("2");
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void aViewThatIsWrittenFirstInAJoinFailsOnlyOnRowsThatMatch() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                SELECT sum(share) FROM (SELECT k, 10 / x AS share FROM (VALUES (1, 5), (2, 0)) t (k, x)) v
+                JOIN (VALUES (1), (3)) o (k) USING (k)""")).containsExactly("2");
     }
 }
