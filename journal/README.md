@@ -301,6 +301,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Two long queries kept others from starting](long-tasks-hold-every-grant.md): their tasks held every grant for hours.
 - [A node's first query could freeze it](first-query-freezes-gateway.md): two threads initialised a circle of classes from both ends.
 - [DDL ignored its timeout](ddl-ignores-its-timeout.md): waiting for the voters could not be cancelled.
+- [`CREATE VIEW` starved beside others' drops](create-view-starves-beside-drops.md): it conflicted with every one of them.
 - [A LIMIT did not end a recursion](limit-does-not-end-a-recursion.md)
 - [A lost segment never failed a query whose replicas were slow to refuse it](lost-segment-hangs-slow-scan.md)
 - [A recursion over several lost segments never failed](lost-segment-hangs-recursion.md)

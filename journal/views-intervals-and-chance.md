@@ -41,7 +41,7 @@ shuffled, and finishing sorts it. The sort keys travel as one order-preserving t
 
 ## A view is its text
 The catalog keeps the query, its columns and the names that it uses, and refuses a drop that would orphan it. A stored plan would have tied the catalog's format to
-the planner's. A view is checked on a gateway and committed later, so the command carries the version that it was checked at, and is checked again if anything was dropped
+the planner's. A view is checked on a gateway and committed later, so the command carries the version that it was checked at, and is checked again if [something that it names](create-view-starves-beside-drops.md) was dropped
 in between. Text has one weakness: a star would grow with the view beneath it. So a view that others depend on cannot gain columns.
 
 ## `generate_series` is a join or a recursion

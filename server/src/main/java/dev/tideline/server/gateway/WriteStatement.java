@@ -4,7 +4,9 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Rights;
+import dev.tideline.catalog.state.TransactionStep;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
@@ -52,10 +54,30 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
     }
 
     void define(Command command) {
-        if (alone.getAsBoolean()) {
+        if (!alone.getAsBoolean()) {
+            if (!isRepeat()) {
+                view.changes().define(command, view.committed());
+            }
+        } else if (command instanceof Command.CreateView create) {
+            submitView(create);
+        } else {
             submit(command);
-        } else if (!isRepeat()) {
-            view.changes().define(command, view.committed());
+        }
+    }
+
+    /**
+     * The short command is refused if anything at all has been dropped or replaced since the view was checked, which on a
+     * busy cluster is always. The view is then sent as a block would send it, which minds only what it names.
+     */
+    private void submitView(Command.CreateView create) {
+        try {
+            submit(create);
+        } catch (SqlException e) {
+            if (e.state() != SqlState.CONCURRENT_CHANGE) {
+                throw e;
+            }
+            TransactionStep step = TransactionStep.Define.of(create, view.committed(), () -> 0);
+            submit(new Command.CommitTransaction(0, List.of(step), null));
         }
     }
 

@@ -69,7 +69,7 @@ final class Writes {
             try (StatementSnapshot view = snapshots.next(caller, rights)) {
                 return run(request, new WriteStatement(catalog, view, alone, caller, rights));
             } catch (SqlException e) {
-                // If something was dropped between a lone view's check and its commit, the view is checked again.
+                // If what a lone view names has changed between its check and its commit, it is checked again.
                 boolean again = request.statement() instanceof Statement.CreateView
                         && e.state() == SqlState.CONCURRENT_CHANGE
                         && !caller.settings().repeatableRead()

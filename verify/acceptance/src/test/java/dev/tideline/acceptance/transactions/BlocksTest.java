@@ -78,6 +78,24 @@ class BlocksTest extends SharedCluster {
         assertThat(second.query("SELECT x FROM tx_new").contains("error")).isEqualTo(!earlier.contains("tx_new"));
     }
 
+    /** Under REPEATABLE READ it is checked once, at the first statement's snapshot, so each conflict shows. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DROP TABLE tx_b                                 | CREATE VIEW, I
+            DROP TABLE IF EXISTS tx_new                     | CREATE VIEW, I
+            DROP TABLE tx_a                                 | error 40001, I
+            DROP TABLE tx_a; CREATE TABLE tx_a (y TEXT)     | error 40001, I
+            CREATE OR REPLACE VIEW tx_view AS SELECT 2 AS x | error 40001, I
+            """)
+    void aViewSentByItselfMindsOnlyWhatItNames(String meanwhile, String reply) throws IOException {
+        first.query("SET default_transaction_isolation = 'repeatable read'");
+        first.executeAndFlush("SELECT 1");
+        assertThat(second.query(meanwhile)).doesNotContain("error");
+        assertThat(first.batch("CREATE OR REPLACE VIEW tx_view AS SELECT x FROM tx_a"))
+                .isEqualTo(reply);
+        assertThat(second.query("SELECT x FROM tx_view").equals("SELECT 0, I")).isEqualTo(!reply.contains("error"));
+    }
+
     @Test
     void aDoomedBlockHearsSoAtItsNextSnapshot() throws IOException {
         first.query("BEGIN; INSERT INTO tx_a VALUES (1)");
