@@ -14,4 +14,9 @@ If none of the entries written since such a snapshot is in a file either, the vo
 **Tests.** `DamagedDiskTest.aVoterWhoseOpenLogIsReplacedByACopyComesToWriteItsEntriesToDiskAgain` and `aFileThatIsDeletedOnEveryRunningVoterIsMendedToo`. The first
 also found that [such a voter could not start again](log-that-ends-before-its-snapshot.md).
 
+**Needless restarts.** An independent review scrubbed five voters every few milliseconds, under heavy writes with two cut off in turn. Once in 85,000 looks a sound voter started again:
+Ratis had dropped its log for a leader's snapshot, which was not loaded yet. With two others down, that would have stopped the cluster. A voter now starts again only if Ratis itself still has
+the entry that no file has. A folder that could not be listed, as when the process is out of files, also passed for an empty one, and no longer does. The tests are
+`DamagedDiskTest.aLogThatALeadersSnapshotIsReplacingDoesNotTakeItsVoterAway` and `LogFileTest`. One look in about a thousand still raced with Ratis, which costs only a warning and a snapshot.
+
 **Cost.** Such a voter counts as down until it has passed the fence. Until the scrub has found it, which takes seconds or up to two minutes, it is one of the two bad disks that can be borne.

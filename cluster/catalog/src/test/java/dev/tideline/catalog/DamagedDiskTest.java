@@ -5,6 +5,7 @@ import static dev.tideline.catalog.CatalogCluster.files;
 import static dev.tideline.catalog.CatalogCluster.votersBut;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.catalog.raft.Scrubs;
 import dev.tideline.catalog.state.Command;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -161,6 +162,24 @@ class DamagedDiskTest {
             Files.createDirectory(unreadable);
             await(() -> filesOfKind(cluster, 2, "snapshot-\\d+").findAny().isPresent() || !Files.exists(unreadable));
             cluster.create(0, "after");
+        }
+    }
+
+    @Test
+    void aLogThatALeadersSnapshotIsReplacingDoesNotTakeItsVoterAway() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            int victim = votersBut(cluster.leader(0))[0];
+            var scrubs = new Scrubs(cluster.node(victim), cluster.disk(victim));
+            Path unreadable = LogFiles.of(cluster.disk(victim)).getLast().resolveSibling("log_900-999");
+            Files.createDirectory(unreadable);
+            scrubs.look();
+            Files.delete(unreadable);
+
+            cluster.create(victim, "after the scrub's snapshot");
+            await(scrubs::hasAppliedItsLog);
+            cluster.stop(votersBut(victim));
+            scrubs.dropLog();
+            assertThat(scrubs.look()).isNull();
         }
     }
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 
@@ -62,12 +64,16 @@ final class LogFile {
     }
 
     /** The log's files, oldest first. Each is read only when it is wanted, since the log may be large. */
-    static List<Path> in(Path directory) {
-        String[] names = directory.toFile().list((_, name) -> NAME.matcher(name).matches());
-        return Arrays.stream(names == null ? new String[0] : names)
-                .sorted(Comparator.comparingLong(name -> Long.parseLong(name.replaceAll("^\\D+|-.*", ""))))
-                .map(directory::resolve)
-                .toList();
+    static List<Path> in(Path directory) throws IOException {
+        try (Stream<Path> all = Files.list(directory)) {
+            return all.map(file -> file.getFileName().toString())
+                    .filter(NAME.asMatchPredicate())
+                    .sorted(Comparator.comparingLong(name -> Long.parseLong(name.replaceAll("^\\D+|-.*", ""))))
+                    .map(directory::resolve)
+                    .toList();
+        } catch (NoSuchFileException gone) {
+            return List.of();
+        }
     }
 
     static LogFile read(Path path) throws IOException {

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +52,7 @@ final class LogScrubber {
         dueNanos = now + Math.clamp(REST_PER_WORK * work, LEAST_REST.toNanos(), 30 * LEAST_REST.toNanos());
     }
 
-    private void mend() throws IOException {
+    void mend() throws IOException {
         String missedBefore = lastMissed;
         lastMissed = null;
         sound = false;
@@ -75,11 +77,11 @@ final class LogScrubber {
     private void replaceFiles(String because) throws IOException {
         LOG.warn("Taking a new snapshot, because {}", because);
         long before = mendedThrough;
-        boolean wroteSince = run.division().getRaftLog().getFlushIndex() > before
-                && run.machine.getLatestSnapshot() instanceof SnapshotInfo latest
-                && latest.getIndex() == before;
+        RaftLog log = run.division().getRaftLog();
+        TermIndex written = log.getFlushIndex() > before ? log.getTermIndex(before + 1) : null;
         mendedThrough = run.machine.saveSnapshot();
-        if (wroteSince && !disk.logGoesBeyond(before)) {
+        // Ratis forgets an entry before it purges or truncates its file. So one that it still has must be in a file.
+        if (written != null && !disk.logGoesBeyond(before) && written.equals(log.getTermIndex(before + 1))) {
             run.fail(new IOException("what it has logged since its last snapshot is in none of its files"));
         }
     }

@@ -7,8 +7,12 @@ public final class RatisLock {
     private RatisLock() {}
 
     public static Object of(Object catalog) throws ReflectiveOperationException {
+        return runOf(catalog).division();
+    }
+
+    static RaftRun runOf(Object catalog) throws ReflectiveOperationException {
         Field voter = catalog.getClass().getDeclaredField("voter");
         voter.setAccessible(true);
-        return ((Voter) voter.get(catalog)).run().division();
+        return ((Voter) voter.get(catalog)).run();
     }
 }
