@@ -8,6 +8,6 @@
 
 **Fix.** It restarts the nodes that do not answer first.
 
-**Test.** The long `RestartBesideAFrozenNodeTest`.
+**Test.** The long `RestartBesideAFrozenNodeTest`. It freezes one node and checks the order; without the fix, node 0 is restarted first.
 
 **Cost.** It first asks every node, which takes ten seconds if one is frozen.

@@ -30,6 +30,6 @@ It costs this: such a `LIMIT` reads all its input, unless that is a recursion; a
 - *Nested three deep.* Each level tripled the copies beneath it, so the second plan was not made. One check of an inner recursion is enough, so its other copies now only skip
   the rows that fail, and the plan grows with the square of the depth. `SameAsPostgresTest.norAboveTwo`.
 - *A `LIMIT` over plain counting* was left unsorted so that it would end, and so did not count as repeatable. It now [sorts by depth](limit-over-a-recursion-takes-any-rows.md).
-  `SameAsPostgresTest.norAboveALimitOverCounting`.
+  `SameAsPostgresTest.norAboveALimitOverCounting`. That test first passed without the fix, since its cheap start came first. It now counts the dear one first, and gets 22003 without it.
 - *A query that could not start over*, since it had sent too many rows, or rows from beneath a `LIMIT` with no order. It now takes the second plan just before it sends the rows that
   would rule that out, if the recursion is still running. Its distances then wait for the fixpoint. `RecursionByTimingTest.norCanItOverflowInAQueryThatHasSentRowsForGood`.

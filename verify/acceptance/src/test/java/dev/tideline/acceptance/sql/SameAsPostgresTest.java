@@ -433,6 +433,7 @@ class SameAsPostgresTest {
         assertThat(distancesAbove("middle")).isEqualTo("3 2000000000");
     }
 
+    /** The dear start is counted first, so it is followed before the other can replace it. */
     @Test
     void norAboveALimitOverCounting() {
         assertThat(distancesAbove("counted")).isEqualTo("3 2000000000");
@@ -446,7 +447,7 @@ class SameAsPostgresTest {
                 middle (place, cost) USING KEY (place, min(cost)) AS (
                   SELECT * FROM inmost UNION SELECT place, cost FROM middle),
                 counting (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM counting),
-                counted AS (SELECT n, n * 2000000000 FROM counting LIMIT 2),
+                counted AS (SELECT 1 - n, CASE n WHEN 0 THEN 2000000000 ELSE 0 END FROM counting LIMIT 2),
                 best (place, cost) USING KEY (place, min(cost)) AS (
                   SELECT * FROM %s UNION SELECT dst, cost + length
                   FROM best JOIN (VALUES (0, 1, 0), (1, 2, 2000000000)) legs (src, dst, length) ON src = place)
