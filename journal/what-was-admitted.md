@@ -65,7 +65,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | One group's `string_agg` must fit in memory, and so must one over a frame. | **[Open](one-string-agg-must-fit.md)**: `OneLargeGroupTest`, for the group. |
 | Rows that the gateway keeps to broadcast or scatter cannot spill, and fail a query that cannot start over. | [Fixed](a-broadcast-that-cannot-start-over.md), also for long texts. |
 | A query that others crowd out after it has sent 64 MB gets 53200. | Fixed for [scans](streaming-scan-is-crowded-out.md) and [broadcasts](broadcast-joins-deadlock-on-memory.md). One that holds memory itself [now waits](paused-cursor-gets-53200.md). **Open** if another query is waiting for that memory too, as `FullNodesTest` shows. |
-| Recursions were limited in rows and rounds, and in the rows that they ran ahead. | Fixed: [the counts](finite-recursion-gets-53200.md), [wide waves](wide-wave-fails-recursion.md) and [long chains](long-series-gets-53200.md). So is one that had to stay on the gateway because of an unordered `LIMIT` or window. **Open** for over ten thousand rounds on a small gateway (`ManyRoundsTest`), and for the last quarter of a disk (`OpenMemoryIssuesTest`). |
+| Recursions were limited in rows and rounds, and in the rows that they ran ahead. | Fixed: [the counts](finite-recursion-gets-53200.md), [wide waves](wide-wave-fails-recursion.md) and [long chains](long-series-gets-53200.md). So are most that had to stay on the gateway because of an unordered `LIMIT` or window. **Open** for a few of those and for over ten thousand rounds on a small gateway (`ManyRoundsTest`), and for the last quarter of a disk (`OpenMemoryIssuesTest`). |
 | An idle cursor's unread rows were limited to 16 times the memory. | [Fixed](paused-cursor-gets-53200.md), but **open** for the two cases that the entry lists. |
 | A large allocation gets 53200 if no room can be made, and a full heap can fail bystanders. | [Fixed](queries-side-by-side-get-53200.md). |
 | A join's hot key fills one node's disk, while the others have room. | [Fixed](gateway-needs-its-own-disk.md). Its reducer goes on on the other nodes' disks. |

@@ -27,6 +27,10 @@ class RoundsTest {
     private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
     private static final long SEEDS = Long.getLong("roundsSeeds", 12);
 
+    /** A LIMIT of over ten rows runs by ranges. */
+    private static final Sizes ROOMY_GATEWAY =
+            new Sizes(200, 1000, 1000, 8, 2000, 10, 20_000, 20_000, new Memory(1 << 20, 1 << 20, 1 << 20, 1 << 19));
+
     private static final String PAIRS = """
             WITH RECURSIVE r(origin, n) AS (
               SELECT src, dst FROM edges WHERE src < 12 UNION SELECT origin, dst FROM r JOIN edges ON src = n)
@@ -258,6 +262,31 @@ class RoundsTest {
                     .hasSize(150);
             assertThat(client.rows().stream().map(row -> row.get(1)).distinct()).hasSize(150);
         }
+    }
+
+    /** The LIMIT over t runs by ranges, so the query cannot start over. The last LIMIT must end the recursion wherever it is. */
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT DISTINCT n / 3 FROM r LIMIT 10", "SELECT n FROM r WHERE n % 2 = 0 LIMIT 10"})
+    void aRecursionDoesNotMoveJustInCaseToWhereItsLimitCannotEndIt(String query) {
+        Client client = new Trial().table("t", 150, 10).on(ROOMY_GATEWAY).run("""
+                WITH RECURSIVE r(n) AS (
+                  SELECT min(x) FROM (SELECT x FROM t LIMIT 150) s UNION SELECT n + 1 FROM r WHERE n >= 0)
+                """ + query);
+
+        assertThat(client.isFinal()).isTrue();
+        assertThat(client.rows()).hasSize(10).doesNotHaveDuplicates();
+    }
+
+    /** With a LIMIT in its step it could not run ahead, and so many rounds would not fit. */
+    @Test
+    void norDoesOneThatWouldTakeARoundForEachHop() {
+        Trial trial = new Trial().table("t", 150, 1).on(ROOMY_GATEWAY, 4, 4 << 20, _ -> List.of(1, 2, 3));
+
+        assertThat(trial.answer("""
+                WITH RECURSIVE r(n) AS (
+                  SELECT min(x) FROM (SELECT x FROM t LIMIT 150) s
+                  UNION ALL SELECT n + (SELECT x * 0 + 1 FROM t LIMIT 1) FROM r WHERE n < 1999)
+                SELECT n FROM r""")).hasSize(2000);
     }
 
     /** Each round once kept a list of all rounds before it. */

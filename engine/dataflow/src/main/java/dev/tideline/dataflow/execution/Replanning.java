@@ -10,6 +10,7 @@ import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
@@ -73,6 +74,7 @@ public final class Replanning {
     private final Map<Integer, PhysicalNode> growing = new TreeMap<>();
 
     private ResumePoint point;
+    private PhysicalNode root;
     private SizeBounds bounds;
     private KeptForWorkers keptForWorkers;
 
@@ -100,6 +102,7 @@ public final class Replanning {
             past.chosen().reset(point.node().subtree());
         }
         point = point.repeating(past.chosen());
+        root = plan.root();
         bounds = new SizeBounds(plan);
         keptForWorkers = new KeptForWorkers(plan);
         hasRounds = plan.root().subtree().stream().anyMatch(node -> node.operation() instanceof Operation.Rounds);
@@ -212,8 +215,7 @@ public final class Replanning {
                 batch -> {
                     if (!isRepeatable() && !past.hasSentRows() && batch.size() > 0) {
                         // A recursion cannot spill on the gateway, and this is its last chance to leave.
-                        startOverIfNews(growing.values().stream()
-                                .filter(each -> each.operation() instanceof Operation.Recursion));
+                        startOverIfNews(growing.values().stream().filter(this::isSafeInRounds));
                         giveUpRiskyHopes();
                     }
                     if (!point.isRepeatable() || !past.chosen().isEmpty()) {
@@ -228,6 +230,26 @@ public final class Replanning {
         return point.isOrdered()
                 ? past.sent().skipInOrder(holdsRowsBack ? atTheEnd(recording) : recording)
                 : past.sent().subtract(node.columns(), query.budget(), recording);
+    }
+
+    /**
+     * Whether this is a recursion that has nothing to lose by moving. Rounds are ended only by a LIMIT directly above them, and
+     * with a step that chooses its rows they cannot run ahead, and so take one for each hop.
+     */
+    private boolean isSafeInRounds(PhysicalNode node) {
+        return node.origin().step().orElse(null) instanceof Plan.Recursion recursion
+                && Plans.isRepeatable(recursion.step())
+                && root.subtree().stream()
+                        .filter(above -> above.operation() instanceof Operation.Limit)
+                        .filter(limit -> beneathRowByRow(limit.input()) != node)
+                        .flatMap(limit -> limit.subtree().stream())
+                        .noneMatch(beneath -> beneath == node);
+    }
+
+    private static PhysicalNode beneathRowByRow(PhysicalNode node) {
+        return node.operation() instanceof Operation.Filter || node.operation() instanceof Operation.Project
+                ? beneathRowByRow(node.input())
+                : node;
     }
 
     private Sink atTheEnd(Sink out) {

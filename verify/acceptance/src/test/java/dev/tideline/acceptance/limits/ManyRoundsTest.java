@@ -25,4 +25,20 @@ class ManyRoundsTest {
                     SELECT count(*) FROM r""")).containsExactly("2015000");
         }
     }
+
+    /** The first LIMIT runs on the workers, so no other run could follow the first row. The rows found are 300 MB. */
+    @Test
+    @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    @KnownIssue(name = "finite-recursion-gets-53200", failsWith = "that a node has for queries")
+    void aRecursionThatALimitMayEndMayOutgrowTheGateway() throws SQLException {
+        try (TestCluster cluster = TestCluster.start(5, "512m")) {
+            cluster.execute(0, "CREATE TABLE t AS SELECT x::bigint AS x FROM generate_series(1, 600000) g (x)");
+            assertThat(cluster.query(0, """
+                    WITH RECURSIVE r (n, hops, note) AS (
+                      SELECT x, 0, repeat(md5(x::text), 32) FROM t
+                      WHERE x <= 1000 * (SELECT min(x) FROM (SELECT x FROM t LIMIT 600000) s)
+                      UNION SELECT n, hops + 1, md5(note) || substr(note, 33) FROM r WHERE hops < 299)
+                    SELECT DISTINCT hops FROM r LIMIT 1000""")).hasSize(300);
+        }
+    }
 }
