@@ -210,6 +210,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`load` read Parquet durations as seconds](parquet-durations-are-read-as-seconds.md): 90 seconds became 25 million hours.
 - [A Parquet export rounded values](parquet-export-rounds.md): if 38 digits did not hold a whole column.
 - [Killing a node missed one that was being launched](kill-misses-a-node-that-is-being-launched.md)
+- [`up` failed where it should have said which voter is missing](up-does-not-report-a-missing-voter.md)
 - [Some parameters were stored otherwise than in PostgreSQL](parameters-are-stored-as-other-values.md): dates out of range, and padding.
 - [Carriage returns and bad bytes were changed silently](carriage-returns-are-altered.md): in scripts, and in COPY.
 - [The shell hung on a frozen node](shell-hangs-on-a-frozen-first-node.md): though it had been given others.

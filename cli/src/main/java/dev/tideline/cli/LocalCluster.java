@@ -1,5 +1,7 @@
 package dev.tideline.cli;
 
+import static java.util.function.Predicate.not;
+
 import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.server.NodeOptions;
 import java.io.IOException;
@@ -22,7 +24,10 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Node processes on this machine. They outlive whoever starts them; the folder alone says who they are. */
 public final class LocalCluster {
@@ -33,6 +38,7 @@ public final class LocalCluster {
     private static final Duration START_LIMIT = Duration.ofMinutes(5);
     private static final Duration STOP_LIMIT = Duration.ofSeconds(70);
     private static final Duration GRACE = Duration.ofSeconds(10);
+    private static final Pattern AWAITED_VOTERS = Pattern.compile("waiting for voters \\[([0-9, ]+)]");
 
     /**
      * @param memory for each node, such as "2g"
@@ -277,13 +283,16 @@ public final class LocalCluster {
             if (running.size() <= VOTERS / 2) {
                 return serving.getAsBoolean();
             }
-            if (!await(serving, GRACE) && lacksVoters(running, trustDisk)) {
-                return false;
-            }
-            if (await(serving, START_LIMIT)) {
-                // Nodes that were waiting for these voters should be serving too when we return.
-                await(() -> running.stream().allMatch(node -> answers(node, "ready")), GRACE);
-                return true;
+            // A busy node may take longer than the grace to learn whom it waits for, so they are asked again and again.
+            for (long began = System.nanoTime(); System.nanoTime() - began < START_LIMIT.toNanos(); ) {
+                if (await(serving, GRACE)) {
+                    // Nodes that were waiting for these voters should be serving too when we return.
+                    await(() -> running.stream().allMatch(node -> answers(node, "ready")), GRACE);
+                    return true;
+                }
+                if (lacksVoters(running, trustDisk)) {
+                    return false;
+                }
             }
         }
         throw new IllegalStateException("The nodes did not become ready. Their logs are in " + directory + ".");
@@ -296,7 +305,13 @@ public final class LocalCluster {
         }
         long founders = running.stream().filter(node -> node < VOTERS).count();
         return founders <= VOTERS / 2
-                || (!trustDisk && waits().values().stream().anyMatch(why -> why.contains("waiting for voters")));
+                || (!trustDisk && waits().values().stream().anyMatch(why -> namesAnother(why, running)));
+    }
+
+    private static boolean namesAnother(String wait, List<Integer> running) {
+        Matcher voters = AWAITED_VOTERS.matcher(wait);
+        return voters.find()
+                && Stream.of(voters.group(1).split(", ")).map(Integer::valueOf).anyMatch(not(running::contains));
     }
 
     /** Why each node that is running does not answer SQL: what it says that it is waiting for, or that it is silent. */

@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.server.system.Ports;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 /** What an operator sees when a voter is missing after a full stop, and the way out. docs/restarts.md tells it too. */
@@ -19,6 +23,27 @@ class WaitingVotersTest {
                             .output())
                     .contains("waiting");
             assertThat(cluster.local().log(5)).content().doesNotContain("IndexOutOfBounds");
+        }
+    }
+
+    /** On a busy machine the voters take a while to say whom they wait for. */
+    @Test
+    void upReportsAMissingVoterThoughTheOthersAreSlowToNameIt() throws Exception {
+        try (TestCluster cluster = TestCluster.start(6, "512m")) {
+            cluster.kill(0, 1, 2, 3, 4, 5);
+            assertThat(cluster.local().start(List.of(0, 1, 2, 3))).isFalse();
+
+            Future<Boolean> serving =
+                    CompletableFuture.supplyAsync(() -> cluster.local().start(List.of(5)), Thread::startVirtualThread);
+            while (!serving.isDone() && !httpStatus(cluster, 5, "health").equals("200")) {
+                Thread.sleep(100);
+            }
+            Thread.sleep(Duration.ofSeconds(3));
+            cluster.pause(0, 1, 2, 3);
+            // Longer than the grace and the first round of questions together.
+            Thread.sleep(Duration.ofSeconds(35));
+            cluster.resume(0, 1, 2, 3);
+            assertThat(serving.get()).isFalse();
         }
     }
 
