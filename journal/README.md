@@ -342,3 +342,4 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [What we had admitted, and what became of it](what-was-admitted.md): every caveat in the documents, judged against the contract.
 - [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come. A fix was tried, and undone.
 - [Tables that earlier builds made from a query still round](what-earlier-builds-defined.md)
+- [A LIMIT above DISTINCT does not end a recursion that has left the gateway](a-limit-does-not-end-rounds.md)
