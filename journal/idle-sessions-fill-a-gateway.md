@@ -14,5 +14,12 @@
 
 The console also refused a deep expression that the SQL port answers, since it described the plan on its own small stack (`theConsoleAnswersADeepStatement`).
 
-**Cost.** On a small node, a user whose share is used up can run only short statements. [The limit](../docs/limits.md#connections) on old snapshots is for each user, so several writers together can still keep more.
-It does not count lists of segments that compaction has replaced.
+**What a second review found.**
+- A session beyond its free allowance, whose user's share was used up, got 53200 for every statement, even the `DEALLOCATE ALL` that the error advises. With the smaller allowance, a few dozen prepared statements
+  were enough. The first 4 KB of a message, its syntax tree, and the unnamed statement and portal are now free besides (`aUserWhoIsOverItsShareCanStillLetGo`).
+- Each user could keep a quarter of the heap in old snapshots. That now shrinks with what others keep (`usersTogetherKeepOnlySoMuchThatWasDropped`).
+
+**Cost.** On a small node, a user whose share is used up can run only short statements. A node of 512 MB holds about 30,000 prepared statements for one user.
+
+**Still open.** [The limit](../docs/limits.md#connections) on old snapshots leaves each user one for nothing, so very many users together can still keep more.
+It does not count lists of segments that compaction has replaced. Both are known from reading the code, and have not been made to fill a heap.

@@ -77,8 +77,8 @@ public final class Planner {
 
     public record Description(List<Type> parameterTypes, List<Column> columns) {}
 
-    /** Each read becomes a stage, which takes some of the gateway's memory even while it waits for its turn. */
-    private static final int MOST_READS = 10_000;
+    /** Each read becomes a stage, which takes some of the gateway's memory before it can be charged for. */
+    private static final int MOST_READS = Math.clamp(Runtime.getRuntime().maxMemory() / 100_000, 500, 10_000);
 
     private final UnaryOperator<Expression> folder;
 

@@ -43,6 +43,9 @@ final class HeldCatalogs {
         }
     }
 
+    /** A user has half of what others leave of twice its most, but always this part of that most. */
+    private static final int LEAST_SHARES = 8;
+
     private final long mostBytesPerUser;
 
     /** By the version that began the era. */
@@ -57,7 +60,7 @@ final class HeldCatalogs {
         NavigableMap<Long, Era> eras = erasByUser.computeIfAbsent(user, _ -> new TreeMap<>());
         long began = state.lastLoss();
         if (!eras.containsKey(began)) {
-            checkRoom(eras.headMap(began, false), state);
+            checkRoom(user, state);
         }
         Era era = eras.computeIfAbsent(began, _ -> new Era());
         if (era.latest == null || era.latest.version() < state.version()) {
@@ -73,9 +76,30 @@ final class HeldCatalogs {
         };
     }
 
-    private void checkRoom(NavigableMap<Long, Era> earlier, CatalogState state) {
-        if (earlier.size() < 2) {
+    private void checkRoom(long user, CatalogState state) {
+        long own = keptBytes(erasByUser.get(user), state);
+        long least = mostBytesPerUser / LEAST_SHARES;
+        if (own <= least) {
             return;
+        }
+        long ofOthers = erasByUser.entrySet().stream()
+                .filter(other -> other.getKey() != user)
+                .mapToLong(other -> keptBytes(other.getValue(), state))
+                .sum();
+        long allowed = Math.max(least, mostBytesPerUser - ofOthers / 2);
+        if (own > allowed) {
+            throw new SqlException(
+                    SqlState.RESOURCE_LIMIT,
+                    "Your open transactions on this node keep over %d MB of tables and views that have been dropped. End some."
+                            .formatted(allowed >> 20));
+        }
+    }
+
+    /** What one user's eras before this state keep, but for the largest. */
+    private static long keptBytes(NavigableMap<Long, Era> eras, CatalogState state) {
+        NavigableMap<Long, Era> earlier = eras.headMap(state.lastLoss(), false);
+        if (earlier.size() < 2) {
+            return 0;
         }
         long total = 0;
         long largest = 0;
@@ -86,12 +110,7 @@ final class HeldCatalogs {
             largest = Math.max(largest, bytes);
             next = era.latest;
         }
-        if (total - largest > mostBytesPerUser) {
-            throw new SqlException(
-                    SqlState.RESOURCE_LIMIT,
-                    "Your open transactions on this node keep over %d MB of tables and views that have been dropped. End some."
-                            .formatted(mostBytesPerUser >> 20));
-        }
+        return total - largest;
     }
 
     private synchronized void release(long user, long began) {

@@ -49,7 +49,12 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         SESSION
     }
 
-    private record Held(Kind kind, String name) {}
+    private record Held(Kind kind, String name) implements ConnectionMemory.Holder {
+        @Override
+        public boolean isPassing() {
+            return name.equals(UNNAMED) && kind != Kind.SESSION;
+        }
+    }
 
     private final MessageReader in;
     private final MessageWriter out;

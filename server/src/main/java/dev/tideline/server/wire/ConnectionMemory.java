@@ -13,9 +13,17 @@ import java.util.function.Predicate;
  * hold. The rest comes out of its user's share.
  */
 public final class ConnectionMemory implements AutoCloseable {
+    interface Holder {
+        /** Whether a session has only one of its kind, which its next statement replaces. */
+        boolean isPassing();
+    }
+
     /** If all of a node's sessions use theirs, that takes at most an eighth of its heap. */
     private static final long FREE_BYTES =
             Math.min(256 << 10, Runtime.getRuntime().maxMemory() / 8 / SqlListener.MAX_SESSIONS);
+
+    /** So much of each passing thing is free besides. Otherwise a session over its share could not even ask to let go. */
+    private static final long FREE_PASSING_BYTES = 4 << 10;
 
     /** A syntax tree is far larger than its text. These hold for long lists of VALUES, with some room. */
     private static final int BYTES_PER_TOKEN = 200;
@@ -51,7 +59,7 @@ public final class ConnectionMemory implements AutoCloseable {
     }
 
     boolean tryCharge(Object holder, long bytes) {
-        if (!tryHold(heldBytes + bytes - charges.getOrDefault(holder, 0L))) {
+        if (!tryHold(heldBytes + counted(holder, bytes) - counted(holder, charges.getOrDefault(holder, 0L)))) {
             return false;
         }
         charges.put(holder, bytes);
@@ -60,7 +68,7 @@ public final class ConnectionMemory implements AutoCloseable {
 
     void release(Object holder) {
         if (charges.remove(holder) instanceof Long bytes) {
-            tryHold(heldBytes - bytes);
+            tryHold(heldBytes - counted(holder, bytes));
         }
     }
 
@@ -83,6 +91,10 @@ public final class ConnectionMemory implements AutoCloseable {
             inWord = wordy;
         }
         return tokens * BYTES_PER_TOKEN + (long) text.length() * BYTES_PER_CHARACTER;
+    }
+
+    private static long counted(Object holder, long bytes) {
+        return holder instanceof Holder known && known.isPassing() ? Math.max(0, bytes - FREE_PASSING_BYTES) : bytes;
     }
 
     private static long beyondFree(long bytes) {

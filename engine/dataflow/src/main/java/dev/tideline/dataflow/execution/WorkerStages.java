@@ -134,11 +134,15 @@ final class WorkerStages {
     }
 
     private List<Pipeline> pipelines(PhysicalNode top) {
-        return branches(top, List.of()).stream()
-                .map(branch -> branch.fragment().table().isPresent()
-                        ? new Pipeline(branch.fragment(), tables.of(branch.fragment()), branch.inputs())
-                        : branch)
-                .toList();
+        List<Pipeline> pipelines = new ArrayList<>();
+        for (Pipeline branch : branches(top, List.of())) {
+            pipelines.add(
+                    branch.fragment().table().isPresent()
+                            ? new Pipeline(branch.fragment(), tables.of(branch.fragment()), branch.inputs())
+                            : branch);
+            query.stageMemory().add(pipelines.getLast());
+        }
+        return pipelines;
     }
 
     /**

@@ -72,6 +72,7 @@ public final class Query {
     private final List<StageScheduler> coordinators = new ArrayList<>();
     private final AtomicLong unmergedBytes = new AtomicLong();
     private final Turns turns = Turns.amongAllStages(this);
+    private final StageMemory stageMemory = new StageMemory(this);
     private final FailedHolders failedHolders = new FailedHolders(this);
     private final RedoBudget redoBudget;
     private final UnfitNodes unfit;
@@ -234,6 +235,10 @@ public final class Query {
     /** Call while wiring. */
     public void showOutlookOf(PendingRows pending) {
         results.outlookKeeper().follow(pending, this::later, this::nanos);
+    }
+
+    public StageMemory stageMemory() {
+        return stageMemory;
     }
 
     public Analysis analysis() {

@@ -112,6 +112,11 @@ public final class ScanSplits extends AbstractList<Split> {
         return size;
     }
 
+    /** How many runs of splits it keeps a record of. */
+    public int rangeCount() {
+        return bundles.size();
+    }
+
     /** For a coordinator that schedules them all itself. */
     SplitQueue agenda() {
         if (agenda == null) {

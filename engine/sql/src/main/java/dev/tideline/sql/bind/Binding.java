@@ -25,7 +25,7 @@ public final class Binding {
     }
 
     /** Common tables are expanded at each use, so a short text can describe an enormous plan. */
-    private static final int MOST_VARIABLES = 1_000_000;
+    private static final int MOST_VARIABLES = Math.clamp(Runtime.getRuntime().maxMemory() / 800, 200_000, 1_000_000);
 
     private final Lookups lookups;
     private final RandomDraws draws;

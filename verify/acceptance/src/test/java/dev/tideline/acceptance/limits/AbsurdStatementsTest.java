@@ -4,7 +4,9 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static dev.tideline.acceptance.limits.Tables.list;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
+import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -14,7 +16,12 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -101,6 +108,55 @@ class AbsurdStatementsTest {
         String groupings = list(2000, " UNION ALL ", n -> "SELECT max(x + " + n + ") FROM many GROUP BY x % 5000");
         assertThat(cluster.query(3, "SELECT count(*) FROM (" + groupings + ") u"))
                 .containsExactly("10000000");
+    }
+
+    /** The text is short, but each scan has splits of its own, which together would be more than the heap. */
+    @Test
+    void theSplitsOfManyScansAreChargedToTheirQuery() throws SQLException {
+        cluster.execute(
+                4,
+                "CREATE TABLE spread (k INTEGER, v INTEGER) PARTITION BY HASH (k) PARTITIONS 800",
+                "INSERT INTO spread SELECT x, x FROM generate_series(1, 8000) g (x)");
+        String doubled = "WITH a0 AS (SELECT max(v) FROM spread GROUP BY k), "
+                + IntStream.range(0, 11)
+                        .mapToObj(n -> "a%d AS (SELECT * FROM a%d UNION ALL SELECT * FROM a%d)".formatted(n + 1, n, n))
+                        .collect(Collectors.joining(", "));
+        assertThat(assertFails("53200", () -> cluster.query(4, doubled + " SELECT count(*) FROM a11")))
+                .as("refused by the pool, before the heap is full")
+                .doesNotContain("ran short of memory");
+        assertThat(assertFails(
+                        "53200", () -> cluster.query(4, doubled + " SELECT * FROM a11 UNION ALL SELECT * FROM a11")))
+                .contains("reads tables in more than");
+        assertThat(cluster.query(4, doubled + " SELECT count(*) FROM a6")).containsExactly("512000");
+    }
+
+    @Test
+    @KnownIssue(name = "late-branches-wait-behind-a-missing-partition", failsWith = "branches that gave rows")
+    void everyBranchGivesItsRowsThoughAPartitionIsLost() throws Exception {
+        try (TestCluster damaged = TestCluster.start(5, "512m")) {
+            damaged.execute(
+                    0,
+                    "CREATE TABLE holed PARTITION BY HASH (x) PARTITIONS 16 AS SELECT x FROM generate_series(1, 400) g (x)");
+            long segment = Long.parseLong(
+                    damaged.query(0, "SELECT max(segment) FROM system.replicas").getFirst());
+            // Stopped, they keep nothing of it in memory.
+            damaged.kill(0, 1, 2, 3, 4);
+            try (Stream<Path> files = Files.walk(damaged.directory())) {
+                for (Path file : files.toList()) {
+                    if (file.getFileName().toString().matches("%016x-.*segment".formatted(segment))) {
+                        Files.delete(file);
+                    }
+                }
+            }
+            damaged.restart();
+            Set<String> branches = new HashSet<>();
+            try (StreamingClient client = new StreamingClient(damaged.url(0))) {
+                client.run("SET tideline.partition_deadline = '2s'");
+                String union = list(200, " UNION ALL ", n -> "SELECT " + n + ", x FROM holed");
+                assertFails("58000", () -> client.run(union, row -> branches.add(row[0])));
+            }
+            assertThat(branches.size()).as("branches that gave rows").isEqualTo(200);
+        }
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.acceptance.transactions.WireSession;
+import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
 import java.net.URI;
@@ -12,7 +13,9 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -181,6 +184,25 @@ class ClientBuffersTest {
                 .containsExactly("100000");
     }
 
+    /** A user's share shrinks as others take theirs, so its sessions may hold more than they could now get. */
+    @Test
+    void aUserWhoIsOverItsShareCanStillLetGo() throws Exception {
+        CLUSTER.execute(0, "CREATE USER pool PASSWORD 'x' IN ROLE reader");
+        String text = "SELECT '" + "a".repeat(20_000) + "'";
+        WireSession full = connect(3);
+        assertThat(repeatUntilRefused(full, 5000, n -> full.post('P', "s" + n + "\0" + text + "\0\0\0")))
+                .isEqualTo("error 53200, I");
+        try (Connection other = Connections.open(url(3, "pool"));
+                Statement statement = other.createStatement()) {
+            statement.execute("BEGIN");
+            for (int count = 0; count < 300; count++) {
+                statement.execute("SAVEPOINT " + "s".repeat(9000));
+            }
+            assertThat(full.query("SELECT 1")).isEqualTo("(1), SELECT 1, I");
+            assertThat(full.query("DEALLOCATE ALL")).isEqualTo("DEALLOCATE ALL, I");
+        }
+    }
+
     /** Each snapshot keeps its own version of the view alive. */
     @Test
     void aUsersOpenTransactionsKeepOnlySoMuchThatWasDropped() throws Exception {
@@ -200,6 +222,42 @@ class ClientBuffersTest {
         }
         assertThat(connect(1).query("SELECT x FROM large")).isEqualTo("(1), SELECT 1, I");
         CLUSTER.execute(0, "DROP VIEW large");
+    }
+
+    @Test
+    void usersTogetherKeepOnlySoMuchThatWasDropped() throws Exception {
+        CLUSTER.execute(
+                0, "CREATE USER first PASSWORD 'x' IN ROLE reader", "CREATE USER next PASSWORD 'x' IN ROLE reader");
+        List<Connection> open = new ArrayList<>();
+        try {
+            int ofFirst = holdSnapshotsUntilRefused("first", open);
+            assertThat(holdSnapshotsUntilRefused("next", open)).isBetween(2, ofFirst - 2);
+        } finally {
+            for (Connection connection : open) {
+                connection.close();
+            }
+            CLUSTER.execute(0, "DROP VIEW IF EXISTS replaced");
+        }
+    }
+
+    /** Returns how many it got, each with its own version of a large view. */
+    private static int holdSnapshotsUntilRefused(String user, List<Connection> open) throws SQLException {
+        String replace = "CREATE OR REPLACE VIEW replaced AS SELECT /* %s */ 1 AS x".formatted("a".repeat(1_000_000));
+        for (int count = 0; count < 15; count++) {
+            CLUSTER.execute(0, replace);
+            open.add(Connections.open(url(1, user)));
+            try (Statement statement = open.getLast().createStatement()) {
+                statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1");
+            } catch (SQLException refusal) {
+                assertThat(refusal.getMessage()).contains("that have been dropped");
+                return count;
+            }
+        }
+        throw new AssertionError("none was refused");
+    }
+
+    private static String url(int node, String user) {
+        return CLUSTER.url(node).replaceFirst("//[^@]*@", "//" + user + ":x@");
     }
 
     @Test
