@@ -23,3 +23,4 @@ The console also refused a deep expression that the SQL port answers, since it d
 
 **Still open.** [The limit](../docs/limits.md#connections) on old snapshots leaves each user one for nothing, so very many users together can still keep more.
 It does not count lists of segments that compaction has replaced. Both are known from reading the code, and have not been made to fill a heap.
+`HeldCatalogsTest` has one user keep ten times the limit in replaced pages, and is reported as skipped while that is allowed. No fix was tried: to count them, each statement would have to compare its snapshot with the last, table by table.
