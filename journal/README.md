@@ -250,7 +250,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A subquery made LIMIT ignore a sorted view's order](a-subquery-makes-limit-ignore-the-order.md)
 - [A sorted subquery lost its order when it was read twice](sorted-subquery-loses-its-order.md)
 - [A LIMIT took other rows in a subquery that could fail](careful-plan-loses-an-order.md): the careful plan put a join between the sort and the LIMIT.
-- [A default after UNION ALL won over the row that was wanted](default-wins-under-limit-one.md): under `LIMIT 1`.
+- [A default after UNION ALL won over the row that was wanted](default-wins-under-limit-one.md): under `LIMIT 1`. The wait for later branches that the fix brought is open.
 - [A sorted subquery lost its order in UNION ALL](order-is-lost-in-union-all.md)
 - [A LIMIT over a recursion took other rows than the first, or did not end it](limit-over-a-recursion-takes-any-rows.md): so did one over a series or `VALUES`.
 - [string_agg ignored a sorted subquery](string-agg-ignores-a-sorted-subquery.md)
@@ -260,7 +260,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [ROLLUP merged columns that are alike](rollup-merges-columns-that-are-alike.md)
 - [CASE ran its subquery once for each WHEN](case-runs-its-subquery-for-each-when.md)
 - [A condition with a subquery guarded nothing](condition-with-a-subquery-guards-nothing.md)
-- [A subquery failed on rows that nobody asks for](subquery-fails-on-rows-nobody-asks-for.md) (open for five forms)
+- [A subquery failed on rows that nobody asks for](subquery-fails-on-rows-nobody-asks-for.md) (open for six forms)
 - [An error that was asked for was lost, and the answer called final](an-error-that-was-asked-for-is-lost.md)
 - [Some valid SQL was refused as if it were wrong](valid-sql-is-called-wrong.md)
 - [Some invalid SQL was accepted](invalid-requests-are-accepted.md)

@@ -14,4 +14,10 @@ A larger `LIMIT` is a look at any rows, and streams as before. So does a union w
 **Test.** "A row, or else a default" in `sql/orders.sql`.
 
 **Cost.** Such a query waits until every branch has given a row or has ended, and no longer counts as streaming.
-It waits for a slow later branch even when the first has given its row, and fails if that branch does. PostgreSQL would not have started it.
+`EXPLAIN` at first hinted that it would stream without an `ORDER BY` that it does not have. It no longer does (`ExplainTest.aHintIsGivenOnlyIfTheChangeWouldHelp`).
+
+**What stays open.** The query waits for a slow later branch even when the first has given its row, and fails if that branch does, or times out. PostgreSQL would not have started it,
+and before this fix the first row to come ended the query. `FirstBranchTest` shows it, and is expected to fail.
+
+The sort on the branch's number does seal, so the row itself can leave early. But a sort that has given all its rows cannot stop its input, and a `LIMIT` above it cannot reach through it.
+That would be new for every sorted `LIMIT`, and was not tried. The fix stays, since a default in place of the wanted row is worse than a wait or an error.

@@ -1,6 +1,6 @@
 # A subquery failed on rows that nobody asks for
 
-2027-01-05. Fixed, but for four rare forms and a view that is written first in a join.
+2027-01-05. Fixed, but for five rare forms and a view that is written first in a join.
 
 **How it showed.** These failed with 22012 if some `x` was 0, though PostgreSQL never meets that row:
 
@@ -53,13 +53,15 @@ Later, random queries on shrunken thresholds found a 53200 on moving to the care
 
 A second review found that queries under `USING KEY`, which now start on the careful plan, could fail where they had not. A filter stops at a guard that is NULL, but the rows to skip were found by working out
 its whole condition as a value, which goes on. Now each guard must be true, and those that cannot fail come first (`UnaskedRowsTest.aGuardThatIsNullStillGuardsUnderUsingKey`).
-Of 588 generated queries that failed for a row that PostgreSQL spares, 45 had been answered before. Two of them still fail, both with a full join inside the subquery.
+Of 588 generated queries that failed for a row that PostgreSQL spares, 45 had been answered before. Two of them still fail, as does one more that a later run found, all with a full join inside the subquery.
 
 **What stays open.** These can still fail for a row that nobody asks for. Each gives an error, never a wrong row, and has a test in `UnaskedRowsTest` that is expected to fail.
 
 - In a recursion or late in a long chain, a total that overflows, or an aggregate of one's own that fails. No aggregate can say that it failed without raising the error.
 - There too, a subquery that holds a recursion itself. A second copy of that might never end.
 - Under `USING KEY`, a subquery whose only guard reads the best value, and is a branch of `OR` or `CASE`. Obeying it would let a worse value ask where the best does not, and so let timing decide.
+- Under `USING KEY`, a subquery that holds a full join. **Some of these were answered before this fix.** The usual plan makes a left or inner join of it, and moves conditions down to its inputs, where they guard.
+  `FailingRowsApart` passes no condition through a full join, so every failing row beneath it counts as asked for. Simplifying the join first may cure it, and was not tried. Write the left or inner join that is meant.
 - Anywhere, a subquery whose own side of the correlation can fail, as in `i.code::int = o.k`, if it also has a `LIMIT`, a join or a nested subquery. What is worked out before that key meets all its rows.
   A semi join beneath the key would try all pairs, and make queries that work today take hours.
 - Anywhere, a view's output that can fail, such as `code::int`, if the view is written first in an inner join. Written second, it is spared the rows that match nothing.

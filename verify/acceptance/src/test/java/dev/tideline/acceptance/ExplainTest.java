@@ -83,6 +83,8 @@ class ExplainTest extends SharedCluster {
             SELECT depot, avg(kilos) FROM weighed GROUP BY 1 HAVING avg(kilos) > 9 ORDER BY 2 |
             SELECT depot, sum(kilos) FROM weighed GROUP BY 1 |
             SELECT id FROM weighed |
+            SELECT id FROM weighed WHERE kilos > 5 UNION ALL SELECT 0 LIMIT 1 |
+            SELECT id FROM weighed WHERE kilos > 5 UNION ALL SELECT 0 ORDER BY 1 LIMIT 2 | Without ORDER BY, this query would stream.
             """)
     void aHintIsGivenOnlyIfTheChangeWouldHelp(String query, String hint) throws SQLException {
         assertThat(CLUSTER.query(0, "EXPLAIN " + query))

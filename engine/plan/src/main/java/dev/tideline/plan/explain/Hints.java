@@ -1,5 +1,6 @@
 package dev.tideline.plan.explain;
 
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
@@ -46,6 +47,7 @@ public final class Hints {
 
     private static Optional<Plan> withoutOrder(Plan plan) {
         return switch (plan) {
+            case Plan.Sort sort when takesFirstBranch(sort) -> Optional.empty();
             case Plan.Sort sort ->
                 Optional.of(
                         sort.limit() == Plan.Sort.ALL ? sort.input() : new Plan.Limit(sort.input(), 0, sort.limit()));
@@ -53,6 +55,19 @@ public final class Hints {
                 withoutOrder(plan.inputs().getFirst()).map(input -> Plans.withInputs(plan, List.of(input)));
             default -> Optional.empty();
         };
+    }
+
+    /** A LIMIT 1 over a UNION ALL sorts one row of each branch by the branch's number. Nobody wrote that order. */
+    private static boolean takesFirstBranch(Plan.Sort sort) {
+        return sort.limit() == 1
+                && sort.keys().size() == 1
+                && sort.input() instanceof Plan.Union union
+                && union.inputs().stream()
+                        .allMatch(branch -> branch instanceof Plan.Project numbered
+                                && numbered.input() instanceof Plan.Limit
+                                && numbered.expressions()
+                                                .get(sort.keys().getFirst().column())
+                                        instanceof Expression.Literal);
     }
 
     /** Keeps each column, from left to right, if the rows would still leave sooner with it. */

@@ -170,6 +170,32 @@ class UnaskedRowsTest extends SharedCluster {
 
     @Test
     @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void aConditionAboveAFullJoinGuardsItsInputUnderUsingKey() throws SQLException {
+        assertThat(lastStepWhile("EXISTS (SELECT 1 FROM %s WHERE a.k = n AND b.x > 1)"))
+                .containsExactly("3");
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void soDoesTheFullJoinsOwnCondition() throws SQLException {
+        assertThat(lastStepWhile("NOT EXISTS (SELECT 1 FROM %s AND b.x > 3 WHERE a.k = n AND coalesce(b.x, 7) > 1)"))
+                .containsExactly("1");
+    }
+
+    /** @param condition with a place for a full join, in whose right input a row that matches nothing fails */
+    private static List<String> lastStepWhile(String condition) throws SQLException {
+        CLUSTER.execute(0, """
+                CREATE TABLE IF NOT EXISTS full_left AS SELECT * FROM (VALUES (1, 1), (2, 2), (7, 7)) v (id, k)""", """
+                CREATE TABLE IF NOT EXISTS full_right AS SELECT * FROM (VALUES (1, 5), (2, 5), (9, 0)) v (id, x)""");
+        String join = "full_left a FULL JOIN (SELECT * FROM full_right WHERE 10 / x > 1) b ON a.id = b.id";
+        return CLUSTER.query(0, """
+                WITH RECURSIVE r (n, cost) USING KEY (n, min(cost)) AS (
+                  SELECT 1, 0 UNION SELECT n + 1, cost + 1 FROM r WHERE n < 3 AND %s)
+                SELECT max(n) FROM r""".formatted(condition.formatted(join)));
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void aCorrelationThatCanFailOnTheSubquerysSideGuardsWhatLiesBeneathIt() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 SELECT sum((SELECT 10 / x FROM (VALUES ('1', 5), ('2', 0)) i (code, x) WHERE code::int = k ORDER BY 1 LIMIT 1))
