@@ -69,14 +69,26 @@ class UnforeseenSizesTest {
         assertThat(new HashSet<>(rows).size()).isEqualTo(rows.size()).isEqualTo(count);
     }
 
-    /** The first branch's row leaves at once, and another run might give another. The texts are 100 MB. */
     @Test
     void aBroadcastOfLongTextsMayProveLargeAfterRowsHaveLeft() throws SQLException {
-        assertThat(cluster.query(1, """
+        assertThat(joinAfterARowHasLeft("repeat(md5(x::text), 32)"))
+                .containsExactlyInAnyOrder("-1", String.valueOf(ROWS));
+    }
+
+    @Test
+    @KnownIssue(name = "a-broadcast-that-cannot-start-over", failsWith = "give the nodes more memory")
+    void soMayOneOfTextsWhoseLengthIsNotForeseen() throws SQLException {
+        assertThat(joinAfterARowHasLeft("replace('%s', '.', md5(x::text))".formatted(".".repeat(32))))
+                .containsExactlyInAnyOrder("-1", String.valueOf(ROWS));
+    }
+
+    /** The first branch's row leaves at once, and another run might give another. The texts are 100 MB. */
+    private static List<String> joinAfterARowHasLeft(String text) throws SQLException {
+        return cluster.query(1, """
                 SELECT -1::bigint UNION ALL
                 SELECT x FROM (SELECT x FROM small LIMIT 1) one WHERE x < 0 UNION ALL
                 SELECT count(*) FROM numbers a
-                JOIN (SELECT x, repeat(md5(x::text), 32) AS t FROM numbers WHERE x - x = 0 AND x * 0 = 0 AND x % 1 = 0) b
-                    ON a.x / 2 = b.x AND b.t <> a.x::text""")).containsExactlyInAnyOrder("-1", String.valueOf(ROWS));
+                JOIN (SELECT x, %s AS t FROM numbers WHERE x - x = 0 AND x * 0 = 0 AND x %% 1 = 0) b
+                    ON a.x / 2 = b.x AND b.t <> a.x::text""".formatted(text));
     }
 }
