@@ -309,6 +309,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A lost segment never failed a query whose replicas were slow to refuse it](lost-segment-hangs-slow-scan.md)
 - [A recursion over several lost segments never failed](lost-segment-hangs-recursion.md)
 - [A long recursion got its 58000 long after the deadline](long-recursion-misses-its-deadline.md)
+- [Starting over began the deadline again](starting-over-begins-the-deadline-again.md)
 - [Broadcast joins on several gateways deadlocked on memory](broadcast-joins-deadlock-on-memory.md)
 - [Workers that were cut off from their peers stalled a shuffle](cut-links-hang-shuffle.md)
 - [A node that missed its job was never polled](a-node-that-missed-its-job-is-never-polled.md)

@@ -18,7 +18,8 @@ If that might not fit, it starts over at once: with shuffles in their place, or 
 A stored text is now taken to be as long as a whole row of its table's files, and is followed through `||`, `repeat`, `lpad` and `rpad` (`RowWidths`).
 Tests: `NoWayBackTest.aBroadcastOfFewLongTextsThatProvesLargeAfterRowsHaveLeft`, and `UnforeseenSizesTest` on real nodes.
 
-**What remains.** A width is an average, and no bound. It is too low if a `LIMIT` takes just the longest rows of a table, if `replace` multiplies a text, or if a long text is stored once for many rows.
+**Still open.** A width is an average, and no bound. It is too low if a `LIMIT` takes just the longest rows of a table, if `replace` multiplies a text, or if a long text is stored once for many rows.
+`UnforeseenSizesTest.soMayOneOfTextsWhoseLengthIsNotForeseen` shows the second, and is expected to fail.
 Only a broadcast that spills, on the gateway and on every worker, would need no guess. Rows that are scattered beside a recursion on the workers are left as they are, since the recursion could not spill on the gateway.
 
 **Not reproduced.** Two older admissions were tried in the simulation, with one to three broadcasts of three sizes, and three chains of joins without keys in four orders each, on nodes of 16 MB.

@@ -12,10 +12,11 @@
 
 **Cost.** A recursion that needs longer than the deadline and five seconds fails with fewer of the rows that it could have proved. So does one whose client is that far behind.
 
-**Why that breaks no promise.** It was listed as a breach of promise 5, by which a recursion gives all that the other partitions prove while one is away. That promise says which rows may not wait for the
-partition. It holds for as long as the query runs, and promise 20 and the contract say how long that is: past the deadline the query fails, and its rows need only be true. Read as "however long it takes",
-5 would contradict 20 for every recursion that outlasts the deadline, and an endless one could never fail. The documents once said that the error may come well after the deadline, which was this bug.
+**Still open, and with no fix.** Promise 5 says that a recursion gives all that the other partitions prove, and at 82c65289 the documents said that the error may come well after the deadline for that.
+Promise 20, which is the fourth in the README, says that the query fails. For a recursion that outlasts the deadline no engine keeps both, and an endless one could never fail. We keep 20, and so break 5 there.
 A client that wants more rows sets a longer `tideline.partition_deadline`.
 
-`RecursionDeadlineTest` checks both halves on real nodes: every hop arrives while the partition is away, and a recursion that outlasts the deadline gets 58000 after true rows, each once.
-It replaces a test that was expected to fail, which asked for a million hops under a deadline of one second.
+`RecursionDeadlineTest` checks on real nodes that every hop arrives while the partition is away, and that a recursion that outlasts the deadline gets 58000 after true rows, each once.
+Its `aLongRecursionGivesAllThatTheOtherPartitionsProve` is expected to fail.
+
+A recursion that moved to rounds for its size [was late for another reason](starting-over-begins-the-deadline-again.md).

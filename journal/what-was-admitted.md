@@ -45,12 +45,12 @@ An independent review listed every fault, exception and doubt that these pages a
 | what was admitted | verdict |
 |---|---|
 | `EarlyDaysTest` once hung where it should have got 58000. | Bugs that would explain it are fixed, such as [a frozen gateway](first-query-freezes-gateway.md) and [a missed deadline](lost-segment-hangs-slow-scan.md). It left no dump, so which it was is not known. |
-| A heap that fills where no check is reached halts its node, and the wrong query may be blamed. Relays do not charge the pieces that they gather. | Relays now do, and the known ways to halt a node are fixed, such as [long texts](text-aggregates-halt-a-node.md), [large messages](large-copy-messages-halt-a-node.md) and [pages that share a text](a-query-halts-replicas-in-turn.md). So is [a backlog of the catalog's entries](a-node-ended-while-leaders-were-paused.md). The halt itself is [meant](a-query-halts-replicas-in-turn.md#what-still-halts-a-node), and breaks no promise. |
+| A heap that fills where no check is reached halts its node, and the wrong query may be blamed. Relays do not charge the pieces that they gather. | Relays now do, and the known ways to halt a node are fixed, such as [long texts](text-aggregates-halt-a-node.md), [large messages](large-copy-messages-halt-a-node.md) and [pages that share a text](a-query-halts-replicas-in-turn.md). So is [a backlog of the catalog's entries](a-node-ended-while-leaders-were-paused.md). The halt itself is **[open](a-query-halts-replicas-in-turn.md#what-still-halts-a-node)**, as is one for a refused thread: `RefusedThreadsTest`. |
 | The causes of one node's long silence, and of one failure each of `IdleCursorsTest` and `ManyMembersTest`, were only inferred. | They still are. No broken promise is known. |
 | A huge product that has moved to the workers writes until the disk is full, though its client wants few rows. | [Fixed](a-huge-product-fills-the-disks.md) for small tables and beneath a `LIMIT`, but **open** for a cursor over a large one: `UnforeseenSizesTest`. |
 | An endless recursion goes on until the disks are nearly full. | Fixed. It can be cancelled, as in PostgreSQL, and [leaves room for saved data and for other queries](finite-recursion-gets-53200.md). |
 | A look at a frontier has no budget of time, and a new timer could starve scans. | No broken promise. The first costs time and can be cancelled, and the second is a warning about code that is not yet written. |
-| A long recursion in waves got its 58000 well after the deadline. | [Fixed](long-recursion-misses-its-deadline.md). That it then lacks rows which it could have proved breaks no promise, as that entry explains. |
+| A long recursion in waves got its 58000 well after the deadline. | [Fixed](long-recursion-misses-its-deadline.md). That it then lacks rows which it could have proved is **open**, and has no fix: `RecursionDeadlineTest`. |
 | The rows of a burst that ran ahead are not sent before that error. | No broken promise. Rows before an error must be true, and need not be all. |
 | A slow holder of a large result, or a slow gateway, slows the query. One simulated seed is ten times slower than it was. A prompt node may be shunned. | No broken promise. These cost only time. |
 | Once, on a busy machine that left the catalog without a leader, a drain had not ended after three minutes. | Its cause is not known. Three bugs that each stop a drain are fixed: [no leader](busy-machine-leaves-no-leader.md), [a merge that always fails](repeated-long-texts-block-compaction-and-drain.md) and [a cut link](one-cut-link-stops-deletion.md). The same check has passed since. |
@@ -63,7 +63,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | what was admitted | verdict |
 |---|---|
 | One group's `string_agg` must fit in memory, and so must one over a frame. | **[Open](one-string-agg-must-fit.md)**: `OneLargeGroupTest`, for the group. |
-| Rows that the gateway keeps to broadcast or scatter cannot spill, and fail a query that cannot start over. | [Fixed](a-broadcast-that-cannot-start-over.md), also for long texts. |
+| Rows that the gateway keeps to broadcast or scatter cannot spill, and fail a query that cannot start over. | [Fixed](a-broadcast-that-cannot-start-over.md), but **open** for texts whose length is not foreseen: `UnforeseenSizesTest`. |
 | A query that others crowd out after it has sent 64 MB gets 53200. | Fixed for [scans](streaming-scan-is-crowded-out.md) and [broadcasts](broadcast-joins-deadlock-on-memory.md). One that holds memory itself [now waits](paused-cursor-gets-53200.md). **Open** if another query is waiting for that memory too, as `FullNodesTest` shows. |
 | Recursions were limited in rows and rounds, and in the rows that they ran ahead. | Fixed: [the counts](finite-recursion-gets-53200.md), [wide waves](wide-wave-fails-recursion.md) and [long chains](long-series-gets-53200.md). So are most that had to stay on the gateway because of an unordered `LIMIT` or window. **Open** for a few of those and for over ten thousand rounds on a small gateway (`ManyRoundsTest`), and for the last quarter of a disk (`OpenMemoryIssuesTest`). |
 | An idle cursor's unread rows were limited to 16 times the memory. | [Fixed](paused-cursor-gets-53200.md), but **open** for the two cases that the entry lists. |

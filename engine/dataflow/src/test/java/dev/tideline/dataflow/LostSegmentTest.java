@@ -21,6 +21,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LostSegmentTest {
     private static final QueryOptions HEDGING = new QueryOptions(false, true, 0, Duration.ofSeconds(3));
     private static final QueryOptions NO_HEDGING = new QueryOptions(false, false, 0, Duration.ofSeconds(3));
+    private static final String ENDLESS = """
+            WITH RECURSIVE r(n, hops) AS (
+              SELECT CAST(x AS BIGINT), 0 FROM generate_series(0, 9) g(x) UNION SELECT x, hops + 1 FROM r JOIN t ON x = n)
+            SELECT * FROM r""";
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -111,22 +115,37 @@ class LostSegmentTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aLongRecursionDoesNotPutTheErrorOffForLong(boolean inRounds) {
-        Memory memory = inRounds ? new Memory(1 << 20, 1 << 20, 1 << 20, 1) : Memory.USUAL;
-        Trial trial = new Trial()
-                .table("t", 100, 2)
-                .on(
-                        new Sizes(20, 1000, 1000, 0, 0, 0, 1 << 20, 1 << 20, memory),
-                        7,
-                        segment -> segment.partition() == 0 ? List.of(1, 2, 3) : List.of(4, 5, 6));
-        IntStream.of(4, 5, 6).forEach(node -> trial.cluster.node(node).crash());
+        Trial trial = withAPartitionAway(inRounds ? new Memory(1 << 20, 1 << 20, 1 << 20, 1) : Memory.USUAL);
 
-        Client client = trial.start("""
-                WITH RECURSIVE r(n, hops) AS (
-                  SELECT CAST(x AS BIGINT), 0 FROM generate_series(0, 9) g(x) UNION SELECT x, hops + 1 FROM r JOIN t ON x = n)
-                SELECT * FROM r""", HEDGING);
+        Client client = trial.start(ENDLESS, HEDGING);
 
         assertUnreachable(trial, client, 10 * SECOND);
         assertThat(client.tactics()).contains(inRounds ? Tactic.ROUNDS : Tactic.LOOKUP);
+    }
+
+    /** The waves outgrow the gateway well into the deadline, and the query starts over in rounds. */
+    @Test
+    void startingOverDoesNotBeginTheDeadlineAgain() {
+        Trial trial = withAPartitionAway(new Memory(1 << 20, 1 << 20, 1 << 20, 1 << 20));
+        Client client = trial.start(ENDLESS, new QueryOptions(false, true, 0, Duration.ofSeconds(15)));
+        trial.cluster.runUntil(() -> client.tactics().contains(Tactic.ROUNDS), 15 * SECOND);
+        long movedAt = trial.cluster.now();
+        assertThat(movedAt).isBetween(7 * SECOND, 14 * SECOND);
+
+        // The deadline, a second to suspect the holders, and five for rows that are still coming.
+        assertUnreachable(trial, client, 22 * SECOND - movedAt);
+        assertThat(trial.cluster.now()).isGreaterThan(15 * SECOND);
+    }
+
+    @Test
+    void aPartitionThatComesBackAfterStartingOverFailsNothing() {
+        Trial trial = withAPartitionAway(new Memory(1 << 20, 1 << 20, 1 << 20, 1 << 20));
+        Client client = trial.start(ENDLESS, new QueryOptions(false, true, 0, Duration.ofSeconds(15)));
+        trial.cluster.runUntil(() -> client.tactics().contains(Tactic.ROUNDS), 15 * SECOND);
+        trial.cluster.node(4).restart();
+
+        assertThat(trial.cluster.runUntil(client::isOver, 22 * SECOND - trial.cluster.now()))
+                .isFalse();
     }
 
     @Test
@@ -150,6 +169,17 @@ class LostSegmentTest {
         assertThat(trial.cluster.runUntil(client::isStranded, 4 * SECOND)).isTrue();
         assertThat(trial.cluster.runUntil(client::isFinal, 10 * SECOND)).isTrue();
         assertThat(client.isStranded()).isFalse();
+    }
+
+    private static Trial withAPartitionAway(Memory memory) {
+        Trial trial = new Trial()
+                .table("t", 100, 2)
+                .on(
+                        new Sizes(20, 1000, 1000, 0, 0, 0, 1 << 20, 1 << 20, memory),
+                        7,
+                        segment -> segment.partition() == 0 ? List.of(1, 2, 3) : List.of(4, 5, 6));
+        IntStream.of(4, 5, 6).forEach(node -> trial.cluster.node(node).crash());
+        return trial;
     }
 
     private static void assertUnreachable(Trial trial, Client client, long withinNanos) {

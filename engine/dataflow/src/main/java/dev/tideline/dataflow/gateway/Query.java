@@ -123,6 +123,9 @@ public final class Query {
         later(() -> {
             List<Stage> added = wire(wiring);
             decide(() -> {
+                if (stages.isEmpty()) {
+                    results.deadline.resume(this);
+                }
                 stages.addAll(added);
                 added.forEach(Stage::start);
             });
@@ -153,6 +156,7 @@ public final class Query {
     /** Likewise, for a run that has done nothing yet. */
     public void giveWay(Runnable startOther) {
         superseded = true;
+        decide(() -> results.deadline.suspend(this));
         end();
         startOther.run();
         throw new Superseded();
@@ -349,6 +353,10 @@ public final class Query {
     /** Call while wiring, if rows that the reachable partitions prove may take longer to find than the deadline. */
     void postponeUnreachable() {
         postponesUnreachable = true;
+    }
+
+    JobRegistry jobs() {
+        return jobRegistry;
     }
 
     FetchRequests fetchRequests() {

@@ -33,6 +33,8 @@ public final class RunningQuery implements AutoCloseable {
     /** How often a run was stopped for a full heap, beside other queries. */
     volatile int excuses;
 
+    final CarriedDeadline deadline = new CarriedDeadline();
+
     private volatile boolean stranded;
 
     private int unreadBatches;

@@ -10,6 +10,7 @@ import dev.tideline.dataflow.roster.SplitSource;
 import dev.tideline.dataflow.shuffle.FetchRequests;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The jobs that this node coordinates, and the nodes that it has involved in each query. */
@@ -77,6 +78,27 @@ public final class JobRegistry {
     /** Tells every node that this one involved that the query still runs. */
     public void passOn(Message.Running news) {
         involved.getOrDefault(news.query(), new BitSet()).stream().forEach(node -> post.send(node, news));
+    }
+
+    /** The longest that one of the query's jobs here has been waiting for a partition that is out of reach. */
+    public long outOfReachNanos(QueryId query) {
+        return schedulersOf(query).stream()
+                .mapToLong(Scheduler::outOfReachNanos)
+                .max()
+                .orElse(0);
+    }
+
+    /** Fails those of the query's jobs here that wait for such a partition, as their deadline would. */
+    public void giveUpIfOutOfReach(QueryId query) {
+        schedulersOf(query).forEach(Scheduler::giveUpIfOutOfReach);
+    }
+
+    /** A relay that cannot reach a partition hands its splits to the gateway, so these see all that is out of reach. */
+    private List<Scheduler> schedulersOf(QueryId query) {
+        return coordinators.entrySet().stream()
+                .filter(job -> job.getKey().query().equals(query) && job.getValue() instanceof Scheduler)
+                .map(job -> (Scheduler) job.getValue())
+                .toList();
     }
 
     JobId register(QueryId query, StageScheduler coordinator) {

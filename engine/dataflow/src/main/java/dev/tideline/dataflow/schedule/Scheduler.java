@@ -94,6 +94,11 @@ public final class Scheduler implements StageScheduler {
     private List<Integer> hurried = List.of();
 
     private long checkedAt;
+
+    /** The splits that no replica could do at the last check, and since when there have been any. */
+    private List<Split> outOfReach = List.of();
+
+    private long outOfReachSince;
     private boolean rollCall;
     private boolean stopped;
     private byte[] encodedDefine;
@@ -714,6 +719,7 @@ public final class Scheduler implements StageScheduler {
                 .filter(split -> !ledger.isCounted(split))
                 .forEach(doubtful::set);
         if (doubtful.isEmpty() || client.congested()) {
+            outOfReach = List.of();
             return;
         }
         MovedCopies moved = new MovedCopies(job, jobRegistry.host().latestSnapshot());
@@ -732,6 +738,8 @@ public final class Scheduler implements StageScheduler {
                 unreachable.add(split);
             }
         }
+        outOfReachSince = outOfReach.isEmpty() ? clock.elapsed() : outOfReachSince;
+        outOfReach = unreachable;
         if (overdue != null) {
             fail(overdue.replicas().stream()
                     .filter(shortages::containsKey)
@@ -740,6 +748,20 @@ public final class Scheduler implements StageScheduler {
                     .orElseGet(() -> reachability.error(unreachable)));
         } else if (unreachable.size() == ledger.missing()) {
             client.stranded();
+        }
+    }
+
+    /** For how long it has been waiting for a partition that is out of reach. Zero if it waits for none. */
+    long outOfReachNanos() {
+        return outOfReach.stream().anyMatch(split -> split.work() instanceof SplitData.Scan)
+                ? clock.elapsed() - outOfReachSince
+                : 0;
+    }
+
+    /** An earlier run of the query has used up the rest of the deadline. */
+    void giveUpIfOutOfReach() {
+        if (outOfReachNanos() > 0) {
+            fail(reachability.error(outOfReach));
         }
     }
 

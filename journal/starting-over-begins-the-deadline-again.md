@@ -1,0 +1,16 @@
+# Starting over began the deadline again
+
+2027-01-05
+
+**How it showed.** An independent check killed the three holders of a partition under a large recursion. With a deadline of 30 s, the 58000 came after 56 s.
+
+**Cause.** The recursion outgrew its gateway meanwhile, and the query started over in rounds. Each job counted the deadline for itself, so the new run began at zero. Any other query that started over did the same.
+
+**Fix.** A run that gives way notes for how long it has been waiting for a partition (`CarriedDeadline`). When the rest of the deadline has passed, the next run's jobs fail if they are waiting for one too.
+If none is, the note is forgotten, so a partition that has come back fails nothing.
+
+**Tests.** `LostSegmentTest.startingOverDoesNotBeginTheDeadlineAgain` and `aPartitionThatComesBackAfterStartingOverFailsNothing`.
+
+**Cost.** If one partition comes back and another goes just then, the second gets only what was left of the deadline.
+
+**What it does not cover.** A new run that has not yet come to the partition when the time is up, or that first had to wait for memory, gives it a whole deadline from when it needs it.
