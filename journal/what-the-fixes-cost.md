@@ -41,6 +41,9 @@ CREATE TABLE n AS SELECT i % 300000 AS k, (i / 100.0)::numeric(12,2) AS d FROM g
 The last three divide decimals, which is now done row by row, [so that no digits are lost](tiny-and-huge-decimals.md).
 A sort of 300 MB on a gateway took about 10 s against 7, on a busy machine, since what it spills [has a second copy](gateway-needs-its-own-disk.md).
 
+These were not measured: a query of over 128 stages runs 16 at a time, nodes that work on queries together keep a third connection,
+[several `string_agg` calls](lists-do-not-line-up.md) keep about 35 more bytes for each row, and [a union under `LIMIT 1`](default-wins-under-limit-one.md) waits for every branch.
+
 ## Upgrading
 - It takes one full stop, since `WIRE` is 7. Folders of 43ed0e0 and 82c65289 open in place (`OldFolderTest`), and [there is no way back](last-release-opens-upgraded-folders.md) but a copy of them.
 - `load` must be of the nodes' build.
@@ -52,4 +55,8 @@ A sort of 300 MB on a gateway took about 10 s against 7, on a busy machine, sinc
 - After a `40003`, other writes of that connection to the same tables [get 55000](repeat-in-another-form.md) if it was saved, until the write is repeated or the load id is set or reset.
 - A folder [belongs to one address](swapped-disks-delete-every-copy.md).
 - For 30 s after overload, [a dead leader is replaced more slowly](busy-machine-leaves-no-leader.md).
+- A voter whose entries reach no file starts Raft again, and counts as down until it has passed the fence.
+- A block under a load id [gets 40001](load-id-goes-to-unrelated-write.md) if a guess commits under that id while it is open. Each such block keeps one more key in the catalog.
+- A node of 512 MB holds [about 30,000 prepared statements](idle-sessions-fill-a-gateway.md) for one user.
+- A shell that cannot move to another node gives up on a silent one after about 50 s.
 - A node whose network thread [stands still for two minutes](leader-freezes-as-it-steps-down.md) stops.
