@@ -6,11 +6,14 @@
 
 **Cause.** The recursion outgrew its gateway meanwhile, and the query started over in rounds. Each job counted the deadline for itself, so the new run began at zero. Any other query that started over did the same.
 
-**Fix.** A run that gives way notes for how long it has been waiting for a partition (`CarriedDeadline`). When the rest of the deadline has passed, the next run's jobs fail if they are waiting for one too.
+**Fix.** A run that starts over notes for how long it has been waiting for a partition (`CarriedDeadline`). When the rest of the deadline has passed, the next run's jobs fail if they are waiting for one too.
 If none is, the note is forgotten, so a partition that has come back fails nothing.
+
+**A first attempt failed** on real nodes, as an independent review showed. Every run that gave way left a note, and the next run gave way at once to wait for memory, which erased it.
+The simulation had no such queue. The test now has one.
 
 **Tests.** `LostSegmentTest.startingOverDoesNotBeginTheDeadlineAgain` and `aPartitionThatComesBackAfterStartingOverFailsNothing`.
 
 **Cost.** If one partition comes back and another goes just then, the second gets only what was left of the deadline.
 
-**What it does not cover.** A new run that has not yet come to the partition when the time is up, or that first had to wait for memory, gives it a whole deadline from when it needs it.
+**What it does not cover.** A new run that has not yet come to the partition when the time is up gives it a whole deadline from when it needs it.

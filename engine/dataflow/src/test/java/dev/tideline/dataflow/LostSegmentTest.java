@@ -127,7 +127,7 @@ class LostSegmentTest {
     @Test
     void startingOverDoesNotBeginTheDeadlineAgain() {
         Trial trial = withAPartitionAway(new Memory(1 << 20, 1 << 20, 1 << 20, 1 << 20));
-        Client client = trial.start(ENDLESS, new QueryOptions(false, true, 0, Duration.ofSeconds(15)));
+        Client client = trial.startThroughAQueue(ENDLESS, new QueryOptions(false, true, 0, Duration.ofSeconds(15)));
         trial.cluster.runUntil(() -> client.tactics().contains(Tactic.ROUNDS), 15 * SECOND);
         long movedAt = trial.cluster.now();
         assertThat(movedAt).isBetween(7 * SECOND, 14 * SECOND);

@@ -9,6 +9,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
+import dev.tideline.dataflow.execution.Fallback;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
@@ -28,6 +29,8 @@ import dev.tideline.sql.Statements;
 import dev.tideline.sql.bind.Repeatable;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -102,6 +105,21 @@ final class Trial {
 
     Client start(String sql, QueryOptions options) {
         return new Client(cluster, 0, certify(sql), options, MILLISECOND);
+    }
+
+    /** As on a real gateway, each plan waits a moment for its room, and is then run afresh. */
+    Client startThroughAQueue(String sql, QueryOptions options) {
+        AtomicInteger requests = new AtomicInteger();
+        MemoryAdmission queue = _ -> {
+            CompletableFuture<Void> room = new CompletableFuture<>();
+            if (requests.incrementAndGet() % 2 == 0) {
+                room.complete(null);
+            } else {
+                cluster.after(MILLISECOND, () -> room.complete(null));
+            }
+            return room;
+        };
+        return new Client(cluster, 0, new QueryPlans(certify(sql), Fallback.NONE), options, queue, MILLISECOND);
     }
 
     Certificate certify(String sql) {

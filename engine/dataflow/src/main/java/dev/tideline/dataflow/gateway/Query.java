@@ -150,13 +150,13 @@ public final class Query {
     /** On the strand: ends this run of the query in favour of another, and does not return. */
     public void startOver(Runnable startOther) {
         note(Tactic.START_OVER);
+        decide(() -> results.deadline.suspend(this));
         giveWay(startOther);
     }
 
     /** Likewise, for a run that has done nothing yet. */
     public void giveWay(Runnable startOther) {
         superseded = true;
-        decide(() -> results.deadline.suspend(this));
         end();
         startOther.run();
         throw new Superseded();

@@ -34,10 +34,20 @@ public final class Client {
     }
 
     public Client(SimulatedCluster cluster, int gateway, QueryPlans plans, QueryOptions options, long readEveryNanos) {
+        this(cluster, gateway, plans, options, MemoryAdmission.AT_ONCE, readEveryNanos);
+    }
+
+    public Client(
+            SimulatedCluster cluster,
+            int gateway,
+            QueryPlans plans,
+            QueryOptions options,
+            MemoryAdmission admission,
+            long readEveryNanos) {
         this.cluster = cluster;
         this.query = cluster.node(gateway)
                 .engine()
-                .start(0, plans.certificate(), cluster.snapshot, options, MemoryAdmission.AT_ONCE, plans.fallback());
+                .start(0, plans.certificate(), cluster.snapshot, options, admission, plans.fallback());
         read(readEveryNanos);
     }
 
