@@ -11,4 +11,4 @@ ended with "The nodes did not become ready", so the drill never started the last
 
 **Test.** `WaitingVotersTest.upReportsAMissingVoterThoughTheOthersAreSlowToNameIt`. The drill is unchanged.
 
-**Cost.** None.
+**Cost.** If a voter dies just after `up` has seen it running, `up` takes five minutes to fail, and does not name it.
