@@ -8,6 +8,10 @@
  *
  * One voter is behind at a time, so the three that report to it are current. voters.pml has two bad disks at once and
  * changes of voters, and reads.pml has reads. Restarts with a good disk are left out: they only take steps away.
+ *
+ * Each NO_ switch leaves a rule out, to show that the model then fails. They are off because the code has those rules,
+ * and have no gain to measure. RESTARTS=2 covers a second bad restart, but took 373 s against 19, so run it by hand
+ * after changing the fence. See journal/the-fence.md.
  */
 #ifndef TERMS
 #define TERMS 2

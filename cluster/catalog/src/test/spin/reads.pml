@@ -5,6 +5,10 @@
  * Versions 1 and 2 replace voter 0 with node 5 in two steps, and version 3 is a write. A copy may learn any committed
  * version from anyone at any time. The reader may hold any version, however stale, and asks the voters that it lists.
  * The claim is that a read returns nothing older than what had been shown to anyone when it began.
+ *
+ * ADD_FIRST is the other order of a change, and ANY_TWO_DOWN a second claim; each is off because it is a run of its
+ * own. BOTH_AT_ONCE and the NO_ switches leave a rule out, to show that reads are then stale. FenceModelTest turns them
+ * on; do so by hand only to study a failure. They have no gain to measure. See journal/any-two-bad-disks.md.
  */
 #define NODES 6
 #define LAST 3

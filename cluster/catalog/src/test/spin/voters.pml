@@ -12,6 +12,12 @@
  * With TORN, an entry is written and later synced, and the power may fail on any number of nodes, which tears off what
  * was not synced. That does not make a disk bad. With FOREIGN, a bad disk may be that of another catalog.
  * Not modelled: a change that is logged and then abandoned, which is why the code asks the old group too.
+ *
+ * ROUNDS, TORN and FOREIGN each cover more, and are off because each adds states; their gain was not measured.
+ * CHANGES=2 took seven minutes, and is a long test. Every other switch weakens a rule to show that a commit is then
+ * lost, and is off because the code has that rule. FenceModelTest turns them on; do so by hand only to study a failure.
+ * See journal/any-two-bad-disks.md, journal/voter-is-caught-up-before-its-sync.md (TORN) and
+ * journal/folder-of-earlier-cluster-destroys-catalog.md (FOREIGN).
  */
 #ifndef CHANGES
 #define CHANGES 1

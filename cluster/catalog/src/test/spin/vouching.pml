@@ -4,6 +4,10 @@
  *
  * The log is not modelled: fence.pml and voters.pml show that there is one. All that matters of it here is whether a node's
  * word was withdrawn after the version that the commit names.
+ *
+ * Each switch breaks a rule, to show that the model then fails, and is off because the code keeps that rule.
+ * FenceModelTest turns them on; do so by hand only to study a failure. They have no gain to measure. See
+ * journal/paused-commit-is-saved-with-no-copy.md.
  */
 #define HOLDERS 3
 #define ALL 7

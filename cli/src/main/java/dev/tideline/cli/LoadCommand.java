@@ -32,6 +32,11 @@ final class LoadCommand implements Callable<Integer> {
     @Mixin
     private Nodes nodes;
 
+    /**
+     * Makes the whole command safe to run again. Off because a second load of the same files may be meant; a run's own
+     * retries are safe without it. Give it in scripts that repeat a failed load. The gain was not measured. See
+     * journal/load-says-saved-and-adds-nothing.md.
+     */
     @Option(
             names = "--load-id",
             paramLabel = "ID",

@@ -46,6 +46,11 @@ final class NodeCommand implements Callable<Integer> {
             description = "For SQL; the next two are used too. The default is 5439.")
     private int port = Connections.DEFAULT_PORT;
 
+    /**
+     * Spreads copies and voters over racks, so that with three or more the loss of a whole rack stops nothing. Off
+     * because only the operator knows what fails together; give it whenever machines share power or a switch. The gain
+     * was not measured. With five racks the work was as even as with none (journal/draining-and-racks.md).
+     */
     @Option(names = "--rack", paramLabel = "NAME", description = "Copies and voters are spread over racks.")
     private String rack = "";
 
@@ -64,6 +69,12 @@ final class NodeCommand implements Callable<Integer> {
     @Mixin
     private ProtectionOptions protectionOptions;
 
+    /**
+     * Brings the catalog back when a voter that it waits for is gone for good. Off because saved writes that none of
+     * the started voters holds are lost. Give it only as a last resort, for one start, by the steps in
+     * docs/restarts.md. It has no gain to measure. journal/any-two-bad-disks.md says why voters wait, and
+     * journal/chaining-versions.md what the override does.
+     */
     @Option(names = "--trust-disk", description = TRUST_DISK)
     private boolean trustDisk;
 

@@ -109,6 +109,8 @@ record NodeResources(long memoryBytes, int cores) {
             // The C library keeps what the compiler and TLS have freed, unless it is asked to give it back.
             command.add("-XX:TrimNativeHeapInterval=5000");
         }
+        // Adds JVM flags, to debug a node or to try others than those above. Unset because those were chosen by
+        // measuring, and it gains nothing by itself. journal/waiting-for-the-compiler.md has such a trial.
         String extra = System.getenv("TIDELINE_JAVA_OPTIONS");
         if (extra != null && !extra.isBlank()) {
             command.addAll(List.of(extra.strip().split("\\s+")));

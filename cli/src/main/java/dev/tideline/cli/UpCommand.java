@@ -37,21 +37,35 @@ final class UpCommand implements Runnable {
     @Option(names = "--cores", paramLabel = "C", description = "For each node. The default is an even share.")
     private Integer cores;
 
+    /**
+     * Keeps nodes off each other's processors, as separate machines would be. Off because it needs spare processors for
+     * every node. Give it when measuring. Its gain was not measured, and it has no journal entry of its own;
+     * docs/benchmarks.md has the runs that use it.
+     */
     @Option(
             names = "--pin",
             paramLabel = "FIRST_CPU",
             description = "Gives each node its own processors, from this one up.")
     private Integer firstCpu;
 
+    /**
+     * Gives each node a {@link NodeCommand} {@code --rack}. Off because nodes on one machine fail together anyway. Give
+     * it to try out the loss of a rack. No gain was measured. See journal/draining-and-racks.md.
+     */
     @Option(names = "--racks", paramLabel = "NAME", split = ",", description = "Nodes take these racks in turn.")
     private List<String> racks;
 
     @Option(names = "--only", paramLabel = "K", split = ",", description = "Starts only this node.")
     private List<Integer> only;
 
+    /**
+     * Keeps this machine's other users out. Off so that a local cluster needs no password, and connects in 1.5 ms
+     * rather than 13.7 (journal/tls-on-one-core.md). Turn it on where the machine is shared. The gain was not measured.
+     */
     @Option(names = "--secure", description = "Uses TLS and passwords from now on. Writes DIR/secret and DIR/password.")
     private boolean secure;
 
+    /** A last resort that can lose saved writes. {@link NodeCommand} says when, and names the journal's entries. */
     @Option(names = "--trust-disk", description = NodeCommand.TRUST_DISK)
     private boolean trustDisk;
 

@@ -22,7 +22,11 @@ final class TemporaryFile implements SpillFile {
     /** Generous, since a busy disk holds writers back for seconds, and a refused write may cost a query its life. */
     private static final DiskWatch DISK = new DiskWatch(Duration.ofSeconds(15));
 
-    /** Tests lower this, through a property, to have small disks. */
+    /**
+     * Tests lower this, through a property, to have small disks that fill quickly. Leave it unset elsewhere, since it
+     * refuses spills for which the disk has room. It has no gain to measure. journal/gateway-needs-its-own-disk.md
+     * names tests that use it.
+     */
     private static final long MOST_BYTES = Long.getLong("tideline.mostSpillBytes", Long.MAX_VALUE);
 
     private static final AtomicLong BYTES_OF_ALL = new AtomicLong();

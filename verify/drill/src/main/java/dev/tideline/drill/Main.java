@@ -37,6 +37,11 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--teams", description = "Of a writer and two readers. By default there is one for each node.")
     private int teams = Integer.MAX_VALUE;
 
+    /**
+     * Puts spills and large recursions under the faults too. Off because they need much more data, such as 4.2 million
+     * edges (docs/guarantees.md). Turn it on after a change to shuffles, spilling or recursion. Its gain was not
+     * measured; journal/faults-while-tiling-and-upgrading.md has runs with it.
+     */
     @Option(names = "--heavy", description = "Also asks queries that spill, and large recursions.")
     private boolean heavy;
 
@@ -78,12 +83,21 @@ public final class Main implements Callable<Integer> {
     @Option(names = "--check-seconds", description = "A check that takes longer fails; 600 by default.")
     private long checkSeconds = Findings.USUAL_LIMIT.toSeconds();
 
+    /**
+     * Finds leaks that short tests miss, down to about 9 MB an hour on a node in an hour's run. Off because it takes
+     * that long, and imposes no faults. Run it before a release, and after a change to what nodes keep. See
+     * journal/the-soak.md.
+     */
     @Option(
             names = "--soak",
             paramLabel = "MINUTES",
             description = "Imposes no faults on five nodes, and checks that memory, disk, files and the log level off.")
     private Integer soakMinutes;
 
+    /**
+     * Puts TLS and logins under the faults too. Off like a local cluster's own security. Turn it on before a release,
+     * and after a change to connections. Its gain was not measured; journal/tls-on-one-core.md has the cost of TLS.
+     */
     @Option(names = "--secure", description = "With TLS between nodes and to clients, and passwords.")
     private boolean secure;
 

@@ -47,6 +47,9 @@ public record VoterSettings(
         // By default a pause of a minute closes the server.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(10_000, TimeUnit.DAYS));
 
+        // An option of Ratis for appends that overlap. Why it is off was not recorded, nor was a gain measured. The
+        // fence was tested only without it (journal/the-fence.md, which does not mention it), so do not turn it on
+        // without testing that again.
         Log.setAppendEntriesComposeEnabled(properties, false);
         Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("512KB"));
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("512KB"));
@@ -57,6 +60,9 @@ public record VoterSettings(
 
         Snapshot.setAutoTriggerEnabled(properties, true);
         Snapshot.setAutoTriggerThreshold(properties, snapshotEvery);
+        // A snapshot at each stop would leave less log to replay; the gain was not measured. No journal entry says why
+        // it is off, but it fits the rule that stopping is crashing, with one way back up
+        // (journal/draining-and-racks.md). Leave it off while that holds.
         Snapshot.setTriggerWhenStopEnabled(properties, false);
         // A dead voter must not keep the others from purging.
         Log.setPurgeUptoSnapshotIndex(properties, true);

@@ -46,7 +46,11 @@ public record Sizes(
                 mostRowsWrittenByGateway());
     }
 
-    /** The drill lowers this alone, through a property. */
+    /**
+     * The drill lowers this alone, through a property, so that workers store even its small results and faults reach
+     * that path. Leave it unset elsewhere: no gain from a lower limit was measured. journal/workers-write.md has the
+     * usual one, 500,000 rows.
+     */
     public long mostRowsWrittenByGateway() {
         return Long.getLong("tideline.mostRowsWrittenByGateway", 25 * mostGatewayJoinRows);
     }
@@ -56,7 +60,11 @@ public record Sizes(
         return 32 * mostBroadcastRows;
     }
 
-    /** For tests of real nodes, through the property {@code tideline.sizes}: the numbers in order, with commas, the last optional. */
+    /**
+     * For tests of real nodes, through the property {@code tideline.sizes}: the numbers in order, with commas, the last
+     * optional. Small sizes make small tables take the paths of large ones (journal/fuzzing-queries.md). Leave it unset
+     * elsewhere: it overrides the sizes that suit the node's memory, and no gain in speed was measured.
+     */
     static Optional<Sizes> parse(String text) {
         if (text.isEmpty()) {
             return Optional.empty();

@@ -63,7 +63,8 @@ public final class OutlookKeeper {
         } catch (SqlException _) {
             // A total may be out of range for now. That is no error of the query's, and the last outlook still holds.
         } catch (RuntimeException bug) {
-            // Being watched must never cost a query its answer.
+            // Being watched must never cost a query its answer, so only tests turn assertions on, to see the bug. That
+            // has no gain to measure, and journal/bounds-while-waiting.md does not mention it.
             assert false : bug;
         }
     }

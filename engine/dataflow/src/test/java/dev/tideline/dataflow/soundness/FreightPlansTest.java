@@ -35,6 +35,7 @@ class FreightPlansTest {
             plans.add("# " + query.group(1) + "\n" + sql + "\n----\n" + String.join("\n", Explain.text(certificate))
                     + "\n" + String.join("\n", freight.stages(certificate)) + "\n");
         }
+        // Off unless a change was meant: PlacementTest explains this switch, and names the journal entry.
         if (Boolean.getBoolean("tideline.record")) {
             Files.writeString(PLANS, String.join("\n", plans));
         }

@@ -57,6 +57,7 @@ class LessonsTest {
         String written = Files.readString(file);
         String played =
                 Stream.of(written.strip().split("\n\n")).map(this::play).collect(Collectors.joining("\n\n", "", "\n"));
+        // Off unless a change was meant: PlacementTest explains this switch, and names the journal entry.
         if (Boolean.getBoolean("tideline.record")) {
             Files.writeString(file, played);
         }

@@ -45,6 +45,7 @@ class WitnessReportTest {
                         + DASHES
                         + String.join("\n", WitnessReport.lines(freight.certify(sql), budget, () -> false)))
                 .collect(Collectors.joining("\n\n", "", "\n"));
+        // Off unless a change was meant: PlacementTest explains this switch, and names the journal entry.
         if (Boolean.getBoolean("tideline.record")) {
             Files.writeString(EXAMPLES, played);
         }

@@ -45,6 +45,8 @@ final class Examiner implements AutoCloseable {
                 // It was too slow, or it refuses a FULL JOIN whose equality it has simplified away.
                 tally.add("skipped", 1);
                 tally.add("skipped: PostgreSQL said " + reference.error(), 1);
+                // Prints each skipped query. Off because the tally already counts them; set it when that count grows.
+                // It has no gain to measure, and no journal entry covers it.
                 if (Boolean.getBoolean("fuzz.showSkipped")) {
                     System.out.println("SKIPPED " + seed + " " + reference.summary() + "\n  "
                             + question.sql().postgres());

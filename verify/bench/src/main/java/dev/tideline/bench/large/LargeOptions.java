@@ -32,9 +32,18 @@ final class LargeOptions {
     @Option(names = "--build", paramLabel = "CHECKOUT", description = "Run the nodes of this checkout.")
     Path build;
 
+    /**
+     * Lets {@code --build} measure a build that cannot read today's batches, and is for nothing else. Off because newer
+     * builds can. No gain was measured, and no journal entry covers it.
+     */
     @Option(names = "--csv", description = "Load as CSV, for a build too old to read today's binary batches.")
     boolean csv;
 
+    /**
+     * Catches a slowdown of the healthy mix. Off because it needs a second checkout, and times that too. Give it after
+     * a change that may cost small queries time. It has no gain to measure, and no journal entry of its own: see
+     * verify/bench/README.md.
+     */
     @Option(
             names = "--baseline",
             paramLabel = "CHECKOUT",

@@ -32,12 +32,22 @@ public final class Venue {
     @Option(names = "--cores", description = "For each node.")
     private int cores = 1;
 
+    /**
+     * Keeps nodes off each other's cores, as separate machines would be. Off because it needs spare cores for every
+     * node. Give it for figures that are to be compared. Its gain was not measured, and it has no journal entry of its
+     * own; docs/benchmarks.md has the runs that use it.
+     */
     @Option(
             names = "--pin",
             paramLabel = "FIRST_CPU",
             description = "Pin each node to cores of its own, from this one up.")
     private int firstCpu = LocalCluster.NOT_PINNED;
 
+    /**
+     * Measures a cluster as real machines would run it. Off as it is for any local cluster. Turn it on to see what TLS
+     * costs: it gains no speed, and took 57.3 ms of processor time for a query against 52.5
+     * (journal/tls-on-one-core.md).
+     */
     @Option(names = "--secure", description = "With TLS between nodes and to clients, and passwords.")
     private boolean secure;
 
