@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** A join's right side was misjudged and broadcast. Another branch of the query, with an unordered `LIMIT`, had sent a row by the time that it outgrew the gateway. The query got 53200.
+**How it showed.** The documents admitted it at 82c65289. A join's right side was misjudged and broadcast. Another branch of the query, with an unordered `LIMIT`, had sent a row by the time that it outgrew the gateway. The query got 53200.
 So did one whose gateway had to scatter many rows from such a `LIMIT`.
 
 **Cause.** Rows that the gateway keeps for workers cannot spill. The way out is to start over, which is closed by the first row if another run might give other rows, and else by 64 MB of unsorted rows.

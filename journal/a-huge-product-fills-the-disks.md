@@ -2,7 +2,7 @@
 
 2027-01-05. Fixed for small tables and beneath a `LIMIT`. **Open** for a cursor, if one table is large.
 
-**How it shows.** A cursor over a product of billions of rows gets none. The workers write until the disks have only their last gigabyte, and the query gets 53200.
+**How it shows.** The documents admitted it at 82c65289. A cursor over a product of billions of rows gets none. The workers write until the disks have only their last gigabyte, and the query gets 53200.
 A `LIMIT` on the product spared the disks, but each task still made all its rows: `LIMIT 5` over 100,000 x 100,000 x 1,000 rows gave none in 10 s.
 
 **Cause.** A task's rows leave only when it ends. A product of small tables began on the gateway, but [moved to the workers](what-a-busy-machine-showed.md#a-product-that-filled-the-disk) for either of two reasons:

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** At b064f577, with 200 writers and the leader paused again and again, one node of five refused connections after about four minutes. Its log was not kept, and eight more runs showed nothing.
+**How it showed.** Who found it was not recorded. At b064f577, with 200 writers and the leader paused again and again, one node of five refused connections after about four minutes. Its log was not kept, and eight more runs showed nothing.
 We then made the story harsher: 300 writers, nodes of 512 MB, pauses of up to 8 s, a snapshot every 64 entries, and a few of the catalog's threads given the lowest priority for some seconds at a time, as on an
 overloaded machine. A node halted with a full heap in both runs, after 37 and 80 pauses.
 

@@ -3,7 +3,7 @@
 2027-01-05
 
 ## How it showed
-A task that filled the heap halted its node. To the gateway that was a crash like any other, so it gave the task to the next replica.
+An independent review of 82c65289 saw it with long texts. A task that filled the heap halted its node. To the gateway that was a crash like any other, so it gave the task to the next replica.
 
 ## Cause
 The node halted without a word.

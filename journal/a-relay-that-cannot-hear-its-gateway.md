@@ -3,7 +3,7 @@
 2027-01-05
 
 ## How it showed
-In the simulation, a relay said for ever that it was paused, and never heard that it might proceed.
+Found by an independent review of 82c65289. In the simulation, a relay said for ever that it was paused, and never heard that it might proceed.
 
 ## Cause
 Only silent relays were replaced.

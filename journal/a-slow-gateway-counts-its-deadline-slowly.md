@@ -3,7 +3,7 @@
 2027-01-05
 
 ## How it showed
-Through a gateway that was twenty times slow, a deadline of 5 s took up to 25 s.
+Found by an independent review of 82c65289. Through a gateway that was twenty times slow, a deadline of 5 s took up to 25 s.
 
 ## Cause
 The scheduler's clock stops whenever a tick is 3 ms late, so that a coordinator does not blame its peers for its own pause.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A `DISTINCT` of 600,000 long texts above an unordered `LIMIT` is labelled `streams`. On nodes of 512 MB, with one small partition lost, it gave 131,502 rows, and the rest
+**How it showed.** The documents admitted faults of this kind at 82c65289; who found this one was not recorded. A `DISTINCT` of 600,000 long texts above an unordered `LIMIT` is labelled `streams`. On nodes of 512 MB, with one small partition lost, it gave 131,502 rows, and the rest
 waited for that partition. A join in the same place gave 39,825. No row was wrong.
 
 **Cause.** A step that cannot leave the gateway spills there. It then cannot tell whether a key is new, or has a match, without reading its disk, and did so only at its end.

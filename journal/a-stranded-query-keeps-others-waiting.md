@@ -3,7 +3,7 @@
 2027-01-05
 
 ## How it showed
-Four heavy recursions over frozen partitions got their rows, and their errors, one deadline after another.
+Found by an independent review of 82c65289. Four heavy recursions over frozen partitions got their rows, and their errors, one deadline after another.
 
 ## Cause
 A query kept its place in the line for memory while it did nothing but wait.

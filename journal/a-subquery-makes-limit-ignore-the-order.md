@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `SELECT score FROM best LIMIT 3` gave the best three of a view with `ORDER BY score DESC`. With any subquery, or a LEFT JOIN, beside it,
+**How it showed.** Found by an independent review of 82c65289. `SELECT score FROM best LIMIT 3` gave the best three of a view with `ORDER BY score DESC`. With any subquery, or a LEFT JOIN, beside it,
 it gave any three. In a correlated subquery, "the latest status" was the alphabetically first. DISTINCT ON and the plain order of the output went the same way.
 
 **Cause.** The order lived only in the plan's sort. A subquery becomes a join, which keeps no order, and a correlated query's sort was never planned at all.

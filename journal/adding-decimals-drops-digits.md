@@ -4,7 +4,7 @@
 
 No sum or product gives up digits any more, and those that were short of room no longer overflow: see [tiny and huge decimals](tiny-and-huge-decimals.md).
 
-**How it showed.** In `DECIMAL(38,18)`, `1.000000000000000004 - 1.000000000000000001` was 0. `RANGE` frames, `div` and `generate_series` are built on sums, and were wrong with them.
+**How it showed.** Found by an independent review of 82c65289. In `DECIMAL(38,18)`, `1.000000000000000004 - 1.000000000000000001` was 0. `RANGE` frames, `div` and `generate_series` are built on sums, and were wrong with them.
 
 **Cause.** A sum whose declared digits could pass 38 was rounded to as few as 16 after the point, like a product.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** Rack b was frozen for one write, and resumed. With all five nodes up and answering, the next write put all 16 segments wholly in rack a.
+**How it showed.** Found by an independent review of 82c65289. Rack b was frozen for one write, and resumed. With all five nodes up and answering, the next write put all 16 segments wholly in rack a.
 
 **Cause.** A writer avoids a node for ten seconds after it has been slow, and took a third copy in one rack before trying it again. It also counted the first three
 nodes to finish, whatever their racks. And a newcomer was up, and counted as a rack of its own, before it had named its rack.

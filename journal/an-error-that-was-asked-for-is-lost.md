@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** By reading, and then against PostgreSQL. This gave a count, without the rows for which `n` is 0, where it must fail with 22012:
+**How it showed.** By reading, and then against PostgreSQL. Who found it was not recorded. This gave a count, without the rows for which `n` is 0, where it must fail with 22012:
 
 ```sql
 WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r WHERE n < 3)

@@ -3,7 +3,7 @@
 2027-01-05
 
 ## How it showed
-Fifteen joins of a second each, three through each node of 512 MB, never ended. No node was harmed.
+Found by an independent review of 82c65289. Fifteen joins of a second each, three through each node of 512 MB, never ended. No node was harmed.
 
 ## Cause
 Each gateway keeps four times its broadcast until the query ends, and together they could fill seven eighths of its pool. Every gateway is a worker too, so every worker dropped every job, silently, and was handed it again. No gateway learnt of it.

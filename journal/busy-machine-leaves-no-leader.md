@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** With about 200 runnable threads on 32 cores and no fault, writes waited up to 39 s and failed, and the term passed 10 in a minute.
+**How it showed.** Found by the independent check of the promises at 82c65289. With about 200 runnable threads on 32 cores and no fault, writes waited up to 39 s and failed, and the term passed 10 in a minute.
 
 **Cause.** The timeouts were fixed. A leader stepped down when answers took 1.6 s, and no election could then succeed. Before that, each leader was the busiest
 voter, was found slow, and handed over after five seconds.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** Greedy queries filled a gateway's heap while blocks on a table of 900 text columns were committed and cancelled. A client was told
+**How it showed.** Found by an independent review of 82c65289. Greedy queries filled a gateway's heap while blocks on a table of 900 text columns were committed and cancelled. A client was told
 `40001 ... Nothing was saved`, and its row was saved. The gateway went on with a different catalog under the same version and hash.
 
 **Cause.** The entries that came with the leader's receipt were applied on the statement's own thread. Packing a large page waits for room in the heap, and so could

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A script's literals had CR turned into LF, and Latin-1 bytes into U+FFFD. COPY and `load` ended a row at any CR, so one value became two
+**How it showed.** Found by an independent review of 82c65289. A script's literals had CR turned into LF, and Latin-1 bytes into U+FFFD. COPY and `load` ended a row at any CR, so one value became two
 rows.
 
 **Cause.** The shell read lines with `BufferedReader`. `RecordReader` took any line end anywhere.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `CASE (SELECT v FROM t LIMIT 1) WHEN 0 ... WHEN 1 ... WHEN 2 ... ELSE 'impossible' END` gave 'impossible' in one run of eight.
+**How it showed.** Found by an independent review of 82c65289. `CASE (SELECT v FROM t LIMIT 1) WHEN 0 ... WHEN 1 ... WHEN 2 ... ELSE 'impossible' END` gave 'impossible' in one run of eight.
 
 **Cause.** The parser puts a simple CASE's operand into each WHEN, and each was bound as a join of its own. So was a subquery in a named window, for each call, and one
 in a key of GROUP BY, ORDER BY or DISTINCT ON, wherever the key was repeated.

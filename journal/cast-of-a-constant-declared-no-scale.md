@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** After `CREATE TABLE t AS SELECT 0::numeric(9,2) AS x`, or the same with `NULL`, an insert of 1.005 failed with 22003. PostgreSQL rounds it, since the scale was declared.
+**How it showed.** Who found it was not recorded. After `CREATE TABLE t AS SELECT 0::numeric(9,2) AS x`, or the same with `NULL`, an insert of 1.005 failed with 22003. PostgreSQL rounds it, since the scale was declared.
 
 **Cause.** The binder folds a constant, and the mark that [a cast with a scale leaves](table-from-a-query-rounds-later-inserts.md) went with it.
 

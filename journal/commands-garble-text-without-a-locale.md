@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** Under `LANG=C`, or a locale that is not installed, arguments and folder names were saved with U+FFFD in them, and the exit code was 0.
+**How it showed.** Found by an independent review of 82c65289. Under `LANG=C`, or a locale that is not installed, arguments and folder names were saved with U+FFFD in them, and the exit code was 0.
 
 **Cause.** Java decodes both by the locale, and replaces what it cannot decode.
 

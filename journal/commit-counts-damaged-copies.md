@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** Two of a block's three files were damaged while it was open. `COMMIT` succeeded, and one crash later the rows could not be read.
+**How it showed.** The documents admitted it, and an independent review of 82c65289 reproduced it. Two of a block's three files were damaged while it was open. `COMMIT` succeeded, and one crash later the rows could not be read.
 
 **Cause.** Asked to confirm a copy, a node looked only at whether the file had a size.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `WHERE pieces > (SELECT min(pieces) FROM t) AND 10 / pieces > 1` failed with 22012, and so did `pieces = 0 OR 10 / pieces IN (SELECT ...)`.
+**How it showed.** Found by an independent review of 82c65289. `WHERE pieces > (SELECT min(pieces) FROM t) AND 10 / pieces > 1` failed with 22012, and so did `pieces = 0 OR 10 / pieces IN (SELECT ...)`.
 
 **Cause.** All plain conditions were applied before any with a subquery. And the operand of IN became a join's condition, outside its OR or CASE.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `COPY wide (k)` of 100 KB, into a table of 1,500 other columns, ended a 512 MB node.
+**How it showed.** Found by an independent review of 82c65289. `COPY wide (k)` of 100 KB, into a table of 1,500 other columns, ended a 512 MB node.
 
 **Cause.** A batch ended at 4 MB of the given columns, and the others were then filled with 220 MB of NULLs.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A user with no role set its own password to a verifier of a million iterations, sent 600 HTTP requests, and hung up. Long after, the node could not reach the catalog's voters, and bystanders got 58000.
+**How it showed.** Who found it was not recorded. A user with no role set its own password to a verifier of a million iterations, sent 600 HTTP requests, and hung up. Long after, the node could not reach the catalog's voters, and bystanders got 58000.
 
 **Cause.** Over HTTP the node hashes the password, which then takes about a second and cannot be stopped. Each request did so on its own thread. Right passwords are not throttled.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `./tideline fuzz internal-port` once said "One input allocated 2670 MB", after about 420,000 inputs. The input that it saved begins as an `Assign`, and is refused as
+**How it showed.** Found by an independent review of 82c65289. `./tideline fuzz internal-port` once said "One input allocated 2670 MB", after about 420,000 inputs. The input that it saved begins as an `Assign`, and is refused as
 malformed when decoded alone. Only a member of the cluster can send such messages, and no honest one does.
 
 **The cause of that finding was the meter.** Replayed 2,000 times each on 82c65289 and 4edc97b9, the input allocates under 1 MB. The JVM counts what a thread has allocated by subtracting two pointers into its

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A row of up to 65 MB can be exported as CSV, but `COPY FROM` and `load` refused a line of over 16 MB with `53200`.
+**How it showed.** Who found it was not recorded. A row of up to 65 MB can be exported as CSV, but `COPY FROM` and `load` refused a line of over 16 MB with `53200`.
 
 **Cause.** `RecordReader` holds a line whole, under a grant of `CopyMemory` that is of one size. A COPY that waited for a larger one while it held another could have deadlocked.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `FETCH ALL` timed out, and after `ROLLBACK TO` a second one ended as complete, with some thousands of rows in neither reply.
+**How it showed.** Found by an independent review of 82c65289. `FETCH ALL` timed out, and after `ROLLBACK TO` a second one ended as complete, with some thousands of rows in neither reply.
 
 **Cause.** The batch had left the cursor when the encoder threw. Only an error inside the query closed the cursor. A suspended portal had the same flaw.
 

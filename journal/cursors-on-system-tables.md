@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** With 21,000 columns in the catalog, 68 cursors on `system.columns` filled the heap of a 512 MB node. Any reader could stop just short of that, and stay.
+**How it showed.** Who found it was not recorded. With 21,000 columns in the catalog, 68 cursors on `system.columns` filled the heap of a 512 MB node. Any reader could stop just short of that, and stay.
 
 **Cause.** A system table becomes literal rows in the plan, and a cursor or portal was charged for its plan without them.
 

@@ -3,7 +3,7 @@
 2027-01-05
 
 ## How it showed
-Two of five nodes reached the gateway and no other node. A query of a second had no answer after two minutes.
+Found by an independent review of 82c65289. Two of five nodes reached the gateway and no other node. A query of a second had no answer after two minutes.
 
 ## Cause
 Nothing remembered which pairs could not talk. Pieces were made again on cut-off nodes, and reducers moved to them in rotation, at up to 30 s for each step.

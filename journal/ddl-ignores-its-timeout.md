@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** With three nodes paused and `statement_timeout = '2s'`, `CREATE TABLE` and `DROP TABLE` ended after ten seconds with 58000. So did
+**How it showed.** Found by an independent review of 82c65289. With three nodes paused and `statement_timeout = '2s'`, `CREATE TABLE` and `DROP TABLE` ended after ten seconds with 58000. So did
 `CREATE TABLE AS` and `INSERT ... SELECT` in a block. A cancel did not help.
 
 **Cause.** The whole of `Catalog.submit` counted as the commit, which must not be stopped. But it begins with a read, and may then wait for a leader. The

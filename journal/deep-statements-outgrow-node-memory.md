@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** 170 idle sessions that had each sent `EXPLAIN EXPLAIN ...` made a node of 1 GB hold 2 GB.
+**How it showed.** Found by an independent review of 82c65289. 170 idle sessions that had each sent `EXPLAIN EXPLAIN ...` made a node of 1 GB hold 2 GB.
 
 **Cause.** A session's thread had a stack of 8 MB, and a thread keeps every page that it has touched.
 

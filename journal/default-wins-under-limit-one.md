@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `SELECT rate FROM tariffs WHERE id = 7 UNION ALL SELECT 0 LIMIT 1` gave 0, though the tariff exists. The standard promises no order there, but
+**How it showed.** Who found it was not recorded. `SELECT rate FROM tariffs WHERE id = 7 UNION ALL SELECT 0 LIMIT 1` gave 0, though the tariff exists. The standard promises no order there, but
 PostgreSQL tries the branches in turn, and this is a common way to write "this row, or else a default".
 
 **Cause.** Branches without an order of their own run at once, and the constant always comes first.

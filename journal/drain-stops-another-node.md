@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** After added nodes had first started out of order, `drain 5` drained the node in `node-6/`, and stopped the one in `node-5/`.
+**How it showed.** Found by an independent review of 82c65289. After added nodes had first started out of order, `drain 5` drained the node in `node-6/`, and stopped the one in `node-5/`.
 
 **Cause.** Members are numbered as they join, and folders by their ports. The command used one number for both.
 

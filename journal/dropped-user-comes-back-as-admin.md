@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A client sent a write in the extended protocol, and kept back the Sync. After `DROP USER` the Sync committed it. So a dropped admin made a new admin,
+**How it showed.** Found by an independent review of 82c65289. A client sent a write in the extended protocol, and kept back the Sync. After `DROP USER` the Sync committed it. So a dropped admin made a new admin,
 and a dropped user with no role set the password of a later admin of the same name.
 
 **Cause.** Roles were checked before the wait for the Sync, and the catalog got the bare command. A block was checked again at `COMMIT`, but a gateway can pause after any check.

@@ -4,7 +4,7 @@
 
 Small ratios have since gained digits, and large ones no longer overflow: see [tiny and huge decimals](tiny-and-huge-decimals.md).
 
-**How it showed.** `HAVING avg(late) >= 1 / 3.0` dropped a group at exactly a third, and `avg(x) = sum(x) / count(x)` was mostly false.
+**How it showed.** Found by an independent review of 82c65289. `HAVING avg(late) >= 1 / 3.0` dropped a group at exactly a third, and `avg(x) = sum(x) / count(x)` was mostly false.
 
 **Cause.** An average had 18 digits after the point, a quotient of sums 16, and other quotients 20.
 

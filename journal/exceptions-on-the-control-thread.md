@@ -3,7 +3,7 @@
 2027-01-05
 
 ## How it showed
-It was found by reading. With one planted between counting a piece and passing it on, the piece is counted and its rows are lost, and the answer would be final without them. One in a tick ended the ticks, and with them the deadline.
+It was found by reading: the journal admitted it, and an independent review of 82c65289 listed it. With one planted between counting a piece and passing it on, the piece is counted and its rows are lost, and the answer would be final without them. One in a tick ended the ticks, and with them the deadline.
 
 ## Cause
 Messages and the timers of schedulers, relays and fetchers ran outside `Query.decide`, so only the host's last handler saw what they threw.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** Two Execute messages of ten rows each, on a cursor of 100, gave ten rows and then CommandComplete.
+**How it showed.** Found by an independent review of 82c65289. Two Execute messages of ten rows each, on a cursor of 100, gave ten rows and then CommandComplete.
 
 **Cause.** Each message made a `FETCH ALL`, which took a whole batch from the cursor, sent part of it, and was dropped.
 

@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** A `UNION ALL` of 1,000 rows for 25,000 steps got 53200, and the advice to look for a cycle.
+**How it showed.** The documents admitted it, and an independent review of 82c65289 reproduced it. A `UNION ALL` of 1,000 rows for 25,000 steps got 53200, and the advice to look for a cycle.
 
 **Cause.** `UNION ALL` could derive 20 million rows, and `USING KEY` could improve its keys as often, in at most 10,000 rounds. The limits were higher in rounds, and
 timing decides when a recursion moves, so one query could get its answer or the error.

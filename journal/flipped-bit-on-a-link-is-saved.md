@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** Without TLS, a relay that flipped one bit made a grouping answer "Rottdrdam", saved that in a new table, and altered a view's text.
+**How it showed.** The documents admitted it, and an independent review of 82c65289 reproduced it. Without TLS, a relay that flipped one bit made a grouping answer "Rottdrdam", saved that in a new table, and altered a view's text.
 
 **Cause.** Only Raft's messages and some replies had a checksum of their own. The rest relied on TCP's, which a proxy or a card computes afresh.
 

@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** A cluster was wiped and founded again at the same addresses. At a later restart one voter had its disk from before. It won the election, and its snapshot
+**How it showed.** Found by an independent review of 82c65289. A cluster was wiped and founded again at the same addresses. At a later restart one voter had its disk from before. It won the election, and its snapshot
 replaced the logs of the other four. Every table was lost.
 
 **Cause.** Nothing in Raft or the fence named the catalog. The folder's mark was checked only after the voter had voted and led.

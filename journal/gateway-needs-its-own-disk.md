@@ -2,7 +2,7 @@
 
 2027-01-05. What [One node that could not spill](one-bad-disk-fails-large-queries.md) left.
 
-**How it showed.** Every replica was up and the other disks had room, and yet:
+**How it showed.** The documents admitted the last two of these at 82c65289; who found the first was not recorded. Every replica was up and the other disks had room, and yet:
 - a step that only the gateway can run, such as a sort above an unordered `LIMIT`, got 53200 if that node could not spill;
 - a query got 58000 if the gateway's spill file was damaged, and held rows that waited for the client, or rows from beneath such a `LIMIT`;
 - a `FULL JOIN` with one hot key got 53200 once that key's reducer had filled its disk. Any other node filled its own in turn.

@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** While other queries filled the gateway's heap and a partition was late, a `LEFT JOIN` above a `HAVING` padded rows that had matches, and called that final.
+**How it showed.** Found by an independent review of 82c65289. While other queries filled the gateway's heap and a partition was late, a `LEFT JOIN` above a `HAVING` padded rows that had matches, and called that final.
 
 **Cause.** `GroupTable.sendPassing` caught every `SqlException` as a total that overflows for now, and left those groups open. That included a shortage of memory. The
 frontier then said that their keys could no longer come. Reducers share the code, and could have lost a key or sent it twice.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A stranger with no secret opened thousands of sockets to three nodes, and sent nothing. They ran out of descriptors, and writes got 58000.
+**How it showed.** Found by an independent review of 82c65289. A stranger with no secret opened thousands of sockets to three nodes, and sent nothing. They ran out of descriptors, and writes got 58000.
 
 **Cause.** The port for nodes kept any number of unfinished handshakes, for 20 s each.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** Under `RANGE BETWEEN 'Infinity'::float8 PRECEDING AND 'Infinity'::float8 FOLLOWING`, a row whose key was infinite counted no rows. PostgreSQL counts every number.
+**How it showed.** Found by an independent review of 82c65289. Under `RANGE BETWEEN 'Infinity'::float8 PRECEDING AND 'Infinity'::float8 FOLLOWING`, a row whose key was infinite counted no rows. PostgreSQL counts every number.
 
 **Cause.** A frame's edge is the key moved by the offset, and infinity less infinity is NaN.
 

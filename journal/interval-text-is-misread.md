@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `'0 days 00:00:01.123456789'`, which is how pandas writes a duration, was saved as 13 minutes. `'00:00:60'` became 6 seconds, and `'1:70'` 01:07.
+**How it showed.** Found by an independent review of 82c65289. `'0 days 00:00:01.123456789'`, which is how pandas writes a duration, was saved as 13 minutes. `'00:00:60'` became 6 seconds, and `'1:70'` 01:07.
 
 **Cause.** The pattern for a clock took only six digits of a fraction, and only minutes and seconds below 60. The loop then read what was left as another part.
 

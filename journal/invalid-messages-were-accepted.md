@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A second Parse or Bind of a name that was in use replaced the first. A Bind could bring more values than its statement had parameters, and format code 2 was taken for binary.
+**How it showed.** Found by an independent review of 82c65289. A second Parse or Bind of a name that was in use replaced the first. A Bind could bring more values than its statement had parameters, and format code 2 was taken for binary.
 
 **Cause.** The checks were missing.
 

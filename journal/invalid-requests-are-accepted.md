@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** PostgreSQL refuses `a = b = c`, and a type or a column in a schema that does not exist (`1::nosuch.int4`, `nosuch.t.a`). Tideline did what they seem to mean.
+**How it showed.** The documents admitted it, and an independent review of 82c65289 reproduced it. PostgreSQL refuses `a = b = c`, and a type or a column in a schema that does not exist (`1::nosuch.int4`, `nosuch.t.a`). Tideline did what they seem to mean.
 
 **Cause.** The checks were missing.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** Sixteen COPYs, each one CopyData of 58 MB, ended a 1 GB node with an OutOfMemoryError.
+**How it showed.** Found by an independent review of 82c65289. Sixteen COPYs, each one CopyData of 58 MB, ended a 1 GB node with an OutOfMemoryError.
 
 **Cause.** `CopyStream` read each message whole, and charged it to nobody. So did `BatchFrames` with each of `load`'s frames.
 

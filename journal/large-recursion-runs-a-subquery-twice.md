@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** With `(SELECT id FROM tags LIMIT 1)` in its step, a large recursion gave some hops one tag and the rest another.
+**How it showed.** Found by an independent review of 82c65289. With `(SELECT id FROM tags LIMIT 1)` in its step, a large recursion gave some hops one tag and the rest another.
 
 **Cause.** To run ahead through narrow rounds, the gateway has its own copy of the step, with its own copies of the step's other inputs. Nothing made the two agree.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** 28 views of 4 MB were accepted on nodes of 640 MB. At the next snapshot every voter ran out of memory, replayed its log, and ran out again. No
+**How it showed.** Found by an independent review of 82c65289. 28 views of 4 MB were accepted on nodes of 640 MB. At the next snapshot every voter ran out of memory, replayed its log, and ran out again. No
 `DROP VIEW` could commit.
 
 **Cause.** Nothing bounded the catalog, and all of a snapshot but its pages is encoded into one array, which takes several times its size.

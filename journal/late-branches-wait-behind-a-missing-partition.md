@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it shows.** With one partition lost and a deadline of 3 s, a `UNION ALL` of 100 scans gave the rows of 14 before its 58000, and one of 400 groupings those of 112. The rows are true and the error comes in time,
+**How it shows.** Who found it was not recorded. With one partition lost and a deadline of 3 s, a `UNION ALL` of 100 scans gave the rows of 14 before its 58000, and one of 400 groupings those of 112. The rows are true and the error comes in time,
 but the other branches' rows were certain too.
 
 **Cause.** The branches of a wide union take turns two at a time, and the stages of a query of over 128 sixteen at a time (`Turns`). One that waits for a partition keeps its turn, and as many again are let in only

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A leader that was paused with writes under way sometimes never answered again. Its process lived, and no deadline ran.
+**How it showed.** Found by an independent review of 82c65289. A leader that was paused with writes under way sometimes never answered again. Its process lived, and no deadline ran.
 
 **Cause.** `Leading.append` called Ratis inside `computeIfAbsent`, on the network thread. Ratis makes its caller wait for its own monitor. The thread that was stepping down held that
 monitor while it failed the pending writes, and their callback wanted the same bin of our map.

@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** With the leader's file system frozen, four writes in a row failed after 15 s each. Their message said both that nothing was saved and that it might have been.
+**How it showed.** Found by an independent review of 82c65289. With the leader's file system frozen, four writes in a row failed after 15 s each. Their message said both that nothing was saved and that it might have been.
 
 **Cause.** Ratis commits nothing that the leader has not synced, and the leader handed over only after five entries had waited for that. The message quoted
 the doubt about the upload, which has no rows yet, as if it were about the write.

@@ -2,7 +2,7 @@
 
 2027-01-05. [A later fix](limit-over-a-recursion-takes-any-rows.md) replaces this wherever the rows have an order, and removes its costs.
 
-**How it showed.** "The first number that is not taken", as a recursion with no end, `NOT EXISTS` and `LIMIT 1`, sent its row and ran on until a timeout or 53200.
+**How it showed.** Found by an independent review of 82c65289. "The first number that is not taken", as a recursion with no end, `NOT EXISTS` and `LIMIT 1`, sent its row and ran on until a timeout or 53200.
 So did a LIMIT over a recursion whose rows were needed twice.
 
 **Cause.** A full LIMIT told only the steps that it reached through filters and projections. And `Repeatable` put a sort, which needs all rows, beneath a LIMIT that is read twice.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** With rows of over 4 KB it tried six times, and ended in `08006`.
+**How it showed.** Found by an independent review of 82c65289. With rows of over 4 KB it tried six times, and ended in `08006`.
 
 **Cause.** It sent 16,384 rows at a time whatever their size, and the node hung up on the message.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** After a failure that may pass, some other write took the id. The real repeat was then acknowledged and dropped.
+**How it showed.** Found by an independent review of 82c65289. After a failure that may pass, some other write took the id. The real repeat was then acknowledged and dropped.
 
 **Cause.** Only a write could make the id wait, so a block whose first query timed out left it free. So did an `INSERT` that failed while a driver had it
 described. And the end of a `SET LOCAL` brought back the id's text without what it was waiting for.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** The table was made again, with its columns in another order and scale, between two attempts. The load succeeded with other values.
+**How it showed.** Found by an independent review of 82c65289. The table was made again, with its columns in another order and scale, between two attempts. The load succeeded with other values.
 
 **Cause.** Batches hold raw numbers, and the node compared only their layouts.
 

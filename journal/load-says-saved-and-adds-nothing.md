@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** With an id that had been used for another table, the node answered `COPY 0`, and the command printed the number of rows that it had sent.
+**How it showed.** Found by an independent review of 82c65289. With an id that had been used for another table, the node answered `COPY 0`, and the command printed the number of rows that it had sent.
 
 **Cause.** [Ids were global](user-without-role-swallows-a-load.md), and `Loader` ignored the node's count.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** With an unset shell variable for the id and a lost reply, 3 rows became 6.
+**How it showed.** Found by an independent review of 82c65289. With an unset shell variable for the id and a lost reply, 3 rows became 6.
 
 **Cause.** To a node an empty id means none, and `Loader` repeated the load all the same.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** With a partition of the edges unreachable, a recursion in waves or in rounds went on for as long as the other partitions gave new rows. An endless one never failed.
+**How it showed.** The documents admitted it at 82c65289. With a partition of the edges unreachable, a recursion in waves or in rounds went on for as long as the other partitions gave new rows. An endless one never failed.
 
 **Cause.** The error waited for the query to fall quiet, so that the client would get every row that could be proved.
 

@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** `SELECT count(*) FROM contracts, generate_series(1, days)` with 45 million rows, and a `UNION` chain of 3 million, failed on nodes of 512 MB.
+**How it showed.** Found by an independent review of 82c65289. `SELECT count(*) FROM contracts, generate_series(1, days)` with 45 million rows, and a `UNION` chain of 3 million, failed on nodes of 512 MB.
 
 **Cause.** A series with a computed bound is a recursion. While its rounds are narrow, the gateway runs ahead, and hands what it finds to the workers in splits that carry
 their rows. Any split may have to be done again, so all those rows stayed in the gateway's memory.

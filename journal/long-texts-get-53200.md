@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** On idle nodes of 512 MB: `string_agg` of 1,000 groups of 100 KB, `max` of 64 KB texts in 3,000 groups, `ORDER BY` over 400 rows of 1 MB, and one `string_agg` of 21 MB.
+**How it showed.** Found by an independent review of 82c65289. On idle nodes of 512 MB: `string_agg` of 1,000 groups of 100 KB, `max` of 64 KB texts in 3,000 groups, `ORDER BY` over 400 rows of 1 MB, and one `string_agg` of 21 MB.
 
 **Cause.** Batches were cut by rows and not by bytes. A grouping could spill only between batches, and gave out 4,096 groups at a time. A merge held two rows from each of
 64 runs. `string_agg` kept strings, made several objects for each row as it finished, and was charged eight times its texts.

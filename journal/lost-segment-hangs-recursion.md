@@ -3,7 +3,7 @@
 2027-01-05
 
 ## How it showed
-With 24 of 64 segments of the edges lost, a recursion in waves gave the rows that the others proved, and then waited for ever.
+Found by an independent review of 82c65289. With 24 of 64 segments of the edges lost, a recursion in waves gave the rows that the others proved, and then waited for ever.
 
 ## Cause
 The error waits until the query is quiet, so that those rows come first. The failed wave is sent again meanwhile, and workers report that they are running low before they refuse its splits. That counted as progress, twice a second.

@@ -3,7 +3,7 @@
 2027-01-05
 
 ## How it showed
-With all three copies of one segment deleted, a grouping by the partition key had no answer after 60 s, with a deadline of 3 s.
+Found by an independent review of 82c65289. With all three copies of one segment deleted, a grouping by the partition key had no answer after 60 s, with a deadline of 3 s.
 
 ## Cause
 The deadline wanted all replicas to have refused within the last 500 ms, and looked only at splits that nobody owed. When an attempt took 250 ms, the split went round for ever.

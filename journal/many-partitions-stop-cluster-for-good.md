@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** Five blocks made 1,250 tables of 65,536 partitions on nodes of 512 MB. No voter could apply the log, then or at any later start.
+**How it showed.** Found by an independent review of 82c65289. Five blocks made 1,250 tables of 65,536 partitions on nodes of 512 MB. No voter could apply the log, then or at any later start.
 
 **Cause.** Each such table took 60 bytes of the log and 256 KB of every heap, and nothing bounded their number.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** Nine nested `SELECT *,*,*,*,*,*,*,*,*,*` made a billion columns, ignored their timeout and filled the gateway's heap. A row of 65,538 columns was announced as having 2.
+**How it showed.** Found by an independent review of 82c65289. Nine nested `SELECT *,*,*,*,*,*,*,*,*,*` made a billion columns, ignored their timeout and filled the gateway's heap. A row of 65,538 columns was announced as having 2.
 
 **Cause.** Nothing bounded the columns of a query or of a table.
 

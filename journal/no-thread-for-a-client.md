@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** By reading. The SQL port gives a thread to each of up to 2,000 connections, half of which need no password. A container may allow fewer threads.
+**How it showed.** An independent review of 82c65289 suspected it from reading. The SQL port gives a thread to each of up to 2,000 connections, half of which need no password. A container may allow fewer threads.
 
 **Cause.** The JDK reports that with an `OutOfMemoryError`, and a node halts on any that is not caught.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A running node's folder was emptied, and the others refilled it. At its next start it said "is in disk format 1".
+**How it showed.** Found by an independent review of 82c65289. A running node's folder was emptied, and the others refilled it. At its next start it said "is in disk format 1".
 
 **Cause.** The folder's marks were written only at a start, and data without a mark was taken for format 1.
 

@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** From reading, and then in a test: at every start the node failed with advice about seeds, which did not apply to it.
+**How it showed.** An independent review of 82c65289 suspected it from reading, and a test then showed it: at every start the node failed with advice about seeds, which did not apply to it.
 
 **Cause.** It remembered its number, and so never asked to join again.
 

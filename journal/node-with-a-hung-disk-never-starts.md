@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** With its segment files swapped for pipes, a node never answered SQL ([first seen here](failing-disks-under-queries.md)).
+**How it showed.** The documents admitted it at 82c65289. With its segment files swapped for pipes, a node never answered SQL ([first seen here](failing-disks-under-queries.md)).
 
 **Cause.** It checks files as it starts, and waited for each without limit. Only queries' reads were watched.
 

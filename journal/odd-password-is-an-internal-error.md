@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A password of one soft hyphen gave XX000 in SQL. A wrong login with it over HTTP was answered with an empty 200, and neither slowed nor logged.
+**How it showed.** Found by an independent review of 82c65289. A password of one soft hyphen gave XX000 in SQL. A wrong login with it over HTTP was answered with an empty 200, and neither slowed nor logged.
 
 **Cause.** SASLprep maps that password to nothing, and the library then throws. An HTTP exchange that is closed without a status is sent as a success.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `to_timestamp(epoch) >= '2026-01-01 00:00:00+02'` was out by two hours.
+**How it showed.** Found by an independent review of 82c65289. `to_timestamp(epoch) >= '2026-01-01 00:00:00+02'` was out by two hours.
 
 **Cause.** In PostgreSQL, `now()`, `to_timestamp` and a truncated date have a time zone, so a quoted time beside them is read with its offset. Here they are plain timestamps, beside which it is ignored.
 

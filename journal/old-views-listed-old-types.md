@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A view that 43ed0e0 saved answered rightly, but listed the types that its sums and averages had then. `CREATE OR REPLACE` held it to those, and so refused the view's own text.
+**How it showed.** The documents admitted it at 82c65289. A view that 43ed0e0 saved answered rightly, but listed the types that its sums and averages had then. `CREATE OR REPLACE` held it to those, and so refused the view's own text.
 
 **Cause.** The catalog keeps a view's text with the types that it had when it was made.
 

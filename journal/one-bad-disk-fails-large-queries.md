@@ -3,7 +3,7 @@
 2027-01-05
 
 ## How it showed
-With one node's spill folder unusable, large groupings and joins got 53200. Killing that node cured them.
+Found by an independent review of 82c65289. With one node's spill folder unusable, large groupings and joins got 53200. Killing that node cured them.
 
 ## Cause
 The worker tried once more by itself, and then reported an error that was final. No other node was asked.

@@ -2,7 +2,7 @@
 
 2027-01-05. **Open.**
 
-**How it shows.** A `string_agg` that puts 60 MB into one value gets 53200 on nodes of 512 MB, although their disks have room.
+**How it shows.** The documents admitted it at 82c65289. A `string_agg` that puts 60 MB into one value gets 53200 on nodes of 512 MB, although their disks have room.
 
 **Cause.** A grouping spills by key, so one group's state stays whole. The result is one value too, and no step can pass on a value in parts.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `DROP TABLE IF EXISTS` of 10,000 names under a load id leaves 10,000 keys. On nodes of 512 MB, 65 such commits fill the room for load ids, and nobody could then
+**How it showed.** Who found it was not recorded. `DROP TABLE IF EXISTS` of 10,000 names under a load id leaves 10,000 keys. On nodes of 512 MB, 65 such commits fill the room for load ids, and nobody could then
 use one for eight days. Each key was also looked for in every pack, on every node, while no other write could commit.
 
 **Cause.** The room was one for all users, and nothing in it can be dropped. Keeping fewer keys for a commit would only have taken the writer more commits.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `(SELECT score FROM t ORDER BY score DESC) UNION ALL SELECT 0 LIMIT 3` could give 0 first, and `string_agg` over such a union sorted by its text.
+**How it showed.** Who found it was not recorded. `(SELECT score FROM t ORDER BY score DESC) UNION ALL SELECT 0 LIMIT 3` could give 0 first, and `string_agg` over such a union sorted by its text.
 PostgreSQL's plans without parallel workers give each branch in turn, in its own order. It does not promise that, but reports with a heading and a total line lean on it.
 
 **Cause.** The branches run at once, and [an implied order](a-subquery-makes-limit-ignore-the-order.md) ended at a set operation.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** The voters' `catalog/` folders were put back from a copy that held every acknowledged write, and started with `--trust-disk`. Compaction had
+**How it showed.** Found by an independent review of 82c65289. The voters' `catalog/` folders were put back from a copy that held every acknowledged write, and started with `--trust-disk`. Compaction had
 run since the copy. Within seconds the merged files were deleted as lost writes, and the table could not be read.
 
 **Cause.** The sweeper deleted any file that the catalog did not know, though it was the only form of rows that the catalog did list.

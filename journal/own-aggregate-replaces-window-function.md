@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** After `CREATE AGGREGATE lag ...`, `lag(x) OVER (ORDER BY x)` gave that aggregate's running value, for every user and in older views.
+**How it showed.** Found by an independent review of 82c65289. After `CREATE AGGREGATE lag ...`, `lag(x) OVER (ORDER BY x)` gave that aggregate's running value, for every user and in older views.
 
 **Cause.** The list of built-in names lacked the window functions, and a call was tried as an aggregate first.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** Of 24 COPYs of 30 MB through a 512 MB node, nine got 53200. Of 150 of 6 MB through a 1 GB node (`many-copies-fail-each-other`), up to 96 did.
+**How it showed.** Found by an independent review of 82c65289. Of 24 COPYs of 30 MB through a 512 MB node, nine got 53200. Of 150 of 6 MB through a 1 GB node (`many-copies-fail-each-other`), up to 96 did.
 
 **Cause.** Each built a batch of 4 MB outside any budget. And each might keep a sixty-fourth of the writes' buffer, however many there were.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** With the untyped text '2', `SELECT weight / $1, pieces / $1` gave 2.5 and 1, where PostgreSQL gives 2.5 and 1.5. `day >= $1 AND day < $1 + 7` failed.
+**How it showed.** Found by an independent review of 82c65289. With the untyped text '2', `SELECT weight / $1, pieces / $1` gave 2.5 and 1, where PostgreSQL gives 2.5 and 1.5. `day >= $1 AND day < $1 + 7` failed.
 
 **Cause.** Each occurrence was a fresh untyped literal.
 

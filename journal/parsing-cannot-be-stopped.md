@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A number of two million digits, 200,000 columns, 300,000 brackets, or a syntax error after a long word, each kept a core busy for minutes after its timeout. No role was needed.
+**How it showed.** Found by an independent review of 82c65289. A number of two million digits, 200,000 columns, 300,000 brackets, or a syntax error after a long word, each kept a core busy for minutes after its timeout. No role was needed.
 So did a password of combining marks, `USING` on 30,000 columns, and a chain of `UNION`s.
 
 **Cause.** Each step took at least the square of its input, and never looked for a cancel.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** Ten blocks of 55,000 `ALTER USER guest PASSWORD ...` committed together. Every heap filled, and queries got 53200, at times even after a restart.
+**How it showed.** Found by an independent review of 82c65289. Ten blocks of 55,000 `ALTER USER guest PASSWORD ...` committed together. Every heap filled, and queries got 53200, at times even after a restart.
 
 **Cause.** A transaction's steps were charged to nobody, a command could have any size, and every node kept the parts of unfinished commands for 10,000 versions.
 

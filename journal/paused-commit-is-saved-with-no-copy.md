@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A gateway had confirmed its three copies, and was paused while it waited for a leader. The holders came back with empty disks, one at a
+**How it showed.** Found by an independent review of 82c65289. A gateway had confirmed its three copies, and was paused while it waited for a leader. The holders came back with empty disks, one at a
 time, each repaired before the next stopped. The gateway woke and answered `COMMIT`. The rows were nowhere, and every query of the table failed.
 
 **Cause.** Nothing repairs a file before it is listed, and the catalog took a list of holders however old it was. Merges, tiling and moves had the same flaw.

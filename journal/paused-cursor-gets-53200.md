@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** `DECLARE` a broadcast join with 2.4 GB of result on nodes of 512 MB, fetch ten rows, wait, and go on: "has made 1493 MB of rows that its client has not read".
+**How it showed.** The documents admitted it, and an independent review of 82c65289 reproduced it. `DECLARE` a broadcast join with 2.4 GB of result on nodes of 512 MB, fetch ten rows, wait, and go on: "has made 1493 MB of rows that its client has not read".
 
 **Cause.** An idle query that holds much memory is run ahead, with its rows on disk, so that it ends and lets go. It was run ahead without limit, and then failed at 16 times
 the pool, whatever room the disk had. The engine blamed the client for rows that it had made itself.

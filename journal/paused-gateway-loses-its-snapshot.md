@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** By reading. Files that had been merged or dropped were deleted once a silent gateway had been down for five minutes. If it was only paused, its
+**How it showed.** By reading: the documents admitted it at 82c65289. Files that had been merged or dropped were deleted once a silent gateway had been down for five minutes. If it was only paused, its
 query then got `58000` though every node was up.
 
 **Cause.** A dead gateway must not [block deletion](deletion-and-compaction.md) for ever, and a paused one was taken for dead whether or not the room was needed.

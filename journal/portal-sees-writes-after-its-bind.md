@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** In a block, a client bound `SELECT count(*)`, inserted a row, and only then executed the portal. The count included the new row, and in PostgreSQL it does not.
+**How it showed.** Found by an independent review of 82c65289. In a block, a client bound `SELECT count(*)`, inserted a row, and only then executed the portal. The count included the new row, and in PostgreSQL it does not.
 
 **Cause.** A portal took its snapshot at its first Describe or Execute.
 

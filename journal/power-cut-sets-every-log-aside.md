@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** The voters had written a batch and were waiting for its sync. Its later pages reached the disk and its first did not (an independent review emulated that).
+**How it showed.** Found by an independent review of 82c65289. The voters had written a batch and were waiting for its sync. Its later pages reached the disk and its first did not (an independent review emulated that).
 Each voter moved all its files aside, and not even the override brought the cluster back.
 
 **Cause.** Any good entry after a hole made the hole damage, and the cure for damage was to start empty.

@@ -4,7 +4,7 @@
 
 `exp` has since become a decimal too, and the limits on digits are gone: see [tiny and huge decimals](tiny-and-huge-decimals.md).
 
-**How it showed.** `round(50.00 * power(1.15, years), 2)` was 66.12 for two years, but 66.13 with a constant exponent. `floor(log(12, 248832))` was 4.
+**How it showed.** Found by an independent review of 82c65289. `round(50.00 * power(1.15, years), 2)` was 66.12 for two years, but 66.13 with a constant exponent. `floor(log(12, 248832))` was 4.
 
 **Cause.** `power`, `sqrt`, `ln` and `log` took decimals as doubles, and all that followed then rounded as doubles do.
 

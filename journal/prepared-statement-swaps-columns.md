@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A table (paid, owed) was made again as (owed, paid). From its fifth execution on, JDBC's `getInt("paid")` gave what was owed.
+**How it showed.** Found by an independent review of 82c65289. A table (paid, owed) was made again as (owed, paid). From its fifth execution on, JDBC's `getInt("paid")` gave what was owed.
 
 **Cause.** Drivers remember a statement's columns, and `Prepared.checkResult` compared only the kinds of their types.
 

@@ -2,7 +2,7 @@
 
 2027-01-05. Replaces the limit on the last merge in [Two answers that depended on timing](answers-that-depended-on-timing.md).
 
-**How it showed.** The product of 120,000 twos and as many halves was 1 in some runs, and 53200 in others.
+**How it showed.** The documents admitted it, and an independent review of 82c65289 reproduced it. The product of 120,000 twos and as many halves was 1 in some runs, and 53200 in others.
 
 **Cause.** Long partial states were merged in the order of their arrival, and no number could pass 40,000 digits on the way.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A `DISTINCT` and a join, each over 600,000 texts of 256 bytes above an unordered `LIMIT`, ran at once through one node of 512 MB, and one got 53200:
+**How it showed.** The documents admitted faults of this kind at 82c65289; who found this one was not recorded. A `DISTINCT` and a join, each over 600,000 texts of 256 bytes above an unordered `LIMIT`, ran at once through one node of 512 MB, and one got 53200:
 "A node ran short of memory, and this query was using the most". That pair did not fail again in five tries, but sixteen such queries at once did: seven failed, two of them plain scans.
 
 **Cause.** Heap dumps, taken as a query was blamed and summed by the path that held each array, showed three things.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `FROM t, generate_series(id, id + floor(random() * 6)::int)` gave every row the same length. With random() in a derived table inside a correlated subquery,
+**How it showed.** Found by an independent review of 82c65289. `FROM t, generate_series(id, id + floor(random() * 6)::int)` gave every row the same length. With random() in a derived table inside a correlated subquery,
 all outer rows saw the same draw. PostgreSQL draws again for each.
 
 **Cause.** Only a draw in the correlated SELECT itself was refused, and a series drew for its one row of bounds.

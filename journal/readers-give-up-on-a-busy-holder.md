@@ -3,7 +3,7 @@
 2027-01-05
 
 ## How it showed
-Seed 82005788 of `LittleMemoryTest`, at 82c65289, ended in a storm of messages.
+Found by an independent review of 82c65289. Seed 82005788 of `LittleMemoryTest`, at 82c65289, ended in a storm of messages.
 
 ## Cause
 The holder's line of fetches was longer than a reader's patience. Readers gave up and asked anew, while the holder went on answering requests that nobody wanted any more.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.**
+**How it showed.** An independent review of 82c65289 found the third; who found the others was not recorded.
 1. The repeat of a block got `55000` if one of its tables had been dropped since, though a repeat is promised to succeed.
 2. After `40003`, the session's other writes to the same tables got `55000`, even if the write in doubt was never saved.
 3. A lone `INSERT` or `COPY` that raced a block which dropped its table and made it again got 42P01, though the table was there throughout.

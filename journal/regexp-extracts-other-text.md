@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `substring('NYC-17' FROM '(NY|NYC).*')` gave NY. Replacing empty matches cut an emoji in two. `[[=a=]]`, and `[^[:lower:]]` without regard to case, matched other text.
+**How it showed.** Found by an independent review of 82c65289. `substring('NYC-17' FROM '(NY|NYC).*')` gave NY. Replacing empty matches cut an emoji in two. `[[=a=]]`, and `[^[:lower:]]` without regard to case, matched other text.
 
 **Cause.** RE2 finds the same whole match as PostgreSQL, but shares it among the groups by other rules. That was refused only for several groups with a `|`.
 

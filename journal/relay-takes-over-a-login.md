@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** Someone between a command and a secured node showed an Ed25519 certificate, passed the SCRAM messages on, and kept the session of an admin.
+**How it showed.** Found by an independent review of 82c65289. Someone between a command and a secured node showed an Ed25519 certificate, passed the SCRAM messages on, and kept the session of an admin.
 
 **Cause.** No channel binding is defined for such a certificate, so `StreamingClient` sent an unbound proof. It checked for binding only once the login was
 over.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** One node was out of descriptors, and another died. The repairs that fell to the first were never done, though the third replica was healthy.
+**How it showed.** Found by an independent review of 82c65289. One node was out of descriptors, and another died. The repairs that fell to the first were never done, though the third replica was healthy.
 
 **Cause.** Each repair or move had one source, chosen by checksum, and no other would do it while that node was up.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** The same bytes under the same id got `55000`, "other data".
+**How it showed.** Found by an independent review of 82c65289. The same bytes under the same id got `55000`, "other data".
 
 **Cause.** `ChecksummedClient` reported the checksum at every read that met the end, and the reader meets it twice in such data.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** With 2,200 distinct texts of 4 KB, a merge filled the heap every five seconds without end, and a drain of one of its holders never finished.
+**How it showed.** Found by an independent review of 82c65289. With 2,200 distinct texts of 4 KB, a merge filled the heap every five seconds without end, and a drain of one of its holders never finished.
 
 **Cause.** A merge is planned by stored size, but joining a stripe copied the dictionary again for each of its batches. And segments that waited to be merged were not
 moved, however long they waited.

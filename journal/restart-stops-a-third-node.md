@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** By reading. `restart --dir` promises that the others serve meanwhile. With two later voters frozen, it would stop node 0, which could then not come back, and the cluster would be down.
+**How it showed.** By reading. Who found it was not recorded. `restart --dir` promises that the others serve meanwhile. With two later voters frozen, it would stop node 0, which could then not come back, and the cluster would be down.
 
 **Cause.** It first starts the nodes that are not running, and a frozen node's process runs.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** On a node that had been paused during the `REVOKE`, `EXPLAIN ANALYZE SELECT string_agg(line, ',')::int FROM salaries` returned the table in its error.
+**How it showed.** Found by an independent review of 82c65289. On a node that had been paused during the `REVOKE`, `EXPLAIN ANALYZE SELECT string_agg(line, ',')::int FROM salaries` returned the table in its error.
 
 **Cause.** Roles were checked against the node's own copy, and again only once planning had returned. `EXPLAIN ANALYZE` runs before that, and an error skipped the second check.
 

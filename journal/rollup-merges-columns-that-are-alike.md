@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `ROLLUP (region, city)` over `SELECT city AS region, city` gave each detail row twice, and no subtotals. With the keys `city` and `lower(city)`,
+**How it showed.** Found by an independent review of 82c65289. `ROLLUP (region, city)` over `SELECT city AS region, city` gave each detail row twice, and no subtotals. With the keys `city` and `lower(city)`,
 `city ILIKE 'y%'` had its value in the wrong set's rows.
 
 **Cause.** Equal outputs shared a variable, and keys were told apart only by their expressions. Keys were also matched inside what the binder had spelled out, such as ILIKE's `lower`.

@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** A projection above a last `LIMIT` met a text too long for `repeat`. The query gave `SELECT 0`, and `CREATE TABLE AS` committed an empty table.
+**How it showed.** Found by an independent review of 82c65289. A projection above a last `LIMIT` met a text too long for `repeat`. The query gave `SELECT 0`, and `CREATE TABLE AS` committed an empty table.
 
 **Cause.** That error is a 53200, and every 53200 was taken for a lack of memory, so the query started over. The rows had been noted as sent beneath the `LIMIT`, as in
 [the slow client's case](sorted-result-loses-rows-for-a-slow-client.md).

@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** From reading, and then in a test: with two voters down, one failed read by the scrubber on a third stopped all writes until both were back.
+**How it showed.** An independent review of 82c65289 suspected it from reading, and a test then showed it: with two voters down, one failed read by the scrubber on a third stopped all writes until both were back.
 
 **Cause.** Any exception in the scrubber ended the run, and a voter that starts again waits behind the fence.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `sql` and `export` waited for ever if the first of their nodes was frozen. So they did if it froze later.
+**How it showed.** Found by an independent review of 82c65289. `sql` and `export` waited for ever if the first of their nodes was frozen. So they did if it froze later.
 
 **Cause.** A frozen node's kernel takes the connection, and neither the login nor the pulse had a time limit.
 

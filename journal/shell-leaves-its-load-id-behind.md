@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `SET tideline.load_id = 'x'; INSERT ...` on one line lost its reply. The shell moved to another node, and the repeated `INSERT` was saved
+**How it showed.** Found by an independent review of 82c65289. `SET tideline.load_id = 'x'; INSERT ...` on one line lost its reply. The shell moved to another node, and the repeated `INSERT` was saved
 again.
 
 **Cause.** `RoamingClient` learned of a load id or a block from the reply's tags, and there were none.

@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** All nodes were restored from a backup, and went on. Later one voter came back with its disk from before the restore. The nodes stopped as forked, but four
+**How it showed.** Found by an independent review of 82c65289. All nodes were restored from a backup, and went on. Later one voter came back with its disk from before the restore. The nodes stopped as forked, but four
 of them now held only its snapshot, so the operator could not choose their history.
 
 **Cause.** The histories were compared after Ratis had replaced the files. Entries had the same flaw: both sides of a fork may use the same terms, and Raft then

@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** A join with an `ORDER BY` and long rows, read slowly, ended with `SELECT 99936` of 100,000 rows. So did one on a gateway that could not spill.
+**How it showed.** Found by an independent review of 82c65289. A join with an `ORDER BY` and long rows, read slowly, ended with `SELECT 99936` of 100,000 rows. So did one on a gateway that could not spill.
 
 **Cause.** `Replanning` noted a batch as sent and then passed it on. If the client's queue refused it with 53200, the query started over, as after any 53200, and left
 the batch out. The digest could not notice, since it was taken of the same batch.

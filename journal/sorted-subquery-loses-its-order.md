@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A LIMIT or `row_number() OVER ()` above a sorted subquery went by the table's columns instead, as soon as a second use of a WITH query,
+**How it showed.** Found by an independent review of 82c65289. A LIMIT or `row_number() OVER ()` above a sorted subquery went by the table's columns instead, as soon as a second use of a WITH query,
 a correlated subquery or `count(DISTINCT)` needed the rows in two places.
 
 **Cause.** `Repeatable` settles every free choice by sorting on all columns. It did not look through filters for an order that was there, and a window had no way to hold one.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** `status --dir` printed nothing and never ended.
+**How it showed.** Found by an independent review of 82c65289. `status --dir` printed nothing and never ended.
 
 **Cause.** It logs in to every running node first, and [a login had no limit](shell-hangs-on-a-frozen-first-node.md).
 

@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** `CREATE TABLE AS` over a large recursion got 53200 with a large `LIMIT`, and 58000 with an `OFFSET`.
+**How it showed.** Found by an independent review of 82c65289. `CREATE TABLE AS` over a large recursion got 53200 with a large `LIMIT`, and 58000 with an `OFFSET`.
 
 **Cause.** The first run sent rows through a `LIMIT` on the gateway. The second knew that they were many, and chose its rows by a sort on the workers, so it could not go on from those.
 

@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** Storing 40,000 rows of 16 KB in two partitions failed on idle nodes of 2 GB.
+**How it showed.** Found by an independent review of 82c65289. Storing 40,000 rows of 16 KB in two partitions failed on idle nodes of 2 GB.
 
 **Cause.** There were three, each of which showed once the one before was mended.
 - A sort put its texts together in an array that grew by doubling. That took up to four times their bytes, and it was charged for two.

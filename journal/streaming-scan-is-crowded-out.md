@@ -3,7 +3,7 @@
 2027-01-05
 
 ## How it showed
-Twelve scans and twelve broadcast joins ran through one gateway of 512 MB, and some scans got 53200.
+The documents admitted it, and an independent review of 82c65289 reproduced it. Twelve scans and twelve broadcast joins ran through one gateway of 512 MB, and some scans got 53200.
 
 ## Cause
 The gateway reserved memory for a piece only after the ledger had counted it. If that failed, the query had to start over, which a scan that has sent rows cannot.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** York>Lille>Aachen came out as Aachen>Lille>York if the sorted subquery was correlated, if another subquery stood between, or with FILTER or `OVER ()`.
+**How it showed.** Found by an independent review of 82c65289. York>Lille>Aachen came out as Aachen>Lille>York if the sorted subquery was correlated, if another subquery stood between, or with FILTER or `OVER ()`.
 Only the plainest form was refused.
 
 **Cause.** The refusal looked for a sort in the plan, through too few steps, and windows never asked it.

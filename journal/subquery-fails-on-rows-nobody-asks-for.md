@@ -2,7 +2,7 @@
 
 2027-01-05. Fixed, but for five rare forms and a view that is written first in a join.
 
-**How it showed.** These failed with 22012 if some `x` was 0, though PostgreSQL never meets that row:
+**How it showed.** The documents admitted it, and an independent review of 82c65289 reproduced it. These failed with 22012 if some `x` was 0, though PostgreSQL never meets that row:
 
 ```sql
 SELECT CASE WHEN k > 5 THEN (SELECT max(1 / x) FROM t) END FROM t;             -- no k is over 5

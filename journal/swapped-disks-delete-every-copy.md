@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** Six of eleven nodes restarted with their folders swapped in pairs, while the catalog took no writes. Every copy of 43 segments was deleted.
+**How it showed.** Found by an independent review of 82c65289. Six of eleven nodes restarted with their folders swapped in pairs, while the catalog took no writes. Every copy of 43 segments was deleted.
 
 **Cause.** Nothing tied a folder to its node. The sweeper took a file for spare if the catalog listed three other nodes that were up, and a node is up before it
 has struck off what it lacks.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** After `CREATE TABLE r AS SELECT 0.5 AS figure`, an insert of 0.25 was confirmed and saved as 0.3. PostgreSQL makes a plain `NUMERIC`, which keeps every digit.
+**How it showed.** Found by an independent review of 82c65289. After `CREATE TABLE r AS SELECT 0.5 AS figure`, an insert of 0.25 was confirmed and saved as 0.3. PostgreSQL makes a plain `NUMERIC`, which keeps every digit.
 
 **Cause.** The column took the scale that was inferred for the expression, and every write rounds to its column's scale.
 

@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** `max`, `min` or `string_agg` of one long text, by thousands of groups, ended in an `OutOfMemoryError`. Retries then halted each replica in turn.
+**How it showed.** Found by an independent review of 82c65289. `max`, `min` or `string_agg` of one long text, by thousands of groups, ended in an `OutOfMemoryError`. Retries then halted each replica in turn.
 
 **Cause.** A batch holds a repeated text once. These aggregates copied it for each of 4,096 groups, and looked at neither their budget nor the heap's alarm meanwhile.
 

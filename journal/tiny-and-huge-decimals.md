@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A quotient had 18 digits after the point, so `sum(1::bigint) / sum(3e15::bigint)` kept three significant digits. `x::numeric` of a double or a text kept 16, so 1e-20 became 0.
+**How it showed.** Found by an independent review of 82c65289. A quotient had 18 digits after the point, so `sum(1::bigint) / sum(3e15::bigint)` kept three significant digits. `x::numeric` of a double or a text kept 16, so 1e-20 became 0.
 At the other end, quotients, powers and variances from 10^20, and `avg(x) * avg(x)` near 10^11, failed with 22003. PostgreSQL answers all of these.
 
 **Cause.** A decimal had 38 digits, and its scale belonged to its type, which is chosen before any row is read. No fixed scale serves both ends.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** By reading. With seven nodes and one of them down, two drains could each count on the other's node.
+**How it showed.** An independent review of 82c65289 suspected it from reading. With seven nodes and one of them down, two drains could each count on the other's node.
 
 **Cause.** The gateway counted the nodes that were up, and the catalog counted only those that were active.
 

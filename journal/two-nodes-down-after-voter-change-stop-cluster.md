@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** A paused voter was being replaced. The leader died, the paused node came back, and another died. Every statement got 58000 until one of the two returned.
+**How it showed.** Found by an independent review of 82c65289. A paused voter was being replaced. The leader died, the paused node came back, and another died. Every statement got 58000 until one of the two returned.
 
 **Cause.** A voter that was down left the list that reads go by before its successor joined. Four voters need three, and the command that would have added the fifth
 begins with a read.

@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** An exact moving average of 2,500 rows gave 2440.8, where the fold from left to right is 2491.
+**How it showed.** Found by an independent review of 82c65289. An exact moving average of 2,500 rows gave 2440.8, where the fold from left to right is 2491.
 
 **Cause.** `OrderedFolds` sorted the rows, and then labelled the aggregate as mergeable to get an accumulator that keeps only a state. That accumulator later learnt to set
 long states aside and merge them at the end, which is right only if the laws hold.

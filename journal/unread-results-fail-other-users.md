@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** Fifty sessions asked for one row of 8 to 60 MB each, and did not read. Every small query on that gateway then got 53200, and neither a timeout nor `CANCEL QUERY` ended them.
+**How it showed.** Found by an independent review of 82c65289. Fifty sessions asked for one row of 8 to 60 MB each, and did not read. Every small query on that gateway then got 53200, and neither a timeout nor `CANCEL QUERY` ended them.
 
 **Cause.** Each row was copied into a buffer that was charged to nobody, and a thread that is blocked in a write looks at nothing.
 

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** A user with no role changed its own password in a block under a guessable id. The real load under that id was then acknowledged, and saved
+**How it showed.** Found by an independent review of 82c65289. A user with no role changed its own password in a block under a guessable id. The real load under that id was then acknowledged, and saved
 nothing.
 
 **Cause.** The catalog kept one set of bare ids for all users and tables.

@@ -2,7 +2,7 @@
 
 2027-01-05. Replaces what [Two answers that depended on timing](answers-that-depended-on-timing.md) leaves open of `USING KEY`.
 
-**How it showed.** A place was reached by a dear leg and by a cheap detour. Going on from the dear one overflowed, and which node was late decided whether that was tried.
+**How it showed.** The documents admitted it, and an independent review of 82c65289 reproduced it. A place was reached by a dear leg and by a cheap detour. Going on from the dear one overflowed, and which node was late decided whether that was tried.
 
 **Cause.** A row is followed as soon as it is its key's best so far, and any error in the step failed the query.
 

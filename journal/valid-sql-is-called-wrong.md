@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it showed.** PostgreSQL answers each of these. What Tideline lacks should get `0A000`, but these errors blamed the statement. None gave a wrong answer.
+**How it showed.** Most were found by an independent review of 82c65289. PostgreSQL answers each of these. What Tideline lacks should get `0A000`, but these errors blamed the statement. None gave a wrong answer.
 
 | form | got | now |
 |---|---|---|

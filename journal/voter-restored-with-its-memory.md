@@ -2,7 +2,7 @@
 
 2027-01-05. **Still open: no fix is possible within the promises.**
 
-**How it shows.** Voters A, B and V save a write while C and D are cut off. V's virtual machine is put back to a moment before that, memory and all. A and B
+**How it shows.** The documents admitted it at 82c65289. Voters A, B and V save a write while C and D are cut off. V's virtual machine is put back to a moment before that, memory and all. A and B
 crash, and C and D return. V, C and D answer reads without the write, and would elect a leader that lacks it. It takes all of that at once: one of C and D that
 has heard of the write keeps the three from going on without it, and A or B, if it runs, sends it to them.
 

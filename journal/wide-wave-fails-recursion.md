@@ -2,7 +2,7 @@
 
 2027-01-05.
 
-**How it showed.** With 200,000 edges from one place, and rows of a kilobyte, a recursion in waves got 53200 on small nodes. With shorter rows it was answered.
+**How it showed.** Found by an independent review of 82c65289. With 200,000 edges from one place, and rows of a kilobyte, a recursion in waves got 53200 on small nodes. With shorter rows it was answered.
 
 **Cause.** A wave's output cannot spill. A recursion moved to rounds, where it can, only if the gateway's own tables were large.
 

@@ -3,7 +3,7 @@
 2027-01-05
 
 ## How it showed
-Several different faults each kept a query retrying for ever.
+Several different faults each kept a query retrying for ever. The independent reviews of 82c65289 found such faults.
 
 ## Cause
 Each retry looked like progress to some rule of the scheduler's, and no rule looked at the query as a whole.

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-**How it shows.** A client sends an `INSERT` in the extended protocol, flushes, and waits before its Sync. It gets `CommandComplete`, hangs up, and the row is not there.
+**How it shows.** The documents admitted it at 82c65289. A client sends an `INSERT` in the extended protocol, flushes, and waits before its Sync. It gets `CommandComplete`, hangs up, and the row is not there.
 So it is for a write that another statement follows in the same query string, or before the same Sync: a later error undoes it. The promise was that outside a block
 `CommandComplete` means saved. Only a `ReadyForQuery` with no error before it means that in these cases. JDBC and psql wait for it, and report the error.
 
