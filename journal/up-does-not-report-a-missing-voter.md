@@ -11,4 +11,7 @@ ended with "The nodes did not become ready", so the drill never started the last
 
 **Test.** `WaitingVotersTest.upReportsAMissingVoterThoughTheOthersAreSlowToNameIt`. The drill is unchanged.
 
-**Cost.** If a voter dies just after `up` has seen it running, `up` takes five minutes to fail, and does not name it.
+**Again, 2027-01-06.** That fix, as its own author noted, took five minutes to fail if a voter died just after `up` had seen it running. Each round of questions now leaves out the nodes whose
+process has ended. A paused one still counts. The test is `WaitingVotersTest.upReportsAVoterThatDiesWhileItWaits`.
+
+**Cost.** None.

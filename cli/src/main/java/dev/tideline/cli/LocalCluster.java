@@ -290,7 +290,10 @@ public final class LocalCluster {
                     await(() -> running.stream().allMatch(node -> answers(node, "ready")), GRACE);
                     return true;
                 }
-                if (lacksVoters(running, trustDisk)) {
+                List<Integer> left = running.stream()
+                        .filter(node -> process(node).isPresent())
+                        .toList();
+                if (lacksVoters(left, trustDisk)) {
                     return false;
                 }
             }

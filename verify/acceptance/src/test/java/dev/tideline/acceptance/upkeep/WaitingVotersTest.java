@@ -47,6 +47,24 @@ class WaitingVotersTest {
         }
     }
 
+    /** The override expects three voters to be enough, so it is still waiting when one of them dies. */
+    @Test
+    void upReportsAVoterThatDiesWhileItWaits() throws Exception {
+        try (TestCluster cluster = TestCluster.start(6, "512m")) {
+            cluster.kill(0, 1, 2, 3, 4, 5);
+            assertThat(cluster.local().start(List.of(0, 1, 2))).isFalse();
+
+            Future<Boolean> serving = CompletableFuture.supplyAsync(
+                    () -> cluster.local().start(List.of(5), true), Thread::startVirtualThread);
+            while (!serving.isDone() && !httpStatus(cluster, 5, "health").equals("200")) {
+                Thread.sleep(100);
+            }
+            Thread.sleep(Duration.ofSeconds(3));
+            cluster.kill(2);
+            assertThat(serving.get()).isFalse();
+        }
+    }
+
     @Test
     void fourVotersSayWhomTheyWaitForAndGoOnByTheOverride() throws Exception {
         try (TestCluster cluster = TestCluster.start(5)) {
