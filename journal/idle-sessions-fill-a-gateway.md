@@ -21,6 +21,11 @@ The console also refused a deep expression that the SQL port answers, since it d
 
 **Cost.** On a small node, a user whose share is used up can run only short statements. A node of 512 MB holds about 30,000 prepared statements for one user.
 
-**Still open.** [The limit](../docs/limits.md#connections) on old snapshots leaves each user one for nothing, so very many users together can still keep more.
-It does not count lists of segments that compaction has replaced. Both are known from reading the code, and have not been made to fill a heap.
-`HeldCatalogsTest` has one user keep ten times the limit in replaced pages, and is reported as skipped while that is allowed. No fix was tried: to count them, each statement would have to compare its snapshot with the last, table by table.
+**Replaced lists of segments, 2027-01-06.** Found by reading the code. The limit compared snapshots only across a `DROP`, and counted only whole tables. But every load, merge and move
+replaces pages of segments, and an open transaction keeps the old ones: in `HeldCatalogsTest`, one user kept ten times the limit. Each snapshot is now compared with the next that its user holds, and
+the pages that only it has are counted. What they share is skipped by identity.
+
+That costs a user who holds two or more older snapshots on a node one pass over the tables for each new version. One who keeps very many across loads now gets 53200, before the heap fills.
+
+**What is not counted.** [The limit](../docs/limits.md#connections) leaves each user one snapshot for nothing, so very many users together can keep more. Nor does it count what queries have
+unpacked from a snapshot's pages. Neither has been made to fill a heap.

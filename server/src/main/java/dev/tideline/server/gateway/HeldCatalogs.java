@@ -11,9 +11,9 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * The snapshots that each user's open statements and transactions hold. What has since been dropped stays in this node's
- * heap for their sake, and no longer counts against the catalog's budget. So a user who holds too much of that gets no
- * further snapshot. One snapshot is always free, whatever was dropped after it. Thread-safe.
+ * The snapshots that each user's open statements and transactions hold. What has since been dropped or replaced stays in
+ * this node's heap for their sake, and no longer counts against the catalog's budget. So a user who holds too much of that
+ * gets no further snapshot. One snapshot is always free, whatever was dropped after it. Thread-safe.
  */
 final class HeldCatalogs {
     /** It may be closed twice, on any thread. */
@@ -24,20 +24,23 @@ final class HeldCatalogs {
         void close();
     }
 
-    /** Snapshots between which nothing was dropped, so that the latest has all that the others have. */
-    private static final class Era {
-        CatalogState latest;
+    private static final class Held {
+        final CatalogState state;
         int holds;
 
-        /** What a later era lacks, and which that is. */
+        /** What a later snapshot lacks, and its version. */
         long droppedBytes;
 
         long comparedWith = -1;
 
+        Held(CatalogState state) {
+            this.state = state;
+        }
+
         long bytesDroppedBy(CatalogState later) {
-            if (comparedWith != later.lastLoss()) {
-                comparedWith = later.lastLoss();
-                droppedBytes = Footprint.dropped(latest, later);
+            if (comparedWith != later.version()) {
+                comparedWith = later.version();
+                droppedBytes = Footprint.dropped(state, later);
             }
             return droppedBytes;
         }
@@ -48,8 +51,8 @@ final class HeldCatalogs {
 
     private final long mostBytesPerUser;
 
-    /** By the version that began the era. */
-    private final Map<Long, NavigableMap<Long, Era>> erasByUser = new HashMap<>();
+    /** By user, and then by version. */
+    private final Map<Long, NavigableMap<Long, Held>> heldByUser = new HashMap<>();
 
     HeldCatalogs(long mostBytesPerUser) {
         this.mostBytesPerUser = mostBytesPerUser;
@@ -57,32 +60,27 @@ final class HeldCatalogs {
 
     /** Throws 53200 if the user's earlier snapshots keep too much. */
     synchronized Hold hold(long user, CatalogState state) {
-        NavigableMap<Long, Era> eras = erasByUser.computeIfAbsent(user, _ -> new TreeMap<>());
-        long began = state.lastLoss();
-        if (!eras.containsKey(began)) {
+        NavigableMap<Long, Held> snapshots = heldByUser.computeIfAbsent(user, _ -> new TreeMap<>());
+        long version = state.version();
+        if (!snapshots.containsKey(version)) {
             checkRoom(user, state);
         }
-        Era era = eras.computeIfAbsent(began, _ -> new Era());
-        if (era.latest == null || era.latest.version() < state.version()) {
-            era.latest = state;
-            era.comparedWith = -1;
-        }
-        era.holds++;
+        snapshots.computeIfAbsent(version, _ -> new Held(state)).holds++;
         AtomicBoolean closed = new AtomicBoolean();
         return () -> {
             if (!closed.getAndSet(true)) {
-                release(user, began);
+                release(user, version);
             }
         };
     }
 
     private void checkRoom(long user, CatalogState state) {
-        long own = keptBytes(erasByUser.get(user), state);
+        long own = keptBytes(heldByUser.get(user), state);
         long least = mostBytesPerUser / LEAST_SHARES;
         if (own <= least) {
             return;
         }
-        long ofOthers = erasByUser.entrySet().stream()
+        long ofOthers = heldByUser.entrySet().stream()
                 .filter(other -> other.getKey() != user)
                 .mapToLong(other -> keptBytes(other.getValue(), state))
                 .sum();
@@ -90,36 +88,36 @@ final class HeldCatalogs {
         if (own > allowed) {
             throw new SqlException(
                     SqlState.RESOURCE_LIMIT,
-                    "Your open transactions on this node keep over %d MB of tables and views that have been dropped. End some."
+                    "Your open transactions on this node keep over %d MB of tables, views and lists of segments that have been dropped or replaced. End some."
                             .formatted(allowed >> 20));
         }
     }
 
-    /** What one user's eras before this state keep, but for the largest. */
-    private static long keptBytes(NavigableMap<Long, Era> eras, CatalogState state) {
-        NavigableMap<Long, Era> earlier = eras.headMap(state.lastLoss(), false);
+    /** What one user's snapshots before this state keep, but for the largest. */
+    private static long keptBytes(NavigableMap<Long, Held> snapshots, CatalogState state) {
+        NavigableMap<Long, Held> earlier = snapshots.headMap(state.version(), false);
         if (earlier.size() < 2) {
             return 0;
         }
         long total = 0;
         long largest = 0;
         CatalogState next = state;
-        for (Era era : earlier.descendingMap().values()) {
-            long bytes = era.bytesDroppedBy(next);
+        for (Held held : earlier.descendingMap().values()) {
+            long bytes = held.bytesDroppedBy(next);
             total += bytes;
             largest = Math.max(largest, bytes);
-            next = era.latest;
+            next = held.state;
         }
         return total - largest;
     }
 
-    private synchronized void release(long user, long began) {
-        NavigableMap<Long, Era> eras = erasByUser.get(user);
-        if (--eras.get(began).holds == 0) {
-            eras.remove(began);
+    private synchronized void release(long user, long version) {
+        NavigableMap<Long, Held> snapshots = heldByUser.get(user);
+        if (--snapshots.get(version).holds == 0) {
+            snapshots.remove(version);
         }
-        if (eras.isEmpty()) {
-            erasByUser.remove(user);
+        if (snapshots.isEmpty()) {
+            heldByUser.remove(user);
         }
     }
 }

@@ -132,11 +132,6 @@ public final class CatalogState {
         return views.byName();
     }
 
-    /** The version that last dropped or replaced a table, a view or an aggregate. */
-    public long lastLoss() {
-        return views.lastLoss();
-    }
-
     public Users users() {
         return users;
     }

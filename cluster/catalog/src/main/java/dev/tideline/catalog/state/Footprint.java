@@ -1,11 +1,15 @@
 package dev.tideline.catalog.state;
 
+import static java.util.function.Predicate.not;
+
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -84,13 +88,39 @@ public final class Footprint {
         return bytes;
     }
 
-    /** The tables, views and aggregates of one state that a later one no longer has. */
+    /** The tables, pages of segments, views and aggregates of one state that a later one no longer has. */
     public static long dropped(CatalogState earlier, CatalogState later) {
-        long tables = earlier.tables.byId().values().stream()
-                .filter(stored ->
-                        !later.tables.byId().containsKey(stored.table().id()))
-                .mapToLong(stored -> of(stored.table()) + segmentList(stored.snapshot()))
-                .sum();
+        long tables = earlier.tables == later.tables
+                ? 0
+                : earlier.tables.byId().values().stream()
+                        .mapToLong(stored -> dropped(stored.snapshot(), later))
+                        .sum();
+        return tables + (earlier.views.lastLoss() == later.views.lastLoss() ? 0 : droppedTexts(earlier, later));
+    }
+
+    /** Loads replace pages, as merges and moves do. Whatever has not changed is the very same object. */
+    private static long dropped(TableSnapshot before, CatalogState later) {
+        TableSnapshot after = later.table(before.table().id()).orElse(null);
+        if (after == null) {
+            return of(before.table()) + segmentList(before);
+        }
+        long bytes = 0;
+        for (int partition = 0; before != after && partition < before.table().partitions(); partition++) {
+            bytes += PARTITION + droppedPages(before.pages(partition), after.pages(partition));
+        }
+        return bytes;
+    }
+
+    private static long droppedPages(List<SegmentPage> before, List<SegmentPage> after) {
+        return before == after
+                ? 0
+                : before.stream()
+                        .filter(not(Set.copyOf(after)::contains))
+                        .mapToLong(page -> PAGE + SUMMARY * page.summaryCount() + page.encoded().length)
+                        .sum();
+    }
+
+    private static long droppedTexts(CatalogState earlier, CatalogState later) {
         long views = earlier.views().values().stream()
                 .filter(view -> view != later.views().get(view.name()))
                 .mapToLong(Footprint::of)
@@ -99,7 +129,7 @@ public final class Footprint {
                 .filter(saved -> saved.getValue() != later.aggregates().get(saved.getKey()))
                 .mapToLong(saved -> aggregate(saved.getKey(), saved.getValue()))
                 .sum();
-        return tables + views + aggregates;
+        return views + aggregates;
     }
 
     private static long segmentList(TableSnapshot content) {

@@ -218,7 +218,7 @@ public final class SegmentPage {
         return entries().stream().map(Placed::segment).toList();
     }
 
-    int summaryCount() {
+    public int summaryCount() {
         return isSmall() ? 0 : columns;
     }
 
