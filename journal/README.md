@@ -188,7 +188,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Repeated long texts blocked compaction, and a drain](repeated-long-texts-block-compaction-and-drain.md)
 - [Two drains at once could leave four nodes up](two-drains-leave-four-nodes-up.md)
 - [One cut link stopped all deletion](one-cut-link-stops-deletion.md)
-- [A gateway that was paused for five minutes lost its snapshot](paused-gateway-loses-its-snapshot.md)
+- [A gateway that was paused for five minutes lost its snapshot](paused-gateway-loses-its-snapshot.md), and its open blocks: partly open.
 - [A node with a read that hung never started](node-with-a-hung-disk-never-starts.md)
 
 ### Load ids and the commands

@@ -1,6 +1,6 @@
 # A gateway that was paused for five minutes lost its snapshot
 
-2027-01-05
+2027-01-05, and 2027-01-06 for its open blocks. **Open** in three cases.
 
 **How it showed.** By reading: the documents admitted it at 82c65289. Files that had been merged or dropped were deleted once a silent gateway had been down for five minutes. If it was only paused, its
 query then got `58000` though every node was up.
@@ -13,13 +13,28 @@ drained, or if its machine refuses connections, since pins end with their proces
 An independent review found that this bounded only their bytes. With one machine switched off for days, every small write that had been merged stayed as a file, until memory or inodes
 ran out. So a node keeps at most 20,000 such files.
 
-Beyond that they go, and such a query may fail: the disks lack room for it. A write that the gateway had not yet committed is still ended after five minutes, with nothing saved,
-since an open upload also holds up drains. A firewall that rejects connections, and does not just drop them, makes a gateway look dead, and it is given up after five minutes as before.
-
-We checked both on real nodes, with the five minutes shortened, and eight open blocks on a gateway that was first rejected and then paused. Blocks that had stored files or made a table got `58000` at `COMMIT`, whether they
-first read, wrote more or went back to a savepoint. Nothing of them was saved, and a repeat under a load id was saved once. The old snapshot gave its right answer after the pause, and `58000` after the rejection. A firewall's
-reset cannot be told from that of a machine whose node has died, and the files of a dead node must go, so this stays.
+Beyond that they go, and such a query may fail: the disks lack room for it.
 
 **Tests.** In `CompactionAndDeletionTest`: `aGatewayKeepsItsSnapshotHoweverLongItIsPausedUnlessTheDisksNeedTheRoom` and `onlySoManyFilesAreKeptForAMachineThatStaysSilent`.
 
 **Cost.** While a machine is switched off or cut off, and not drained, old files may take up to a fifth of the space that would be free. The answers about pins changed.
+
+## Its open blocks
+**How it showed.** An independent check of the promises found a caveat beside promise 35, where there should have been a fix. On real nodes, blocks that had stored files or made a table
+got `58000` at `COMMIT` once their gateway had been out of reach for five minutes. Nothing of them was saved, and a repeat under a load id was saved once.
+
+**Cause.** The leader ended the uploads of every node that had been down so long. For a silent one that freed no room, since the files were kept for its snapshots anyway.
+
+**Fix.** Uploads now follow the rule for pins (`Uploads.abortAbandoned`). After five minutes they end if the machine refuses connections or has been sent away. Those of a silent machine end only if a drain
+waits for them, or if a node's unlisted files outgrow the same share of its disk. A commit that comes late was already safe: the catalog refuses one whose holders have been lost meanwhile (`PausedCommitterTest`).
+
+**Tests.** `SilentGatewayTest`.
+
+**Cost.** A node that wakes may now commit a write after more than five minutes, where before it could only within them. A client that lost its connection during `COMMIT` needs a load id to be sure, as before.
+
+**Still open.** Promise 35 has no exceptions, and a gateway that is out of reach for five minutes still loses its blocks, with `58000` and nothing saved, in three cases:
+- A firewall rejects the others' connections. Its reset cannot be told from that of a machine whose node has died, and promise 46 says that a dead node's files go. Its snapshots are lost too.
+- A drain began after the block did. The block may have copies on the node that leaves, and a machine that is switched off must not hold a drain up for ever.
+- A disk needs the room.
+
+In each, keeping the block of a gateway that may be alive would break another promise if it is dead, and no node can tell which it is. `SilentGatewayTest.aGatewayWhoseFirewallRejectsTheOthersShouldKeepItsBlock` is expected to fail.

@@ -55,7 +55,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | A slow holder of a large result, or a slow gateway, slows the query. One simulated seed is ten times slower than it was. A prompt node may be shunned. | No broken promise. These cost only time. |
 | Once, on a busy machine that left the catalog without a leader, a drain had not ended after three minutes. | Its cause is not known. Three bugs that each stop a drain are fixed: [no leader](busy-machine-leaves-no-leader.md), [a merge that always fails](repeated-long-texts-block-compaction-and-drain.md) and [a cut link](one-cut-link-stops-deletion.md). The same check has passed since. |
 | A node whose disk hangs never came up. | [Fixed](node-with-a-hung-disk-never-starts.md) for reads of files. If even listing a folder hangs, it counts as a node that is down. |
-| A gateway that is paused for over five minutes loses its pins, and its query may get 58000. | [Fixed](paused-gateway-loses-its-snapshot.md), for as long as the disks have room. Its uncommitted writes, and its snapshots behind a firewall that rejects, still end in `58000`, with nothing saved. |
+| A gateway that is paused for over five minutes loses its pins, and its query may get 58000. | [Fixed](paused-gateway-loses-its-snapshot.md), for its open blocks too, for as long as the disks have room. **Open** behind a firewall that rejects, and for blocks that a drain waits for: `SilentGatewayTest`. |
 | After a full stop, one dead voter keeps the cluster down until the override. So does a third that restarts while two are down. | No broken promise. The contract says that a starting node may have to wait. |
 | The soak fails at 5 and 15 minutes, since resident memory still rises, and it imposes no faults. | [Fixed](nodes-outgrow-their-memory.md) for resident memory, which was level through an hour. That run, on a busy machine, **failed** on the count of files, which it [took too soon](the-soak-counted-files-too-soon.md). That is corrected, but the hour has not been run since. It still imposes no faults. |
 

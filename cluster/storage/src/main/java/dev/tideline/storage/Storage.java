@@ -75,7 +75,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         memory = new LoadMemory(options.bufferBytes(), options.segmentBytes());
         peers = new PeerHealth(catalog);
         pins = new Pins(transport, catalog, peers);
-        uploads = new Uploads(catalog, peers);
+        uploads = new Uploads(catalog, peers, pins);
         Intake intake = new Intake(store, scratch, background.pool("sync", SYNC_THREADS));
         replicas = new Replicas(
                 transport, store, intake, () -> catalog.isUp(catalog.self()), background.pool("disk", DISK_THREADS));
@@ -88,8 +88,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
         Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch);
         reconciler = new Reconciler(catalog, peers, uploads, store);
         Withdrawals withdrawals = new Withdrawals(catalog, peers, store);
-        Sweeper sweeper =
-                new Sweeper(catalog, peers, pins, store, intake, replicas, new Rollbacks(catalog, store, directory));
+        Sweeper sweeper = new Sweeper(
+                catalog, peers, pins, uploads, store, intake, replicas, new Rollbacks(catalog, store, directory));
         Maintenance maintenance = new Maintenance(
                 catalog,
                 peers,

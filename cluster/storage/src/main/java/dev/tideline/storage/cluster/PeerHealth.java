@@ -71,7 +71,7 @@ public final class PeerHealth {
         return isDownFor(node, GONE_BEATS);
     }
 
-    /** Down for so long that its uploads are ended, and its snapshots kept only while there is room. One that was sent away is not waited for. */
+    /** Down for so long that its uploads and snapshots are kept only while there is room. One that was sent away is not waited for. */
     public boolean isAbandoned(int node) {
         List<Member> members = catalog.local().members();
         return node < members.size()

@@ -134,6 +134,12 @@ public final class Pins {
         advance(oldestPin(tree, tree.near(), Horizons.at(state.version())).join());
     }
 
+    /** Whether a node that is down may only be paused. Dials it without waiting, so that a later call knows better. */
+    boolean probe(int node) {
+        askDirectly(node, new Question.Horizon(0, false), TIMEOUT);
+        return mayWake(node);
+    }
+
     /** A silent node holds the horizon back until it is given up, and then its children answer for themselves. */
     private CompletableFuture<Horizons> oldestPin(Tree tree, List<Integer> nodes, Horizons atMost) {
         return nodes.stream()

@@ -1,19 +1,27 @@
 package dev.tideline.storage.cluster;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Upload;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 
 /**
  * The uploads that this node is using. Any other that the catalog lists under its name, from an
  * earlier run or a failed write, is aborted there; only then may its files be deleted.
+ *
+ * <p>So are the uploads of a node that has died. One that is only silent may be paused, with its clients' blocks still
+ * open. Its uploads stay until a drain or a disk cannot do without their end.
  */
 public final class Uploads {
     /** An upload in use. Closing it gives it up, unless a command has ended it already. */
@@ -48,11 +56,14 @@ public final class Uploads {
 
     private final Catalog catalog;
     private final PeerHealth peers;
+    private final Pins pins;
     private final Set<Ticket> tickets = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean roomWanted = new AtomicBoolean();
 
-    public Uploads(Catalog catalog, PeerHealth peers) {
+    public Uploads(Catalog catalog, PeerHealth peers, Pins pins) {
         this.catalog = catalog;
         this.peers = peers;
+        this.pins = pins;
     }
 
     public Ticket begin() {
@@ -84,16 +95,42 @@ public final class Uploads {
         return LongStream.generate(ticket::nextSegmentId).limit(count).toArray();
     }
 
+    /** Whether a node that has been down for long still has one open. */
+    public boolean anyHasLapsed() {
+        return catalog.local().uploads().values().stream().anyMatch(upload -> peers.isAbandoned(upload.owner()));
+    }
+
+    /** This node's disk can keep no more for those. */
+    public void wantRoom() {
+        roomWanted.set(true);
+    }
+
     /** Always safe: if an upload's owner is alive after all, its commit is refused. */
     public void abortAbandoned() {
         boolean leads = catalog.leader().orElse(-1) == catalog.self();
-        for (Upload upload : catalog.local().uploads().values()) {
-            boolean abandoned = upload.owner() == catalog.self()
-                    ? tickets.stream().noneMatch(ticket -> ticket.mayBe(upload.id()))
-                    : leads && peers.isAbandoned(upload.owner());
+        boolean needsRoom = roomWanted.getAndSet(false);
+        CatalogState state = catalog.local();
+        Map<Integer, Boolean> mayWake = new HashMap<>();
+        for (Upload upload : state.uploads().values()) {
+            boolean abandoned;
+            if (upload.owner() == catalog.self()) {
+                abandoned = tickets.stream().noneMatch(ticket -> ticket.mayBe(upload.id()));
+            } else if (leads && peers.isAbandoned(upload.owner())) {
+                abandoned = needsRoom
+                        || holdsUpADrain(upload, state)
+                        || !mayWake.computeIfAbsent(upload.owner(), pins::probe);
+            } else {
+                abandoned = needsRoom && peers.isAbandoned(upload.owner());
+            }
             if (abandoned) {
                 catalog.submit(new Command.AbortUpload(upload.id())).orThrow();
             }
         }
+    }
+
+    private static boolean holdsUpADrain(Upload upload, CatalogState state) {
+        return state.members().stream()
+                .anyMatch(member -> member.duty() == Member.Duty.DRAINING
+                        && upload.id() <= member.postings().getLast().version());
     }
 }

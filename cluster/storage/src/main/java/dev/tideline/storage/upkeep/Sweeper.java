@@ -8,6 +8,7 @@ import dev.tideline.catalog.state.Upload;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
+import dev.tideline.storage.cluster.Uploads;
 import dev.tideline.storage.disk.Intake;
 import dev.tideline.storage.disk.ReplicaFile;
 import dev.tideline.storage.disk.SegmentStore;
@@ -26,7 +27,7 @@ import java.util.Set;
  * The only code that deletes a segment. A file goes when two things are proved: from some catalog
  * version on it is not listed here and no open upload could list it; and no query reads an older version.
  * A copy of a live segment also stays until three other nodes have read theirs.
- * A gateway that has long been silent is taken to have no queries only when the disk needs the room.
+ * A gateway that has long been silent is taken to have no queries and no open blocks only when the disk needs the room.
  */
 public final class Sweeper {
     /** Others read this much on its behalf in one beat. */
@@ -45,6 +46,7 @@ public final class Sweeper {
     private final Catalog catalog;
     private final PeerHealth peers;
     private final Pins pins;
+    private final Uploads uploads;
     private final SegmentStore store;
     private final Intake intake;
     private final Replicas replicas;
@@ -64,6 +66,7 @@ public final class Sweeper {
             Catalog catalog,
             PeerHealth peers,
             Pins pins,
+            Uploads uploads,
             SegmentStore store,
             Intake intake,
             Replicas replicas,
@@ -71,6 +74,7 @@ public final class Sweeper {
         this.catalog = catalog;
         this.peers = peers;
         this.pins = pins;
+        this.uploads = uploads;
         this.store = store;
         this.intake = intake;
         this.replicas = replicas;
@@ -94,6 +98,9 @@ public final class Sweeper {
         if (peers.beats() >= weighAtBeat) {
             weighAtBeat = peers.beats() + BEATS_BETWEEN_WEIGHINGS;
             crowdedOut = crowdedOut(horizon, pins.horizonOfThoseHeard());
+            if (uploads.anyHasLapsed() && !beyondSilentShare(unlisted()).isEmpty()) {
+                uploads.wantRoom();
+            }
         }
         long wanted = 0;
         List<ReplicaFile> surplus = new ArrayList<>();
@@ -115,11 +122,21 @@ public final class Sweeper {
 
     /** The oldest files get the room, since the others may have been made after the gateway fell silent. */
     private Set<ReplicaFile> crowdedOut(long horizon, long ofThoseHeard) {
-        List<ReplicaFile> kept = retiredAtVersion.entrySet().stream()
+        return beyondSilentShare(retiredAtVersion.entrySet().stream()
                 .filter(retired -> horizon < retired.getValue() && retired.getValue() <= ofThoseHeard)
                 .map(Map.Entry::getKey)
                 .sorted(Comparator.comparingLong(ReplicaFile::segment))
+                .toList());
+    }
+
+    /** An open upload keeps its own files, and also every copy that has been moved away from here since it began. */
+    private List<ReplicaFile> unlisted() {
+        return store.copies().stream()
+                .filter(copy -> !holdings.lists(copy.segment()))
                 .toList();
+    }
+
+    private Set<ReplicaFile> beyondSilentShare(List<ReplicaFile> kept) {
         long room = kept.isEmpty() ? 0 : store.freeBytes() / SILENT_SHARE;
         for (int place = 0; place < kept.size(); place++) {
             room -= store.bytes(kept.get(place));

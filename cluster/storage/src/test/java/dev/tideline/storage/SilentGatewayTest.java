@@ -1,0 +1,104 @@
+package dev.tideline.storage;
+
+import static dev.tideline.storage.StorageCluster.await;
+import static dev.tideline.storage.StorageCluster.ids;
+import static dev.tideline.storage.StorageCluster.letBeatsPass;
+import static dev.tideline.storage.StorageCluster.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Member;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What becomes of an open block when its gateway is out of reach for over five minutes, which here pass in a second or two. */
+class SilentGatewayTest {
+    private static final int GATEWAY = 5;
+    private static final int OTHER = 6;
+
+    @TempDir
+    Path directory;
+
+    private StorageCluster cluster;
+    private WriteSet block;
+    private long upload;
+
+    @BeforeEach
+    void openABlock() {
+        cluster = new StorageCluster(directory, 7, new StorageOptions(1 << 20, 1 << 20, Duration.ofMillis(2)));
+        cluster.create("t", 8);
+        block = cluster.node(GATEWAY).begin();
+        block.write(cluster.content("t")).add(rows(0, 100));
+        block.mark();
+        upload = block.openUpload();
+    }
+
+    @AfterEach
+    void stop() {
+        block.close();
+        cluster.close();
+    }
+
+    @Test
+    void aPausedGatewayKeepsItsBlockWhereADeadOneDoesNot() {
+        long ofTheDead = cluster.node(OTHER).begin().openUpload();
+        pauseTheGateway();
+        cluster.stop(OTHER);
+        await("the dead one's block is ended", () -> cluster.catalog.state().hasEnded(ofTheDead));
+        letBeatsPass(10);
+
+        cluster.setDeaf(GATEWAY, false);
+        cluster.catalog.up.add(GATEWAY);
+        block.commit().orThrow();
+        assertThat(cluster.read("t")).isEqualTo(ids(0, 100));
+    }
+
+    @Test
+    void theBlockDoesNotHoldUpADrainForEver() {
+        pauseTheGateway();
+        cluster.catalog.apply(new Command.Drain(OTHER)).orThrow();
+
+        await(
+                "the drain has ended",
+                () -> cluster.catalog.state().members().get(OTHER).duty() == Member.Duty.DRAINED);
+    }
+
+    @Test
+    void norDoesItKeepTheRoomThatADiskNeeds() throws IOException {
+        pauseTheGateway();
+        Path large = IntStream.range(1, GATEWAY)
+                .boxed()
+                .flatMap(node -> cluster.files(node).stream())
+                .findFirst()
+                .orElseThrow();
+        try (var sparse = new RandomAccessFile(large.toFile(), "rw")) {
+            sparse.setLength(directory.toFile().getTotalSpace() / 2);
+        }
+
+        await("the large file is deleted", () -> Files.notExists(large));
+    }
+
+    /** As the acceptance tests' mark for a known issue: skipped while the block is lost, and failing once it is kept. */
+    @Test
+    void aGatewayWhoseFirewallRejectsTheOthersShouldKeepItsBlock() {
+        cluster.reject(GATEWAY);
+        await(
+                "the block is ended. If it no longer is, make this an ordinary test, and remove its line in the README",
+                () -> cluster.catalog.state().hasEnded(upload));
+        abort("Known issue paused-gateway-loses-its-snapshot: the block of a gateway that still runs was ended");
+    }
+
+    private void pauseTheGateway() {
+        cluster.setDeaf(GATEWAY, true);
+        cluster.catalog.up.remove(GATEWAY);
+    }
+}
