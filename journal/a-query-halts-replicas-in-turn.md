@@ -32,7 +32,7 @@ Tests: `LargeRunsTest.pagesThatShareALongTextAreWrittenAndReadAFewAtATime`, `Hea
 
 ## What still halts a node
 Two halts remain. Each is a crash, which the cluster survives and the service restarts, and carrying on would leave a node that looks healthy and is not.
-But promise 44 says that no node dies of a fault, so they stay among the known issues. `RefusedThreadsTest` shows the second, and is expected to fail.
+But promise 44 says that no node dies of a fault, so they stay among the known issues. `OpenHaltsTest` shows both, and is expected to fail.
 
 - **A heap that is full where nothing checks it.** Any thread may then have failed half-way. `HeapTest.aNodeSurvivesOnlyIfItsOtherThreadsHadRoom` requires the halt. Each way for clients to get there is a bug of its own,
   as [one more was](a-node-ended-while-leaders-were-paused.md). None is known now, which does not prove that there is none.

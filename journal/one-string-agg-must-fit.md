@@ -15,4 +15,6 @@ Sorting the rows on disk would at best double that, since the value must still b
 **Tried again.** We stopped charging for the finished value, to see whether only the charge stood in the way. It does not: 60 MB then filled the heap itself, and so did 75 MB while the rows' array grew. That was undone.
 PostgreSQL too holds such a value whole in memory.
 
-**Test.** `OneLargeGroupTest`, which is expected to fail.
+**Over a window.** The same holds for one frame, whose result is one value too.
+
+**Tests.** `OneLargeGroupTest`, for a group and for a frame. Both are expected to fail.

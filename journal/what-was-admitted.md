@@ -45,7 +45,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | what was admitted | verdict |
 |---|---|
 | `EarlyDaysTest` once hung where it should have got 58000. | Bugs that would explain it are fixed, such as [a frozen gateway](first-query-freezes-gateway.md) and [a missed deadline](lost-segment-hangs-slow-scan.md). It left no dump, so which it was is not known. |
-| A heap that fills where no check is reached halts its node, and the wrong query may be blamed. Relays do not charge the pieces that they gather. | Relays now do, and the known ways to halt a node are fixed, such as [long texts](text-aggregates-halt-a-node.md), [large messages](large-copy-messages-halt-a-node.md) and [pages that share a text](a-query-halts-replicas-in-turn.md). So is [a backlog of the catalog's entries](a-node-ended-while-leaders-were-paused.md). The halt itself is **[open](a-query-halts-replicas-in-turn.md#what-still-halts-a-node)**, as is one for a refused thread: `RefusedThreadsTest`. |
+| A heap that fills where no check is reached halts its node, and the wrong query may be blamed. Relays do not charge the pieces that they gather. | Relays now do, and the known ways to halt a node are fixed, such as [long texts](text-aggregates-halt-a-node.md), [large messages](large-copy-messages-halt-a-node.md) and [pages that share a text](a-query-halts-replicas-in-turn.md). So is [a backlog of the catalog's entries](a-node-ended-while-leaders-were-paused.md). The halt itself is **[open](a-query-halts-replicas-in-turn.md#what-still-halts-a-node)**, as is one for a refused thread: `OpenHaltsTest`. |
 | The causes of one node's long silence, and of one failure each of `IdleCursorsTest` and `ManyMembersTest`, were only inferred. | They still are. No broken promise is known. |
 | A huge product that has moved to the workers writes until the disk is full, though its client wants few rows. | [Fixed](a-huge-product-fills-the-disks.md) for small tables and beneath a `LIMIT`, but **open** for a cursor over a large one: `UnforeseenSizesTest`. |
 | An endless recursion goes on until the disks are nearly full. | Fixed. It can be cancelled, as in PostgreSQL, and [leaves room for saved data and for other queries](finite-recursion-gets-53200.md). |
@@ -62,7 +62,7 @@ An independent review listed every fault, exception and doubt that these pages a
 ## 53200 and 58000 where the contract allows neither
 | what was admitted | verdict |
 |---|---|
-| One group's `string_agg` must fit in memory, and so must one over a frame. | **[Open](one-string-agg-must-fit.md)**: `OneLargeGroupTest`, for the group. |
+| One group's `string_agg` must fit in memory, and so must one over a frame. | **[Open](one-string-agg-must-fit.md)**: `OneLargeGroupTest`. |
 | Rows that the gateway keeps to broadcast or scatter cannot spill, and fail a query that cannot start over. | [Fixed](a-broadcast-that-cannot-start-over.md), but **open** for texts whose length is not foreseen: `UnforeseenSizesTest`. |
 | A query that others crowd out after it has sent 64 MB gets 53200. | Fixed for [scans](streaming-scan-is-crowded-out.md) and [broadcasts](broadcast-joins-deadlock-on-memory.md). One that holds memory itself [now waits](paused-cursor-gets-53200.md). **Open** if another query is waiting for that memory too, as `FullNodesTest` shows. |
 | Recursions were limited in rows and rounds, and in the rows that they ran ahead. | Fixed: [the counts](finite-recursion-gets-53200.md), [wide waves](wide-wave-fails-recursion.md) and [long chains](long-series-gets-53200.md). So are most that had to stay on the gateway because of an unordered `LIMIT` or window. **Open** for a few of those and for over ten thousand rounds on a small gateway (`ManyRoundsTest`), and for the last quarter of a disk (`OpenMemoryIssuesTest`). |

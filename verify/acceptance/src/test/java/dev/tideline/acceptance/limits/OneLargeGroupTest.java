@@ -19,4 +19,15 @@ class OneLargeGroupTest {
                     .containsExactly("59999999");
         }
     }
+
+    @Test
+    @KnownIssue(name = "one-string-agg-must-fit", failsWith = "give the nodes more memory")
+    void soMayOneOverAWindowsFrame() throws Exception {
+        try (TestCluster cluster = TestCluster.start(5, "512m")) {
+            assertThat(cluster.query(0, """
+                    SELECT length(whole) FROM (
+                      SELECT i, string_agg(lpad(i::text, 999, '0'), ',') OVER () AS whole FROM generate_series(1, 60000) g(i)) w
+                    WHERE i = 1""")).containsExactly("59999999");
+        }
+    }
 }
