@@ -19,6 +19,6 @@ Three savings took the subquery's rows for complete, and dropped outer rows befo
 could show that this is never so, concluded that no padded row mattered, and made inner joins of the left joins that lead to the skipped rows. A sum then came out without the failing row, and was called final.
 The condition is now one that is true unless it fails (`Expressions.trueUnlessItFails`). The review found it by giving PostgreSQL several values in place of each error: an answer that depends on which is a lost error.
 
-**Tests.** `sql/unasked.sql`, `FallingBackTest.aRowThatIsAskedForFailsThoughNothingMatches`, and `UnaskedRowsTest.anErrorIsRaisedThoughItsValueCouldNeverBeNull`.
+**Tests.** `sql/unasked.sql`, `FallingBackTest.aRowThatIsAskedForFailsThoughNothingMatches`, `noRuntimeFilterDropsTheRowThatAsksForAnError` beside it, and `UnaskedRowsTest.anErrorIsRaisedThoughItsValueCouldNeverBeNull`.
 
 **Cost.** Careful plans lose those savings.

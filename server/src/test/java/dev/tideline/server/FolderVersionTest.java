@@ -1,5 +1,6 @@
 package dev.tideline.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.wire.Versions;
@@ -13,11 +14,17 @@ import org.junit.jupiter.api.io.TempDir;
 class FolderVersionTest {
     @Test
     void theMarksOfEarlierRevisionsAreAcceptedAndALaterOneIsNot(@TempDir Path folder) throws IOException {
-        for (String mark : List.of("format-3", "format-revision-2", "format-revision-3", FolderVersion.REVISED)) {
+        for (String mark : List.of("format-3", "format-revision-2", "format-revision-3", "format-revision-4")) {
             Files.write(folder.resolve(mark), new byte[0]);
             FolderVersion.check(folder);
         }
         Files.createFile(folder.resolve("format-revision-" + (Versions.REVISION + 1)));
         assertThatThrownBy(() -> FolderVersion.check(folder)).hasMessageContaining("Nothing was changed");
+    }
+
+    /** A build refuses only a mark that it does not know. */
+    @Test
+    void thisBuildLeavesNoMarkOfAnEarlierRevision() {
+        assertThat(FolderVersion.REVISED).isEqualTo("format-revision-" + Versions.REVISION);
     }
 }

@@ -139,6 +139,20 @@ class FallingBackTest {
         }
     }
 
+    /** The subquery's keys lack the one that fails, so a filter made of them would drop its outer row in the scan. */
+    @Test
+    void noRuntimeFilterDropsTheRowThatAsksForAnError() {
+        Trial trial = new Trial(DATA, 1).on(Trial.BROADCAST);
+        QueryPlans plans = trial.plans("""
+                WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r WHERE n < 3)
+                SELECT o.x FROM i o JOIN (SELECT n FROM r ORDER BY n LIMIT 2) q ON o.x > n
+                WHERE EXISTS (SELECT 1 FROM (SELECT x FROM i WHERE x > 597) i WHERE i.x = o.x AND %s > 1 OFFSET 0)""".formatted(RISKY));
+        Client client = new Client(trial.cluster, 0, plans, QueryOptions.DEFAULT, MILLISECOND);
+
+        assertThat(trial.cluster.runUntil(client::isOver, 300 * SECOND)).isTrue();
+        assertThat(client.error()).isNotNull().hasMessageContaining("division by zero");
+    }
+
     /** The failing row is late, so the error comes after all the rows that can leave without it. */
     @ParameterizedTest
     @FieldSource("QUERIES")
