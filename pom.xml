@@ -34,6 +34,8 @@
     <excludedGroups>long</excludedGroups>
     <!-- ./tideline builds elsewhere, so that it never recompiles classes under a running test. -->
     <tideline.output>target</tideline.output>
+    <!-- A module may cap the heap of its tests. The default is a quarter of the machine. -->
+    <tideline.testHeap/>
   </properties>
 
   <dependencyManagement>
@@ -159,7 +161,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>${tideline.testHeap} --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
         </configuration>
       </plugin>

@@ -10,6 +10,11 @@
   <artifactId>tideline-dataflow</artifactId>
   <description>The ledger, scheduling and exchange.</description>
 
+  <properties>
+    <!-- Simulations make garbage fast, so several forks would each grow to the default, though they keep under 2 GB. -->
+    <tideline.testHeap>-Xmx8g</tideline.testHeap>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tideline</groupId>
