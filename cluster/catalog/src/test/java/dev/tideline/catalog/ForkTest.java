@@ -101,6 +101,43 @@ class ForkTest {
         }
     }
 
+    /** The backups know nothing of the overrides that the other two voters have seen. */
+    @Test
+    void theLatestOverrideWinsThoughItBeganFromOlderDisks() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            cluster.create(0, "before");
+            cluster.stopAll();
+            for (int voter = 0; voter < 3; voter++) {
+                cluster.backUp(voter);
+            }
+            for (int earlier = 0; earlier < 2; earlier++) {
+                overrideWithThreeVoters(cluster);
+                cluster.start(3, 4);
+                cluster.awaitReady(3, 4);
+                cluster.create(4, "lost" + earlier);
+                cluster.stopAll();
+            }
+            for (int voter = 0; voter < 3; voter++) {
+                cluster.restore(voter);
+            }
+            overrideWithThreeVoters(cluster);
+            cluster.create(0, "acknowledged");
+
+            cluster.start(3, 4);
+            cluster.awaitReady(3, 4);
+            for (int voter = 0; voter < 5; voter++) {
+                assertThat(cluster.tables(voter)).containsExactlyInAnyOrder("before", "acknowledged");
+            }
+        }
+    }
+
+    private static void overrideWithThreeVoters(CatalogCluster cluster) throws InterruptedException {
+        for (int voter = 0; voter < 3; voter++) {
+            cluster.start(voter, true);
+        }
+        cluster.awaitReady(0, 1, 2);
+    }
+
     /** The voters are serving. Node 5 is stopped, and saw versions that they have lost. */
     private CatalogCluster afterAllFiveVotersWereRestored() throws Exception {
         var cluster = new CatalogCluster(directory, 6).startAll();

@@ -115,9 +115,9 @@ class ModuleOrderTest {
                 .check(CLASSES);
     }
 
-    /** A clock may jump, so deadlines, leases and ages are measured, and only what is shown to people reads it. */
+    /** A clock may jump, so deadlines, leases and ages are measured, and only what is shown to people reads it. So does an override, for the least number of its era. */
     @Test
-    void onlyNowAndTheListsOfQueriesReadTheTimeOfDay() {
+    void onlyNowTheListsOfQueriesAndOverridesReadTheTimeOfDay() {
         assertThat(CLASSES.stream()
                         .filter(type ->
                                 type.getPackageName().matches("dev\\.tideline\\.(?!cli|bench|drill|fuzz|proofs).*"))
@@ -129,7 +129,7 @@ class ModuleOrderTest {
                                         .matcher(use.getTarget().getFullName())
                                         .lookingAt()))
                         .map(type -> type.getSimpleName()))
-                .containsExactlyInAnyOrder("Execution", "Interruption", "Slot", "WarmUp");
+                .containsExactlyInAnyOrder("Canvass", "Execution", "Interruption", "Slot", "WarmUp");
     }
 
     private static void forbid(String name, String... packages) {

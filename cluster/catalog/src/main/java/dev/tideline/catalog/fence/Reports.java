@@ -2,6 +2,7 @@ package dev.tideline.catalog.fence;
 
 import dev.tideline.catalog.fence.VoterReport.Standing;
 import dev.tideline.transport.Address;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -99,9 +100,14 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
                 freshest().last());
     }
 
-    /** For an override: a term beyond any that an absent voter knows, so that its log cannot pass for the new one. */
-    public Floor floorInNextEra() {
-        long era = Math.max(freshest().last().era(), committed().position().era()) + 1;
+    /**
+     * For an override: a term beyond any that an absent voter knows, so that its log cannot pass for the new one. These
+     * disks may be backups that never saw earlier overrides, and only the time can put this one after those. So eras are
+     * numbered by the second. Whatever the clock says, the era follows all that these disks know.
+     */
+    public Floor floorInNextEra(Instant ordered) {
+        long known = Math.max(freshest().last().era(), committed().position().era());
+        long era = Math.max(known + 1, ordered.getEpochSecond());
         return new Floor(
                 Math.max(floor().term(), Position.firstTermOf(era)), freshest().last());
     }

@@ -10,6 +10,7 @@ import dev.tideline.transport.Calls;
 import dev.tideline.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,10 @@ final class Canvass {
     private final Address address;
     private final Duration patienceForSeeds;
     private final boolean override;
+
+    /** Read once, so that a floor which is set again stays in its era. */
+    private final Instant started = Instant.now();
+
     private final Set<Integer> asking = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Address> askers = new ConcurrentHashMap<>();
 
@@ -158,7 +163,7 @@ final class Canvass {
         LOG.warn(
                 "Voting on the operator's word, having heard from {}",
                 new TreeSet<>(heard.others().keySet()));
-        Floor floor = heard.floorInNextEra();
+        Floor floor = heard.floorInNextEra(started);
         run.raiseTerm(floor.term());
         return floor;
     }
