@@ -235,6 +235,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A cursor skipped rows after a timeout](cursor-skips-rows-after-a-timeout.md): an error while sending now fails it for good.
 - [Idle sockets on the node port stopped writes](idle-sockets-on-node-port-stop-writes.md): they are now bounded, as on the other ports.
 - [A flipped bit between nodes was answered and saved](flipped-bit-on-a-link-is-saved.md): every message now has a checksum.
+- [JDBC rounded a prepared statement's decimals to an earlier scale](jdbc-rounds-to-a-stale-scale.md)
 
 ### Rows lost or added by execution
 - [An exception on the control thread was only logged](exceptions-on-the-control-thread.md)

@@ -38,6 +38,21 @@ class JdbcTest extends SharedCluster {
             LocalDate.of(1969, 12, 31),
             LocalDateTime.of(2026, 3, 1, 23, 59, 58, 120_000));
 
+    /** The driver keeps the description of a statement that it has prepared, and rounds to the scale in that. */
+    @Test
+    void aPreparedStatementsDecimalsAreNotRoundedToAnEarlierScale() throws SQLException {
+        try (Connection connection = CLUSTER.connect(0);
+                PreparedStatement product = connection.prepareStatement("SELECT 3 * ?")) {
+            for (String factor : List.of("1", "2", "3", "4", "5", "6", "1.5", "0.125")) {
+                product.setBigDecimal(1, new BigDecimal(factor));
+                ResultSet results = product.executeQuery();
+                results.next();
+                assertThat((BigDecimal) results.getObject(1))
+                        .isEqualByComparingTo(new BigDecimal(factor).multiply(BigDecimal.valueOf(3)));
+            }
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"as_text, binaryTransfer=false", "as_binary, prepareThreshold=-1", "as_usual, prepareThreshold=2"})
     void everyTypeSurvivesTheTrip(String table, String options) throws SQLException {
