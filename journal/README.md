@@ -191,6 +191,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [One cut link stopped all deletion](one-cut-link-stops-deletion.md)
 - [A gateway that was paused for five minutes lost its snapshot](paused-gateway-loses-its-snapshot.md), and its open blocks: partly open.
 - [A node with a read that hung never started](node-with-a-hung-disk-never-starts.md)
+- [A node with a replaced disk looked healthy for a moment](replaced-disk-looks-healthy.md)
 
 ### Load ids and the commands
 - [A relay took over a login](relay-takes-over-a-login.md): the commands sent a proof that was bound to no certificate.

@@ -137,13 +137,10 @@ public final class Node {
             BareIds.ending(catalog.local()).ifPresent(catalog::submit);
             catalog.nameRack(options.rack());
             catalog.recordHeap(Runtime.getRuntime().maxMemory());
+            tellTheCatalog(storage::strikeOffMissingFiles);
             folder.watch(storage::findMissingFiles, () -> Runtime.getRuntime().halt(1));
         });
-        try {
-            storage.reconcile();
-        } catch (SqlException e) {
-            LOG.warn("The catalog will hear later what this disk holds: {}", e.getMessage());
-        }
+        tellTheCatalog(storage::reconcile);
         logins.findUsersIn(catalog);
         Database database = new Gateway(
                 catalog, storage, engine, new SystemTables(catalog, storage, log, activity), log, queue, budget);
@@ -226,6 +223,14 @@ public final class Node {
         @Override
         public SpillFile newSpillFile(int copies) {
             return disks.newFile(copies);
+        }
+    }
+
+    private static void tellTheCatalog(Runnable ofThisDisk) {
+        try {
+            ofThisDisk.run();
+        } catch (SqlException e) {
+            LOG.warn("The catalog will hear later what this disk holds: {}", e.getMessage());
         }
     }
 }

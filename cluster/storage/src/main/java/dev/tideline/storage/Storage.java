@@ -118,6 +118,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
         return names != null && names.length > 0;
     }
 
+    /** For a node that is not yet up, whose copies count from the moment that it is. Fails as {@link #reconcile} does. */
+    public void strikeOffMissingFiles() {
+        reconciler.strikeOffMissing();
+    }
+
     /**
      * Tells the catalog now what this disk has lost, so that {@code system.replicas} is true by the time
      * that a restarted node takes clients. Blocks; fails with 58000 or 40003, after which it happens in the background.

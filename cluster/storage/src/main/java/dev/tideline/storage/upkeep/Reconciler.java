@@ -47,23 +47,39 @@ public final class Reconciler {
         }
         checkedChanges = -1; // If this fails, the next look is at everything.
         List<Segment> news = holdings.follow(state.snapshot());
-        List<ReplicaChange> lost = (checkAll ? holdings.all() : news)
-                .stream()
-                        // The last record stays: the disk may only be unmounted, or the file partly readable.
-                        .filter(segment -> segment.replicas().size() > 1 && !holds(segment))
-                        .map(segment -> new ReplicaChange(segment.id(), List.of(), List.of(catalog.self())))
-                        .toList();
+        List<Segment> lost = lacking(checkAll ? holdings.all() : news);
         offer(store.copies().stream()
                 .filter(copy -> !holdings.lists(copy.segment()))
                 .flatMap(copy -> state.segment(copy.segment()).stream())
                 .filter(segment -> isScarce(segment) && holds(segment))
                 .toList());
-        if (!lost.isEmpty()) {
-            LOG.warn("{} of this node's copies are missing or damaged", lost.size());
-            catalog.submit(new Command.ChangeReplicas(0, lost)).orThrow();
-        }
+        strikeOff(lost);
         checkedVersion = state.version();
         checkedChanges = changes;
+    }
+
+    /** Only the part that reads no file. */
+    public synchronized void strikeOffMissing() {
+        checkedChanges = -1;
+        holdings.follow(catalog.local().snapshot());
+        strikeOff(lacking(holdings.all()));
+    }
+
+    /** The last record stays: the disk may only be unmounted, or the file partly readable. */
+    private List<Segment> lacking(List<Segment> listed) {
+        return listed.stream()
+                .filter(segment -> segment.replicas().size() > 1 && !holds(segment))
+                .toList();
+    }
+
+    private void strikeOff(List<Segment> lost) {
+        if (!lost.isEmpty()) {
+            LOG.warn("{} of this node's copies are missing or damaged", lost.size());
+            List<ReplicaChange> changes = lost.stream()
+                    .map(segment -> new ReplicaChange(segment.id(), List.of(), List.of(catalog.self())))
+                    .toList();
+            catalog.submit(new Command.ChangeReplicas(0, changes)).orThrow();
+        }
     }
 
     private boolean holds(Segment segment) {
