@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SilentGatewayTest {
     private static final int GATEWAY = 5;
     private static final int OTHER = 6;
+    private static final Duration QUICK_BEAT = Duration.ofMillis(2);
 
     @TempDir
     Path directory;
@@ -31,16 +31,6 @@ class SilentGatewayTest {
     private StorageCluster cluster;
     private WriteSet block;
     private long upload;
-
-    @BeforeEach
-    void openABlock() {
-        cluster = new StorageCluster(directory, 7, new StorageOptions(1 << 20, 1 << 20, Duration.ofMillis(2)));
-        cluster.create("t", 8);
-        block = cluster.node(GATEWAY).begin();
-        block.write(cluster.content("t")).add(rows(0, 100));
-        block.mark();
-        upload = block.openUpload();
-    }
 
     @AfterEach
     void stop() {
@@ -50,30 +40,44 @@ class SilentGatewayTest {
 
     @Test
     void aPausedGatewayKeepsItsBlockWhereADeadOneDoesNot() {
+        start(QUICK_BEAT);
+        openABlock();
         long ofTheDead = cluster.node(OTHER).begin().openUpload();
         pauseTheGateway();
         cluster.stop(OTHER);
         await("the dead one's block is ended", () -> cluster.catalog.state().hasEnded(ofTheDead));
         letBeatsPass(10);
 
-        cluster.setDeaf(GATEWAY, false);
-        cluster.catalog.up.add(GATEWAY);
-        block.commit().orThrow();
-        assertThat(cluster.read("t")).isEqualTo(ids(0, 100));
+        assertTheGatewayWakesAndCommits();
+    }
+
+    /** At this beat, five minutes are a minute. */
+    @Test
+    void aDrainedGatewayKeepsItsBlockThroughAShortPause() {
+        start(Duration.ofMillis(100));
+        cluster.catalog.apply(new Command.Drain(GATEWAY)).orThrow();
+        awaitDrained(GATEWAY);
+        openABlock();
+        pauseTheGateway();
+        letBeatsPass(100);
+
+        assertTheGatewayWakesAndCommits();
     }
 
     @Test
     void theBlockDoesNotHoldUpADrainForEver() {
+        start(QUICK_BEAT);
+        openABlock();
         pauseTheGateway();
         cluster.catalog.apply(new Command.Drain(OTHER)).orThrow();
 
-        await(
-                "the drain has ended",
-                () -> cluster.catalog.state().members().get(OTHER).duty() == Member.Duty.DRAINED);
+        awaitDrained(OTHER);
     }
 
     @Test
     void norDoesItKeepTheRoomThatADiskNeeds() throws IOException {
+        start(QUICK_BEAT);
+        openABlock();
         pauseTheGateway();
         Path large = IntStream.range(1, GATEWAY)
                 .boxed()
@@ -90,6 +94,8 @@ class SilentGatewayTest {
     /** As the acceptance tests' mark for a known issue: skipped while the block is lost, and failing once it is kept. */
     @Test
     void aGatewayWhoseFirewallRejectsTheOthersShouldKeepItsBlock() {
+        start(QUICK_BEAT);
+        openABlock();
         cluster.reject(GATEWAY);
         await(
                 "the block is ended. If it no longer is, make this an ordinary test, and remove its line in the README",
@@ -97,8 +103,33 @@ class SilentGatewayTest {
         abort("Known issue paused-gateway-loses-its-snapshot: the block of a gateway that still runs was ended");
     }
 
+    private void start(Duration beat) {
+        cluster = new StorageCluster(directory, 7, new StorageOptions(1 << 20, 1 << 20, beat));
+        cluster.create("t", 8);
+    }
+
+    private void openABlock() {
+        block = cluster.node(GATEWAY).begin();
+        block.write(cluster.content("t")).add(rows(0, 100));
+        block.mark();
+        upload = block.openUpload();
+    }
+
     private void pauseTheGateway() {
         cluster.setDeaf(GATEWAY, true);
         cluster.catalog.up.remove(GATEWAY);
+    }
+
+    private void assertTheGatewayWakesAndCommits() {
+        cluster.setDeaf(GATEWAY, false);
+        cluster.catalog.up.add(GATEWAY);
+        block.commit().orThrow();
+        assertThat(cluster.read("t")).isEqualTo(ids(0, 100));
+    }
+
+    private void awaitDrained(int node) {
+        await(
+                "the drain has ended",
+                () -> cluster.catalog.state().members().get(node).duty() == Member.Duty.DRAINED);
     }
 }

@@ -71,7 +71,7 @@ public final class PeerHealth {
         return isDownFor(node, GONE_BEATS);
     }
 
-    /** Down for so long that its uploads and snapshots are kept only while there is room. One that was sent away is not waited for. */
+    /** Down for so long that its uploads and snapshots are kept only while there is room. No drain waits for one that was sent away. */
     public boolean isAbandoned(int node) {
         List<Member> members = catalog.local().members();
         return node < members.size()
@@ -85,6 +85,11 @@ public final class PeerHealth {
     /** Neither draining nor drained. */
     public boolean isActive(int node) {
         return catalog.local().members().get(node).isActive();
+    }
+
+    /** Draining or drained, and down for five minutes. */
+    public boolean hasLeft(int node) {
+        return !isActive(node) && isDownFor(node, ABANDONED_BEATS);
     }
 
     /** Up, and not lately slow to store files or unable to. */

@@ -155,9 +155,9 @@ public final class Pins {
                         (one, other) -> one.thenCombine(other, Horizons::orEarlier));
     }
 
-    /** Pins end with their process. And nobody waits for a node that has been sent away. */
+    /** Pins end with their process. A node that has been sent away may still have clients, but is soon switched off for good. */
     private boolean mayWake(int node) {
-        return peers.isActive(node) && !transport.wasRefusedBy(node, CHANNEL);
+        return !peers.hasLeft(node) && !transport.wasRefusedBy(node, CHANNEL);
     }
 
     private CompletableFuture<Horizons> answer(Question question) {
