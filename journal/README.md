@@ -219,6 +219,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`status` hung while a node was frozen](status-hangs-while-a-node-is-frozen.md): it logged in to each with no limit.
 - [`drain --dir` stopped another node](drain-stops-another-node.md): and said that the live node's folder could be deleted.
 - [`load` could not read Parquet with long rows](load-fails-on-wide-parquet.md): not even `export`'s own.
+- [A header with one of two names misspelt was loaded as a row](header-with-one-of-two-names-misspelt.md)
 
 ### Connections and the protocol
 - [A portal saw writes that were made after its Bind](portal-sees-writes-after-its-bind.md)

@@ -37,9 +37,9 @@ final class CsvFiles {
         }
     }
 
-    /** More than half is enough: a header with one misspelt name should be an error, not a row of data. */
+    /** Half is enough: a header with one misspelt name should be an error, not a row of data. */
     private static boolean namesColumns(List<String> line, FileColumns columns) {
-        return 2 * line.stream().filter(name -> columns.find(name).isPresent()).count() > line.size();
+        return 2 * line.stream().filter(name -> columns.find(name).isPresent()).count() >= line.size();
     }
 
     private static List<String> firstLine(Path file) throws IOException {

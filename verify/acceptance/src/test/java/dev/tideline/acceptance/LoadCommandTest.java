@@ -60,6 +60,14 @@ class LoadCommandTest extends SharedCluster {
     }
 
     @Test
+    void aHeaderOfTwoNamesWithOneMisspeltIsNotARow() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE routes (depot TEXT, carrier TEXT)");
+        assertThat(load("routes", csv("carrier,depot_name\nAlbatross,Leeds\n")).errors())
+                .contains("depot_name");
+        assertThat(CLUSTER.query(2, "SELECT count(*) FROM routes")).containsExactly("0");
+    }
+
+    @Test
     void aBadRowInAnyFileSavesNothingAndIsNamed() throws Exception {
         CLUSTER.execute(0, "CREATE TABLE strict (id SMALLINT NOT NULL, note TEXT)");
         Path good = write("SELECT 1 AS id", "good.parquet", "FORMAT parquet");
