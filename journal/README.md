@@ -220,6 +220,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`drain --dir` stopped another node](drain-stops-another-node.md): and said that the live node's folder could be deleted.
 - [`load` could not read Parquet with long rows](load-fails-on-wide-parquet.md): not even `export`'s own.
 - [A header with one of two names misspelt was loaded as a row](header-with-one-of-two-names-misspelt.md)
+- [`sql` and `export` ignored a URL's options](commands-drop-url-options.md)
 
 ### Connections and the protocol
 - [A portal saw writes that were made after its Bind](portal-sees-writes-after-its-bind.md)

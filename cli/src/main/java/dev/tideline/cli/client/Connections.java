@@ -37,7 +37,7 @@ public final class Connections {
 
     /** For showing. */
     public static String withoutPassword(String url) {
-        return url.replaceFirst("(://[^:/@]*):[^/]*@", "$1@");
+        return url.replaceFirst("(://[^:/@]*):[^/]*@", "$1@").replaceAll("([?&]password=)[^&]*", "$1");
     }
 
     public static String address(String url) {
@@ -82,13 +82,19 @@ public final class Connections {
     }
 
     static String user(URI uri) {
-        return uri.getUserInfo() == null ? "tideline" : uri.getUserInfo().split(":", 2)[0];
+        return option(uri, "user")
+                .orElse(
+                        uri.getUserInfo() == null
+                                ? "tideline"
+                                : uri.getUserInfo().split(":", 2)[0]);
     }
 
     static String password(URI uri) {
         String userInfo = uri.getUserInfo();
-        return userInfo != null && userInfo.contains(":")
-                ? userInfo.split(":", 2)[1]
-                : System.getenv().getOrDefault("TIDELINE_PASSWORD", "");
+        return option(uri, "password")
+                .orElse(
+                        userInfo != null && userInfo.contains(":")
+                                ? userInfo.split(":", 2)[1]
+                                : System.getenv().getOrDefault("TIDELINE_PASSWORD", ""));
     }
 }

@@ -57,7 +57,11 @@ public final class RoamingClient implements AutoCloseable {
     RoamingClient(List<String> urls, Duration patienceWhenTied) throws SQLException {
         this.urls = urls;
         this.patienceWhenTied = patienceWhenTied;
-        this.tied = urls.size() == 1;
+        // A URL's options may hold a load id.
+        this.tied = urls.size() == 1
+                || urls.stream()
+                        .anyMatch(url -> Connections.option(Connections.parse(url), "options")
+                                .isPresent());
         for (int index = 0; gateway == null; index++) {
             try {
                 Duration patience = index == urls.size() - 1 ? StreamingClient.PATIENTLY : StreamingClient.BRIEFLY;

@@ -204,13 +204,10 @@ public final class StreamingClient implements AutoCloseable {
     }
 
     private void logIn(URI uri, Socket speaking) throws IOException, SQLException, ScramException {
-        out.beginUntyped()
-                .int32(VERSION_3)
-                .string("user")
-                .string(Connections.user(uri))
-                .int8(0)
-                .end()
-                .flush();
+        out.beginUntyped().int32(VERSION_3).string("user").string(Connections.user(uri));
+        Connections.option(uri, "options")
+                .ifPresent(options -> out.string("options").string(options));
+        out.int8(0).end().flush();
         boolean proved = false;
         for (WireMessage message = expect(); message.type() != 'Z'; message = expect()) {
             if (message.type() == 'K') {

@@ -27,6 +27,15 @@ class RoamingClientTest {
     }
 
     @Test
+    void itObeysTheOptionsAndTheUserInItsUrl() throws SQLException {
+        String readOnly = CLUSTER.url(0) + "?options=-c%20default_transaction_read_only%3Don";
+        try (RoamingClient client = new RoamingClient(List.of(readOnly))) {
+            assertFails("25006", () -> ask(client, "CREATE TABLE never (x INTEGER)"));
+        }
+        assertFails("28P01", () -> new RoamingClient(List.of(CLUSTER.url(0) + "?user=nobody&password=x")).close());
+    }
+
+    @Test
     void itLeavesASlowNodeAndTakesItsSettingsAlong() throws SQLException {
         try (RoamingClient client = new RoamingClient(URLS);
                 var _ = new Slowdown(() -> CLUSTER.local().process(4).stream().toList())) {
