@@ -95,6 +95,13 @@ none of the opposite. Roles had only been read, and attacking them found [two](d
 | `pg_catalog.int4 '1'` got 42P01, and `cot(1e-320)` got 22003. | [Fixed](valid-sql-is-called-wrong.md). |
 | Half a microsecond in a time's text was rounded otherwise. | Not seen again: 2,001 such timestamps agreed with PostgreSQL. The review did not keep its example. |
 
+## Three more, judged on 2027-01-06
+| what was admitted | verdict |
+|---|---|
+| While the catalog cannot be reached, `status` gets `58000` unless it logs in as `tideline`. | No broken promise. It exits with 1, and its message is true: the node "cannot reach three of the catalog's voters". [Security](../docs/security.md) said at 82c65289 that other users log in only while the catalog can be read, so that a password that was changed works nowhere. |
+| Sessions that replace the same view side by side are checked again until they win or time out. | No broken promise. One of them always wins, and the contract would allow the others `40001`. Twenty sessions replaced one view ten times each, on five nodes that shared three busy cores. None failed; the median took 1.2 s and the slowest 18 s. |
+| A node of 512 MB holds only about 30,000 prepared statements for one user. | No broken promise. It is a [limit](../docs/limits.md#connections) with an explicit `53200`, which keeps one user from halting the node, and it grows with the memory. |
+
 ## What the fixes left
 - A sorted subquery lost its order in `UNION ALL`: [since fixed](order-is-lost-in-union-all.md).
 - A `LIMIT` over a recursion took other rows than the first, or did not end it: [since fixed](limit-over-a-recursion-takes-any-rows.md).
