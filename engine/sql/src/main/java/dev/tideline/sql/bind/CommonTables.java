@@ -153,6 +153,10 @@ final class CommonTables {
             if (needed.equals(columns)) {
                 boolean distinct = !operator.isAll() || best.isPresent();
                 SetOperations.refuseIntervals(columns, distinct);
+                if (best.isPresent()) {
+                    // Its LIMITs are settled below, but are known only as they were written.
+                    binding.naturalOrders().needBeneathLimits(sides.getLast());
+                }
                 Plan checked = Linearity.checked(sides.getLast(), id, name, distinct);
                 Plan.Recursion recursion = BestValueRounding.settle(
                         new Plan.Recursion(id, sides.getFirst(), checked, distinct, columns, best));

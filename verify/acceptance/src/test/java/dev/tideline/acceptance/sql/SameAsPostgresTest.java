@@ -424,6 +424,18 @@ class SameAsPostgresTest {
     }
 
     @Test
+    void aLimitInAKeyedRecursionsStepTakesAnotherRecursionsFirstRows() {
+        String query = """
+                WITH RECURSIVE down (k) AS (SELECT 9 UNION ALL SELECT k - 1 FROM down WHERE k > 1),
+                r (n, cost) %s AS (
+                  SELECT 1, 0 UNION SELECT k, cost + 1 FROM r, (SELECT k FROM down LIMIT 2) few WHERE n = 1)
+                SELECT * FROM r""";
+        Answer actual = Answer.of(twins.tideline(), query.formatted("USING KEY (n, min(cost))"));
+        assertThat(Answer.of(twins.postgres(), query.formatted("")).difference(actual, false))
+                .isEmpty();
+    }
+
+    @Test
     void aValueThatIsReplacedDoesNotOverflowAboveAnotherKeyedRecursion() {
         assertThat(distancesAbove("inmost")).isEqualTo("3 2000000000");
     }
