@@ -1,6 +1,6 @@
 # A subquery failed on rows that nobody asks for
 
-2027-01-05. Fixed, but for five rare forms and a view that is written first in a join.
+2027-01-05, and 2027-01-06. Fixed, but for five rare forms.
 
 **How it showed.** The documents admitted it, and an independent review of 82c65289 reproduced it. These failed with 22012 if some `x` was 0, though PostgreSQL never meets that row:
 
@@ -53,18 +53,35 @@ Later, random queries on shrunken thresholds found a 53200 on moving to the care
 
 A second review found that queries under `USING KEY`, which now start on the careful plan, could fail where they had not. A filter stops at a guard that is NULL, but the rows to skip were found by working out
 its whole condition as a value, which goes on. Now each guard must be true, and those that cannot fail come first (`UnaskedRowsTest.aGuardThatIsNullStillGuardsUnderUsingKey`).
-Of 588 generated queries that failed for a row that PostgreSQL spares, 45 had been answered before. Two of them still fail, as does one more that a later run found, all with a full join inside the subquery.
+Of 588 generated queries that failed for a row that PostgreSQL spares, 45 had been answered before. Two of them still failed, as did one more that a later run found, all with a full join inside the subquery.
+
+**More forms, 2027-01-06.** The reviews above had found the first four. Random queries that were written to check those fixes against PostgreSQL found the last.
+
+| what failed | cause | fix |
+|---|---|---|
+| A subquery with a full join. Under `USING KEY` some had been answered before. | No condition passes a full join, and the careful plan did not make a left or inner join of it, as the usual one does. | It now does so first (`SimplifyOuterJoins.carefully`), also through the grouping or window of a correlation, and by swapping the inputs. |
+| A view's output, such as `code::int`, if the view is written first in a join, or is tested by `IN` or `EXISTS` | Only right inputs were spared. PostgreSQL works such outputs out after the join, in either order. | So does the careful plan (`LateOutputs`). A value that a join reads stays where it is, or a key would be lost. |
+| A subquery that is correlated by `i.code::int = o.k`, with a `LIMIT`, a join or a nested subquery | The semi join stayed above the cast. And a `LIMIT`'s window went by one copy of the cast and its correlation by another. | The semi join goes beneath, keeps rows whose cast fails, and is still a hash join (`KeysThatMayFail`). The correlation reads the window's own column. |
+| In a recursion, a subquery that holds a recursion | A second copy might never end. | It is copied if no `LIMIT` is above it, since it then runs to its end anyway. |
+| In a recursion, a subquery that is compared with a constant, as in `3 < (SELECT max(10 / x) …)` | It becomes a `Plan.Having`, which was taken for a joined view. | It counts as a subquery, and a group whose condition fails is skipped like a row. |
+
+Their tests are in `sql/unasked.sql` and `UnaskedRowsTest`, and `RandomSubqueries` has learnt all but the fourth.
+
+Two first attempts went wrong. Making the hash join inside `Askers` filled the gateway's heap: its key looked as if it could fail, and was given a semi join of its own, again and again. It is now made last.
+For the same reason the askers' own joins are no longer restricted a second time, which took one careful plan from 456 scans to 102.
+And moving outputs before the semi joins were placed failed a query that had been answered, since one of those had spared a key by the way. `LateOutputs` now only adds to them.
+
+The cost is that more joins have a careful plan: those that drop rows of a view whose outputs the statistics do not clear. Such a join starts over once if it streams a large result, and starts on that plan
+if it has a `LIMIT` or a sealed sort. Moving outputs reads no table twice, but works them out for each joined row. No label got worse in several thousand random queries.
 
 **What stays open.** These can still fail for a row that nobody asks for. Each gives an error, never a wrong row, and has a test in `UnaskedRowsTest` that is expected to fail.
 
-- In a recursion or late in a long chain, a total that overflows, or an aggregate of one's own that fails. No aggregate can say that it failed without raising the error.
-- There too, a subquery that holds a recursion itself. A second copy of that might never end.
+- In a recursion or late in a long chain, a total that overflows, or an aggregate of one's own that fails. No aggregate can say that it failed without raising the error, and `SUCCEEDS` sees only one row.
+  Every accumulator would have to learn that, which was not tried.
+- There too, a subquery that holds a recursion under a `LIMIT`, or one whose own subqueries could fail; late in a chain, any recursion. A second copy might never end, or would not be spared in its turn.
 - Under `USING KEY`, a subquery whose only guard reads the best value, and is a branch of `OR` or `CASE`. Obeying it would let a worse value ask where the best does not, and so let timing decide.
-- Under `USING KEY`, a subquery that holds a full join. **Some of these were answered before this fix.** The usual plan makes a left or inner join of it, and moves conditions down to its inputs, where they guard.
-  `FailingRowsApart` passes no condition through a full join, so every failing row beneath it counts as asked for. Simplifying the join first may cure it, and was not tried. Write the left or inner join that is meant.
-- Anywhere, a subquery whose own side of the correlation can fail, as in `i.code::int = o.k`, if it also has a `LIMIT`, a join or a nested subquery. What is worked out before that key meets all its rows.
-  A semi join beneath the key would try all pairs, and make queries that work today take hours.
-- Anywhere, a view's output that can fail, such as `code::int`, if the view is written first in an inner join. Written second, it is spared the rows that match nothing.
-  Nothing was tried: it would give a careful plan, and at times another label, to many everyday joins.
+  It was tried, in the hope that `DeferStepErrors` would excuse the worse value. The checker rightly refuses that plan, whose outer and anti joins read the best value, and the rule that it lacks would need a proof.
+- Anywhere, a subquery with a full join that stays one. `IS NOT DISTINCT FROM` accepts its padded rows, and an inequality is carried by such a test. A row that is dropped beneath a full join would make another be padded.
+- Anywhere, a subquery with a join or a nested subquery, whose correlation can fail on both sides, as in `i.code::int = o.code::int`. An outer row whose key fails would have to ask for all rows, which no hash join can do.
 
 A view under a join with a recursion is worked out in full if it has a window or a condition that can fail, and a later `NOT IN` does not guard its outputs. PostgreSQL leaves those to its plan.

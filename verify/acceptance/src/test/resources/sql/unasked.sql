@@ -52,7 +52,27 @@ WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < (SELEC
 SELECT id FROM c o WHERE 1 < (SELECT max(10 / b.k) FROM b WHERE b.k = o.id::text::int)
 WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r WHERE EXISTS (SELECT 1 FROM b WHERE b.k = n + 1 GROUP BY k HAVING max(10 / k) > 1 OFFSET 0)) SELECT * FROM r
 WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT n + 1 FROM r WHERE n < (SELECT max(10 / k) FROM b WHERE k::text::int = n)) SELECT * FROM r
--- Nor does it have too many rows for them.
+-- A full join guards its inputs once the correlation has made a left join of it.
+SELECT id, (SELECT max(w) FROM c FULL JOIN (SELECT id, k, 10 / k AS w FROM b) e ON e.k = c.id WHERE c.id = o.id) FROM c o
+SELECT id, (SELECT max(w) FROM c FULL JOIN (SELECT id, k, 10 / k AS w FROM b) e ON e.id = c.id WHERE e.k = o.id) FROM c o
+SELECT id, (SELECT w FROM (SELECT id, k, 10 / k AS w FROM b) e FULL JOIN c ON e.k = c.id WHERE c.id = o.id ORDER BY 1 LIMIT 1) FROM c o
+SELECT id, (SELECT count(*) FROM c FULL JOIN (SELECT k, 10 / id AS w FROM a) e ON e.k = c.id WHERE nullif(c.id, 1) IS NOT DISTINCT FROM nullif(o.id, 1) AND w > 0) FROM c o
+-- A correlation that can fail on the subquery's side guards what is worked out before it.
+SELECT id, (SELECT 10 / k FROM b WHERE k::text::int = o.id ORDER BY 1 LIMIT 1) FROM c o
+SELECT id, (SELECT 10 / k FROM b WHERE nullif(k, 0)::text::int = nullif(o.id, 1) ORDER BY 1 LIMIT 1) FROM c o
+SELECT id, (SELECT 10 / k FROM b WHERE nullif(k, 1)::text::int IS NOT DISTINCT FROM nullif(o.id, 1) ORDER BY 1 LIMIT 1) FROM c o
+SELECT id, (SELECT max((SELECT max(10 / z.k) FROM a z WHERE z.id = y.id)) FROM a y WHERE y.k::text::int = o.id) FROM c o
+WITH RECURSIVE r (n, v) AS (SELECT 1, 0 UNION ALL SELECT n + 1, (SELECT 10 / k FROM b WHERE k::text::int = n ORDER BY 1 LIMIT 1) FROM r WHERE n < 4) SELECT * FROM r
+-- In a recursion, a subquery may be compared with a constant.
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE 3 < (SELECT max(10 / k) FROM b WHERE k = n)) SELECT * FROM r
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE 3 < (SELECT 10 / max(k) FROM b WHERE k = n)) SELECT * FROM r
+-- A view's outputs are worked out after the joins that drop its rows.
+SELECT c.id, w FROM (SELECT k, 10 / k AS w FROM b) e JOIN c ON e.k = c.id ORDER BY 1, 2 LIMIT 5
+SELECT e.w, f.w FROM (SELECT k, 10 / k AS w FROM b) e JOIN (SELECT k, 20 / k AS w FROM a) f ON f.k = e.k + 1 JOIN c ON c.id = e.k
+SELECT w, a.id FROM (SELECT id, k, 10 / k AS w FROM b) e LEFT JOIN a ON a.id = e.id + 20 JOIN c ON c.id = e.k
+SELECT w FROM (SELECT k, 10 / k AS w FROM b) e WHERE k IN (SELECT id FROM c)
+SELECT w FROM (SELECT k, 10 / k AS w FROM b) e WHERE k NOT IN (SELECT k FROM a WHERE k < 2)
+-- Nor does a subquery have too many rows for outer rows that do not ask.
 SELECT (SELECT id FROM c) FROM nothing
 SELECT id FROM c WHERE k > 50 AND id = (SELECT id FROM a)
 SELECT CASE WHEN k > 50 THEN (SELECT max(id) FROM a WHERE k = (SELECT k FROM b)) END FROM c
@@ -71,6 +91,11 @@ WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < (SELEC
 WITH RECURSIVE r (n, v) AS (SELECT 2, 0 UNION SELECT n - 1, w FROM r LEFT JOIN (SELECT k, 10 / k AS w FROM a) e ON e.k = n WHERE n > -2) SELECT * FROM r
 WITH RECURSIVE r (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT count(*) FROM (SELECT n FROM r ORDER BY n LIMIT 2) q JOIN a ON a.id > n WHERE EXISTS (SELECT 1 FROM b WHERE b.k = n AND 10 / b.k > 1 OFFSET 0)
 SELECT id FROM a o WHERE 1 < (SELECT max(10 / (7 - b.id::text::int % 7)) FROM b WHERE b.id = o.t::int)
+SELECT id, (SELECT 10 / k FROM b WHERE k::text::int = o.id - 1 ORDER BY 1 LIMIT 1) FROM c o
+SELECT id, (SELECT 10 / id FROM b WHERE (k || CASE k WHEN 0 THEN 'x' ELSE '' END)::int = o.id ORDER BY 1 LIMIT 1) FROM c o
+SELECT id, (SELECT 10 / k FROM b WHERE (k || CASE k WHEN 0 THEN 'x' ELSE '' END)::int = o.id + 50 ORDER BY id LIMIT 1) FROM c o
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n - 1 FROM r WHERE 3 < (SELECT 10 / max(k) FROM b WHERE k = n)) SELECT * FROM r
+SELECT w FROM (SELECT k, 10 / k AS w FROM b) e JOIN c ON e.k = c.id - 1
 -- A LIMIT still ends a recursion beside a subquery that could fail.
 SELECT id FROM a WHERE id IN (WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n * 2 FROM r LIMIT 5)
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n > 0) SELECT n FROM r WHERE n > (SELECT max(10 / b.k) FROM b WHERE b.k = n) LIMIT 1

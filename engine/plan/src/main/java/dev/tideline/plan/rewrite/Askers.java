@@ -7,6 +7,7 @@ import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.ListedOrder;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.PlanSize;
 import dev.tideline.plan.Plans;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -19,6 +20,9 @@ import java.util.function.UnaryOperator;
  * there that may fail, so that the step meets only rows that are asked for.
  */
 final class Askers {
+    /** In nested queries that each compute, a key's formula can double at every level. */
+    private static final long LARGE_KEY_BYTES = 128 << 10;
+
     private final FailingSteps failures;
     private final UnaryOperator<Plan> repeatable;
     private final Plan rows;
@@ -146,6 +150,15 @@ final class Askers {
         List<Expression> values = project.expressions();
         Predicate<Integer> mayFail = column -> failures.of(input, values.get(column));
         List<Expression> passing = correlations.over(correlations.reading(conditions, mayFail.negate()), values);
+        if (failures.within(input)) {
+            // What is worked out before such a key is spared too, unless that would try all pairs.
+            List<Expression> all = correlations.beneath(project, conditions, failures);
+            KeysThatMayFail keys = new KeysThatMayFail(failures);
+            if (PlanSize.of(all) < LARGE_KEY_BYTES
+                    && all.stream().allMatch(it -> passing.contains(it) || keys.isKey(it, rows))) {
+                return through(project, conditions, all, exactly);
+            }
+        }
         List<Integer> read = correlations.columnsRead(Expressions.and(conditions));
         if (passing.size() == conditions.size()
                 || read.containsAll(Plans.positions(0, values.size()).stream()

@@ -12,6 +12,7 @@ import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.estimate.Bounds;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -46,25 +47,41 @@ public final class CarefulSubqueries {
      */
     public static Optional<CarefulSubqueries> of(Plan original, Snapshot snapshot, UnaryOperator<Plan> repeatable) {
         return Optional.of(new CarefulSubqueries(original, snapshot, repeatable))
-                .filter(it -> it.isNeededIn(original));
+                .filter(it -> it.isNeededIn(original) || it.hasLateOutputs());
     }
 
     /** Rewritten, and ready to be certified. Empty if it would be no different, or too large. */
     public Optional<Plan> plan() {
         readsAdded = 0;
+        Plan pushed = pushed().orElse(null);
+        if (pushed == null) {
+            return Optional.empty();
+        }
+        return Optional.of(isNeededIn(original) ? restricted(pushed, false, ImprovingValue.NONE) : pushed)
+                .filter(PlanSize::fits)
+                .map(new LateOutputs(failures)::apply)
+                .filter(careful -> careful != pushed)
+                .map(careful -> Plans.transformUp(careful, new KeysThatMayFail(failures)::apply))
+                .map(careful -> Rewriter.named(Rewriter.rewrite(careful, snapshot), original.columns()))
+                .filter(PlanSize::fits);
+    }
+
+    /** With each condition as near as it can be to the rows that it guards. None gets past a full join. */
+    private Optional<Plan> pushed() {
         Plan unsorted = Plans.transformUp(original, SortRemoval::apply);
         Plan guarded = new GuardLookups(failures, ImprovingValue.NONE)
                 .apply(Plans.transformUp(unsorted, TopRowsBeforeLookups::apply));
         if (!PlanSize.fits(guarded)) {
             return Optional.empty();
         }
-        Plan pushed = Plans.transformUp(
-                PruneColumns.apply(new PushFilters(new Bounds(snapshot), true).apply(guarded)),
-                MergeProjections::apply);
-        return Optional.of(restricted(pushed, false, ImprovingValue.NONE))
-                .filter(careful -> careful != pushed && PlanSize.fits(careful))
-                .map(careful -> Rewriter.named(Rewriter.rewrite(careful, snapshot), original.columns()))
-                .filter(PlanSize::fits);
+        Plan pushed = new PushFilters(new Bounds(snapshot), true).apply(SimplifyOuterJoins.carefully(guarded));
+        return Optional.of(Plans.transformUp(PruneColumns.apply(pushed), MergeProjections::apply));
+    }
+
+    /** The original is quicker to ask, but does not show which values are keys, and which are never read. */
+    private boolean hasLateOutputs() {
+        Predicate<Plan> hasAny = plan -> new LateOutputs(failures).apply(plan) != plan;
+        return hasAny.test(original) && pushed().filter(hasAny).isPresent();
     }
 
     /** Whether it can go on from the usual plan's rows. Two plans may settle a tie or a LIMIT in different ways. */
@@ -131,7 +148,7 @@ public final class CarefulSubqueries {
         return Plans.isRowByRow(plan)
                 ? isGrouped(plan.inputs().getFirst())
                 : plan instanceof Plan.Window
-                        || plan instanceof Plan.Aggregate groups
+                        || plan instanceof Plan.Grouped groups
                                 && !(groups.input() instanceof Plan.Recursion recursion
                                         && recursion.best().isPresent());
     }
@@ -157,14 +174,15 @@ public final class CarefulSubqueries {
         Plan.Join asking = with(join, left, join.right());
         return (isReadOnce ? Optional.<Plan>empty() : asked(asking))
                 .map(right -> with(join, left, restricted.apply(right)))
-                .or(() -> apart(asking, improving))
+                .or(() -> apart(asking, isLimited, improving))
                 .orElseGet(() -> with(join, left, restricted.apply(join.right())));
     }
 
-    /** As where a view with a subquery among its outputs is joined to a table. */
+    /** As where a view with a subquery among its outputs is joined to a table. Askers have had their say already. */
     private boolean dropsRowsOfASubquery(Plan.Join join) {
         return (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI)
                 && !failures.within(join.right())
+                && !failures.isExcused(join.right())
                 && !Askers.hasRecursion(join)
                 && !Plans.readsFound(join)
                 && isNeededIn(join.left());
@@ -185,8 +203,8 @@ public final class CarefulSubqueries {
     }
 
     /** This reads only the right input again, so a chain of them does not double the plan. */
-    private Optional<Plan.Join> apart(Plan.Join join, ImprovingValue improving) {
-        if (Askers.hasRecursion(join.right())) {
+    private Optional<Plan.Join> apart(Plan.Join join, boolean isLimited, ImprovingValue improving) {
+        if (!mayBeReadInFull(join.right(), isLimited || !Plans.readsFound(join.left()))) {
             return Optional.empty();
         }
         List<Expression> conditions = Correlations.of(join, failures).stream()
@@ -195,6 +213,18 @@ public final class CarefulSubqueries {
         Plan.Join settled = with(join, join.left(), repeatable.apply(join.right()));
         return Optional.of(FailingRowsApart.apply(settled, conditions, failures))
                 .filter(apart -> apart != settled && takeRoom(apart, join, MOST_READS - readsAdded));
+    }
+
+    /**
+     * A copy of a recursion might never end, if a LIMIT is all that ends it. Nor would its own subqueries be spared.
+     *
+     * @param isLimited whether a step above may do without some of the rows
+     */
+    private boolean mayBeReadInFull(Plan step, boolean isLimited) {
+        if (step instanceof Plan.Recursion && (isLimited || isNeededIn(step))) {
+            return false;
+        }
+        return step.inputs().stream().allMatch(input -> mayBeReadInFull(input, isLimited || Askers.isLimit(step)));
     }
 
     private boolean takeRoom(Plan larger, Plan replaced, long mostAdded) {

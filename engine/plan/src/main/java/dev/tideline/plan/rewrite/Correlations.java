@@ -7,6 +7,7 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -34,15 +35,20 @@ record Correlations(int width) {
 
     /** A pair on which the condition fails is kept for the join, which will raise the error if it is one. */
     static Expression orFails(Expression condition) {
-        if (condition instanceof Expression.Call choice
-                && choice.function() == Function.CASE
-                && choice.arguments().getFirst() instanceof Expression.Call test
-                && test.function() == Function.SUCCEEDS
-                && choice.arguments().equals(List.of(test, test.arguments().getFirst(), Expression.TRUE))) {
-            return condition;
-        }
-        Expression succeeds = Expressions.test(Function.SUCCEEDS, condition);
-        return Expressions.test(Function.CASE, succeeds, condition, Expression.TRUE);
+        Expression tried = tried(condition).orElse(condition);
+        return Expressions.test(Function.CASE, Expressions.test(Function.SUCCEEDS, tried), tried, Expression.TRUE);
+    }
+
+    /** What {@link #orFails} was given, if it made this condition. */
+    static Optional<Expression> tried(Expression condition) {
+        return condition instanceof Expression.Call choice
+                        && choice.function() == Function.CASE
+                        && choice.arguments().getFirst() instanceof Expression.Call test
+                        && test.function() == Function.SUCCEEDS
+                        && choice.arguments()
+                                .equals(List.of(test, test.arguments().getFirst(), Expression.TRUE))
+                ? Optional.of(test.arguments().getFirst())
+                : Optional.empty();
     }
 
     /** The conditions that keep or drop whole groups of rows with these keys. */
@@ -56,6 +62,13 @@ record Correlations(int width) {
         return conditions.stream()
                 .filter(condition -> columnsRead(condition).stream().allMatch(allowed))
                 .toList();
+    }
+
+    /** Like {@link #over}, but a row whose value fails is kept for the projection, which will raise the error. */
+    List<Expression> beneath(Plan.Project project, List<Expression> conditions, FailingSteps failures) {
+        List<Expression> values = project.expressions();
+        Predicate<Integer> mayFail = column -> failures.of(project.input(), values.get(column));
+        return over(Lists.map(conditions, it -> columnsRead(it).stream().anyMatch(mayFail) ? orFails(it) : it), values);
     }
 
     /** Of the step. */

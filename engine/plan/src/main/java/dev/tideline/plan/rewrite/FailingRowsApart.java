@@ -12,7 +12,6 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * For outer rows that cannot be read twice, as a recursion's cannot. The subquery skips its rows that fail. An anti join
@@ -71,6 +70,7 @@ final class FailingRowsApart {
         }
         return switch (step) {
             case Plan.Aggregate total when isSingleValue(total) -> skipping(counted(total), conditions);
+            case Plan.Having having when failures.at(having) -> skipping(filtered(having), conditions);
             case Plan.Unary unary -> unary(unary, conditions);
             case Plan.Join join -> join(join, conditions);
             case Plan.Union _ -> Plans.mapInputs(step, input -> skipping(input, conditions));
@@ -84,7 +84,7 @@ final class FailingRowsApart {
 
     private Plan unary(Plan.Unary step, List<Expression> conditions) {
         Plan input = step.input();
-        List<Expression> passing = beneath(step, conditions, value -> !failures.of(input, value));
+        List<Expression> passing = beneath(step, conditions);
         Plan sound = skipping(input, passing);
         if (step instanceof Plan.Filter filter && failures.at(filter)) {
             Guarded guarded = guarded(input, filter.condition());
@@ -101,20 +101,11 @@ final class FailingRowsApart {
         return sound == input ? step : Plans.withInputs(step, List.of(sound));
     }
 
-    private List<Expression> beneath(Plan.Unary step, List<Expression> conditions, Predicate<Expression> isSafe) {
+    private List<Expression> beneath(Plan.Unary step, List<Expression> conditions) {
         List<Expression> inputs = Expressions.references(step.input().columns());
         return switch (step) {
             case Plan.Filter _ -> conditions;
-            case Plan.Project(Plan _, List<Expression> values, var _) ->
-                correlations.over(
-                        Lists.map(
-                                conditions,
-                                condition -> correlations.columnsRead(condition).stream()
-                                                .map(values::get)
-                                                .allMatch(isSafe)
-                                        ? condition
-                                        : Correlations.orFails(condition)),
-                        values);
+            case Plan.Project project -> correlations.beneath(project, conditions, failures);
             case Plan.Grouped groups ->
                 correlations.over(
                         correlations.onGroups(
@@ -201,6 +192,14 @@ final class FailingRowsApart {
 
     private static Expression succeeds(Expression value) {
         return Expressions.test(Function.SUCCEEDS, value);
+    }
+
+    /** The same keys, with the condition in a step of its own, which can skip a group. */
+    private static Plan filtered(Plan.Having having) {
+        Plan groups = new Plan.Aggregate(having.input(), having.keys(), having.calls());
+        return Plans.select(
+                new Plan.Filter(groups, having.condition()),
+                Plans.positions(0, having.keys().size()));
     }
 
     private static boolean isSingleValue(Plan.Aggregate total) {

@@ -1,15 +1,21 @@
 package dev.tideline.plan.rewrite;
 
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.estimate.Bounds;
+import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Which steps of a plan may raise an error in a value, for all that the statistics say. */
 final class FailingSteps {
     private final Bounds bounds;
     private final Map<Plan, Boolean> known = new IdentityHashMap<>();
+    private final Set<Plan> copies = Collections.newSetFromMap(new IdentityHashMap<>());
 
     FailingSteps(Bounds bounds) {
         this.bounds = bounds;
@@ -20,6 +26,13 @@ final class FailingSteps {
     }
 
     boolean at(Plan step) {
+        if (step instanceof Plan.Join join && join.kind() == JoinKind.SEMI) {
+            // Were the askers' own joins taken to fail, each would be given another beneath it.
+            List<Expression> written = Expressions.conjuncts(join.residual());
+            written.removeIf(conjunct -> Correlations.tried(conjunct).isPresent());
+            return bounds.mayFail(
+                    new Plan.Join(JoinKind.SEMI, join.left(), join.right(), join.keys(), Expressions.and(written)));
+        }
         return bounds.mayFail(step);
     }
 
@@ -39,6 +52,11 @@ final class FailingSteps {
     /** For a copy of rows that the query reads anyway, whose errors are not to be avoided. */
     Plan excuse(Plan copy) {
         known.put(copy, false);
+        copies.add(copy);
         return copy;
+    }
+
+    boolean isExcused(Plan step) {
+        return copies.contains(step);
     }
 }

@@ -26,20 +26,47 @@ final class SimplifyOuterJoins {
         }
     }
 
-    private SimplifyOuterJoins() {}
+    private final boolean isCareful;
 
-    static Plan apply(Plan plan) {
-        return simplify(plan, Above.KEEPS_ALL);
+    private SimplifyOuterJoins(boolean isCareful) {
+        this.isCareful = isCareful;
     }
 
-    private static Plan simplify(Plan plan, Above above) {
-        if (plan instanceof Plan.Join join) {
-            return simplifyInputs(withoutDroppedPadding(join, above), above);
+    static Plan apply(Plan plan) {
+        return new SimplifyOuterJoins(false).simplify(plan, Above.KEEPS_ALL);
+    }
+
+    /**
+     * For {@link CarefulSubqueries}, which can guard nothing beneath a full join. This also sees through the grouping or
+     * window that a correlation has become a key of, and swaps the inputs of a full join that need keep only its right rows.
+     */
+    static Plan carefully(Plan plan) {
+        return new SimplifyOuterJoins(true).simplify(plan, Above.KEEPS_ALL);
+    }
+
+    private Plan simplify(Plan plan, Above above) {
+        if (plan instanceof Plan.Join written) {
+            Plan.Join join = withoutDroppedPadding(written, above);
+            int leftWidth = Plans.width(join.left());
+            if (isCareful && join.kind() == JoinKind.FULL && above.drops(column -> column >= leftWidth)) {
+                int rightWidth = Plans.width(join.right());
+                List<Integer> asWritten =
+                        Lists.join(Plans.positions(rightWidth, rightWidth + leftWidth), Plans.positions(0, rightWidth));
+                return simplify(Plans.select(Plans.turnedRound(JoinKind.LEFT, join), asWritten), above);
+            }
+            return simplifyInputs(join, above);
         }
         Above aboveInput = switch (plan) {
             case Plan.Filter filter ->
                 above.or(isNull -> !range(filter.condition(), isNull).mayBeTrue());
             case Plan.Project project -> isNull -> above.drops(nullOutputs(project, isNull));
+            case Plan.Aggregate groups
+            when isCareful ->
+                isNull -> above.drops(column -> column < groups.keys().size()
+                        && isNull.test(groups.keys().get(column)));
+            case Plan.Window window
+            when isCareful ->
+                isNull -> above.drops(column -> window.partition().contains(column) && isNull.test(column));
             default -> Above.KEEPS_ALL;
         };
         return Plans.mapInputs(plan, input -> simplify(input, aboveInput));
@@ -59,7 +86,7 @@ final class SimplifyOuterJoins {
                 : new Plan.Join(kind, join.left(), join.right(), join.keys(), join.residual());
     }
 
-    private static Plan simplifyInputs(Plan.Join join, Above above) {
+    private Plan simplifyInputs(Plan.Join join, Above above) {
         Above unmatched = isNull -> cannotMatch(join, isNull);
         Above onLeft = switch (join.kind()) {
             case INNER, SEMI -> above.or(unmatched);

@@ -14,6 +14,7 @@ import dev.tideline.plan.SortKey;
 import dev.tideline.plan.WindowCall;
 import dev.tideline.sql.typing.Literals;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -147,6 +148,22 @@ final class WindowStep {
                 calls.keySet().stream().map(call -> call.remap(column)).toList());
         List<Reference> variables = new ArrayList<>(input.variables());
         variables.addAll(calls.values());
-        return new Relation(binding, window, variables, input.correlations(), false, source.order());
+        return new Relation(binding, window, variables, onPartitions(equated, sides.values()), false, source.order());
+    }
+
+    /** Over the columns that tell partitions apart, a correlation is seen to keep or drop whole ones. */
+    private static List<Expression> onPartitions(Relation equated, List<Expression> sides) {
+        Iterator<Expression> side = sides.iterator();
+        List<Expression> correlations = new ArrayList<>();
+        for (Expression correlation : equated.correlations()) {
+            correlations.add(
+                    !Decorrelation.isOuter(correlation, equated) && correlation instanceof Call equality
+                            ? Expressions.test(
+                                    equality.function(),
+                                    side.next(),
+                                    equality.arguments().getLast())
+                            : correlation);
+        }
+        return correlations;
     }
 }

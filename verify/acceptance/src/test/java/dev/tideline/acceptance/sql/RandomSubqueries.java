@@ -22,7 +22,7 @@ final class RandomSubqueries {
     String query() {
         String rows = pick("a", "b", "c") + " o";
         String guard = guard("o");
-        return switch (random.nextInt(9)) {
+        return switch (random.nextInt(10)) {
             case 0 -> "SELECT o.id FROM %s WHERE %s AND %s".formatted(rows, guard, test("o", 1));
             case 1 -> "SELECT o.id FROM %s WHERE NOT %s OR %s".formatted(rows, guard, test("o", 1));
             case 2 -> "SELECT o.id, %s, %s FROM %s WHERE %s".formatted(value("o", 1), value("o", 0), rows, guard);
@@ -38,6 +38,9 @@ final class RandomSubqueries {
             case 7 ->
                 "SELECT o.id, %s FROM %s ORDER BY o.k DESC, o.id LIMIT %d"
                         .formatted(scalar("o", 0), rows, 1 + random.nextInt(4));
+            case 8 ->
+                "SELECT o.id, e.w FROM (SELECT k, %s AS w FROM b t) e JOIN %s ON e.k = o.k WHERE %s"
+                        .formatted(risky("t"), rows, guard);
             default -> "SELECT o.id, %s FROM %s".formatted(branch("o", 1), rows);
         };
     }
@@ -80,7 +83,7 @@ final class RandomSubqueries {
     private String scalar(String outer, int depth) {
         String inner = "s" + aliases++;
         String from = from(inner, outer);
-        return switch (random.nextInt(depth > 0 ? 8 : 6)) {
+        return switch (random.nextInt(depth > 0 ? 9 : 7)) {
             case 0 -> "(SELECT %s(%s) %s)".formatted(pick("max", "sum", "count"), risky(inner), from);
             case 1 -> "(SELECT count(*) %s AND %s > 2)".formatted(from, risky(inner));
             case 2 -> "(SELECT %s %s ORDER BY 1 LIMIT 1)".formatted(risky(inner), from);
@@ -91,7 +94,10 @@ final class RandomSubqueries {
             case 5 ->
                 "(SELECT sum(%s) FROM c JOIN b %s ON c.id = %2$s.id %% 7 WHERE %s)"
                         .formatted(risky(inner), inner, correlation(inner, outer));
-            case 6 -> "(SELECT max(%s) %s)".formatted(value(inner, depth - 1), from);
+            case 6 ->
+                "(SELECT sum(%s) FROM c FULL JOIN b %s ON c.id = %2$s.id WHERE %s)"
+                        .formatted(risky(inner), inner, correlation(inner, outer));
+            case 7 -> "(SELECT max(%s) %s)".formatted(value(inner, depth - 1), from);
             default -> "(SELECT count(*) %s AND %s)".formatted(from, test(inner, depth - 1));
         };
     }
@@ -105,7 +111,7 @@ final class RandomSubqueries {
                 "%sEXISTS (SELECT 1 %s AND %s > 4 ORDER BY i OFFSET 0)".formatted(pick("", "NOT "), from, risky(inner));
             case 1 -> "%s.id %sIN (SELECT %s %s ORDER BY 1)".formatted(outer, pick("", "NOT "), risky(inner), from);
             case 2 -> "%s.id > %s (SELECT %s %s ORDER BY 1)".formatted(outer, pick("ANY", "ALL"), risky(inner), from);
-            default -> "%s.id > %s".formatted(outer, scalar(outer, depth));
+            default -> "%s > %s".formatted(pick(outer + ".id", "4"), scalar(outer, depth));
         };
     }
 
@@ -118,6 +124,7 @@ final class RandomSubqueries {
                         "%s.k = %s.k",
                         "%s.k = %s.k",
                         "%s.k = %s.k::text::int",
+                        "%s.k::text::int = %s.k",
                         "%s.k = %s.id",
                         "%s.k >= %s.k",
                         "%s.k > %s.k",

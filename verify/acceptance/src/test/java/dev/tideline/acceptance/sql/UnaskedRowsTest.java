@@ -33,6 +33,8 @@ class UnaskedRowsTest extends SharedCluster {
             k, (SELECT max(10 / x) FROM asked i WHERE i.k = o.k) FROM asking o; 100000
             k, (SELECT max(10 / x) FROM asked i WHERE i.k = o.k) FROM asking o ORDER BY k; 100000
             k, (SELECT max(10 / x) FROM asked i WHERE i.k = o.k / 2) FROM asking o ORDER BY k LIMIT 900; 900
+            k, (SELECT 10 / x FROM asked i WHERE i.k::text::int = o.k ORDER BY 1 LIMIT 1) FROM asking o; 100000
+            k, tenth, repeat(note, 8) FROM (SELECT k, 10 / x AS tenth FROM asked) v JOIN asking USING (k); 100000
             k, CASE WHEN k % 2 = 0 THEN (SELECT max(10 / x) FROM asked i WHERE i.k = o.k) END FROM asking o LIMIT 99000; 99000
             """)
     void everyRowComesOnce(String query, int rows) throws SQLException {
@@ -150,11 +152,29 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void aSubqueryInARecursiveTermMayHoldARecursion() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 WITH RECURSIVE down (k) AS (SELECT 3 UNION ALL SELECT k - 1 FROM down WHERE k > 0),
                 r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < (SELECT max(10 / k) FROM down WHERE k = n))
+                SELECT max(n) FROM r""")).containsExactly("3");
+    }
+
+    @Test
+    void thatRecursionFailsOnARowThatIsAskedFor() {
+        assertFails("22012", () -> CLUSTER.query(0, """
+                WITH RECURSIVE down (k) AS (SELECT 3 UNION ALL SELECT k - 1 FROM down WHERE k > 0),
+                r (n) AS (SELECT 2 UNION ALL SELECT n - 1 FROM r WHERE n < (SELECT max(10 / k) FROM down WHERE k = n))
+                SELECT max(n) FROM r"""));
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void itMayHoldARecursionThatALimitEnds() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                WITH RECURSIVE down (k) AS (SELECT 3 UNION ALL SELECT k - 1 FROM down),
+                r (n) AS (
+                  SELECT 1 UNION ALL SELECT n + 1 FROM r
+                  WHERE n < (SELECT max(10 / k) FROM (SELECT k FROM down LIMIT 4) few WHERE k = n))
                 SELECT max(n) FROM r""")).containsExactly("3");
     }
 
@@ -169,14 +189,12 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void aConditionAboveAFullJoinGuardsItsInputUnderUsingKey() throws SQLException {
         assertThat(lastStepWhile("EXISTS (SELECT 1 FROM %s WHERE a.k = n AND b.x > 1)"))
                 .containsExactly("3");
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void soDoesTheFullJoinsOwnCondition() throws SQLException {
         assertThat(lastStepWhile("NOT EXISTS (SELECT 1 FROM %s AND b.x > 3 WHERE a.k = n AND coalesce(b.x, 7) > 1)"))
                 .containsExactly("1");
@@ -195,7 +213,6 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void aCorrelationThatCanFailOnTheSubquerysSideGuardsWhatLiesBeneathIt() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 SELECT sum((SELECT 10 / x FROM (VALUES ('1', 5), ('2', 0)) i (code, x) WHERE code::int = k ORDER BY 1 LIMIT 1))
@@ -204,6 +221,26 @@ class UnaskedRowsTest extends SharedCluster {
 
     @Test
     @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void soDoesOneThatCanFailOnBothSides() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                SELECT sum((
+                  SELECT max((SELECT max(10 / x) FROM (VALUES (1, 5), (2, 0)) t (id, x) WHERE t.id = i.id))
+                  FROM (VALUES ('1', 1), ('2', 2)) i (code, id) WHERE i.code::int = o.code::int))
+                FROM (VALUES ('1'), ('3')) o (code)""")).containsExactly("2");
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void soDoesOneThatAcceptsTheNullsOfAFullJoin() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                SELECT sum((
+                  SELECT max(share) FROM (VALUES (1, 1), (2, 2)) a (id, k)
+                  FULL JOIN (SELECT id, 10 / x AS share FROM (VALUES (1, 5), (2, 0)) t (id, x)) b USING (id)
+                  WHERE a.k IS NOT DISTINCT FROM o.k))
+                FROM (VALUES (1), (3)) o (k)""")).containsExactly("2");
+    }
+
+    @Test
     void aViewThatIsWrittenFirstInAJoinFailsOnlyOnRowsThatMatch() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 SELECT sum(share) FROM (SELECT k, 10 / x AS share FROM (VALUES (1, 5), (2, 0)) t (k, x)) v
