@@ -22,11 +22,13 @@ import java.util.stream.Collectors;
 public final class FailureDetector {
     private static final long PROBE_INTERVAL = 20 * MILLISECOND;
     private static final long WATCH_INTERVAL = 40 * MILLISECOND;
+    private static final long LONGEST_CALM_INTERVAL = 160 * MILLISECOND;
     private static final long PROBE_AGAIN = 200 * MILLISECOND;
     private static final long LATE_ANSWER = 20 * MILLISECOND;
     private static final long FIRST_PENALTY = 50 * MILLISECOND;
     private static final long LATE_PENALTY = 300 * MILLISECOND;
     private static final int AGE_PER_CONFIRMATION = 64;
+    private static final int AGE_PER_CALM_INTERVAL = 128;
     private static final int CHALLENGE_PINGS = 3;
     private static final int MOST_DOUBLINGS = 7;
 
@@ -34,6 +36,7 @@ public final class FailureDetector {
     private static final long STANDSTILL = 110 * MILLISECOND;
 
     private static final long YOUNG_QUERY = 300 * MILLISECOND;
+    private static final long HURRIED_AGE = 4 * SECOND;
     private static final long INTEREST = 5 * SECOND;
 
     private static final class Opinion {
@@ -90,10 +93,15 @@ public final class FailureDetector {
         return silence(node) > STANDSTILL;
     }
 
-    /** Keeps pinging a node, as long as this is called often, so that {@link #stuttering} has something to go by. */
-    void watch(int node) {
+    /**
+     * Keeps pinging a node, as long as this is called often, so that {@link #stuttering} has something to go by. An old
+     * query is in no hurry to see a first pause. Only a node that has just paused, and may be running again, is asked often.
+     */
+    void watch(int node, long queryAgeNanos) {
         Stutter stutter = stutters.computeIfAbsent(node, _ -> new Stutter(host.nanos()));
-        pingUnlessWithin(node, stutter.hasPaused() ? PROBE_INTERVAL : WATCH_INTERVAL);
+        long least = stutter.hasPaused() ? PROBE_INTERVAL : WATCH_INTERVAL;
+        boolean hasJustPaused = stutter.hasPaused() && silence(node) < SECOND;
+        pingUnlessWithin(node, hasJustPaused ? least : Math.max(least, calmInterval(queryAgeNanos)));
     }
 
     /** For how long a node that is being watched has said nothing at all. */
@@ -211,6 +219,17 @@ public final class FailureDetector {
     long pingUnlessWithin(int node, long nanos) {
         Long latest = latestPing.get(node);
         return latest != null && host.nanos() - latest < nanos ? latest : ping(node);
+    }
+
+    /** Likewise, but if the node has answered all so far, an older one will do for an older query. */
+    long pingUnlessWithin(int node, long nanos, long queryAgeNanos) {
+        boolean isCalm = !unansweredSince.containsKey(node);
+        return pingUnlessWithin(node, isCalm ? Math.max(nanos, calmInterval(queryAgeNanos)) : nanos);
+    }
+
+    /** A query of this age loses little if it learns of trouble so much later. For its first seconds, that is zero. */
+    public static long calmInterval(long queryAgeNanos) {
+        return Math.clamp((queryAgeNanos - HURRIED_AGE) / AGE_PER_CALM_INTERVAL, 0, LONGEST_CALM_INTERVAL);
     }
 
     boolean hasAnswered(int node, long ping) {

@@ -125,7 +125,7 @@ public final class Scheduler implements StageScheduler {
         this.backlog = new Backlog(this.splits, affinity, weights, job.prefersFirstReplica(), jobRegistry.host());
         this.clock = new AwakeClock(jobRegistry.host(), Reachability.mostCountedPause(job));
         this.reachability = new Reachability(jobRegistry, job, clock);
-        this.stragglers = new Stragglers(jobRegistry, weights, client::leastPatienceNanos);
+        this.stragglers = new Stragglers(jobRegistry, weights, client);
         this.sparesCoordinators = id.coordinator() != query.gateway()
                 && jobRegistry.host().cores() <= 2
                 && job.fragment().table().isPresent();
@@ -639,11 +639,11 @@ public final class Scheduler implements StageScheduler {
         }
         assignees.values().stream()
                 .filter(each -> each.sequence > 0 && each.node != id.coordinator())
-                .forEach(each -> suspicion.watch(each.node));
+                .forEach(each -> suspicion.watch(each.node, client.queryAgeNanos()));
         Set<Integer> known = stuttering;
         stuttering = suspicion.stuttering();
         for (int node : stuttering) {
-            suspicion.watch(node);
+            suspicion.watch(node, client.queryAgeNanos());
             if (assignees.containsKey(node)) {
                 relieve(assignees.get(node));
             }

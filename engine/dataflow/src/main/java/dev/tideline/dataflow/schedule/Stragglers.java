@@ -4,7 +4,6 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import java.util.Collection;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * When a late node's work is also given to others. Being late is not enough: every node is, when a job
@@ -25,11 +24,11 @@ final class Stragglers {
 
     private final JobRegistry jobRegistry;
     private final long[] weights;
-    private final LongSupplier leastPatience;
+    private final StageScheduler.Client client;
     private long mostFinishedAt = NOT_YET;
 
-    Stragglers(JobRegistry jobRegistry, long[] weights, LongSupplier leastPatience) {
-        this.leastPatience = leastPatience;
+    Stragglers(JobRegistry jobRegistry, long[] weights, StageScheduler.Client client) {
+        this.client = client;
         this.weights = weights;
         this.jobRegistry = jobRegistry;
     }
@@ -60,7 +59,8 @@ final class Stragglers {
             nodeProgress.pingedAt = lateness.now();
             nodeProgress.ping = jobRegistry
                     .suspicion()
-                    .pingUnlessWithin(nodeProgress.node, Math.min(lateness.now() / 4, MOST_PING_AGE));
+                    .pingUnlessWithin(
+                            nodeProgress.node, Math.min(lateness.now() / 4, MOST_PING_AGE), client.queryAgeNanos());
         }
         return lateness.now() - nodeProgress.pingedAt
                 > slack() + Math.min(lateness.patience(), nanosToRedo(nodeProgress, lateness));
@@ -91,7 +91,7 @@ final class Stragglers {
     }
 
     private long slack() {
-        return Math.max(SLACK, leastPatience.getAsLong());
+        return Math.max(SLACK, client.leastPatienceNanos());
     }
 
     private double nanosToRedo(NodeProgress nodeProgress, Lateness lateness) {

@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import static dev.tideline.dataflow.host.Durations.MILLISECOND;
-
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
@@ -13,9 +11,7 @@ import dev.tideline.dataflow.shuffle.Fetcher;
 import dev.tideline.dataflow.shuffle.TaskInput;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -24,8 +20,6 @@ import java.util.stream.Stream;
  * the control thread.
  */
 final class Fetches {
-    private static final long LEAST_REPORTED_NANOS = 4 * MILLISECOND;
-
     private final FetchRequests requests;
     private final Outbox post;
     private final JobId job;
@@ -33,7 +27,7 @@ final class Fetches {
     private final Siblings siblings;
     private final ArrayDeque<Fetch> waiting = new ArrayDeque<>();
     private final List<Fetch> fetching = new ArrayList<>();
-    private final Map<Integer, Long> unreportedStarvation = new HashMap<>();
+    private final Complaints complaints;
     private ShuffleInputs pieces = ShuffleInputs.NOTHING;
     private int ready;
     private long blamedUntil = Long.MIN_VALUE;
@@ -44,6 +38,7 @@ final class Fetches {
         this.post = requests.post();
         this.job = job;
         this.tasks = tasks;
+        this.complaints = new Complaints(job, () -> tasks.shuffleStore().ageNanos(), post::reply);
     }
 
     void relocate(ShuffleInputs located) {
@@ -160,7 +155,7 @@ final class Fetches {
 
         @Override
         public void stalled(List<Long> late, boolean gone) {
-            post.reply(new Message.Stalled(job, late, gone));
+            complaints.stalled(late, gone);
         }
 
         /** A lag costs nothing while the cores have other splits to work on, and no moment is blamed twice. */
@@ -170,9 +165,7 @@ final class Fetches {
             long from = Math.max(Math.max(since, blamedUntil), tasks.idleSince());
             if (from < now) {
                 blamedUntil = now;
-                if (unreportedStarvation.merge(holder, now - from, Long::sum) >= LEAST_REPORTED_NANOS) {
-                    post.reply(new Message.Starved(job, holder, unreportedStarvation.remove(holder)));
-                }
+                complaints.starved(holder, now - from);
             }
         }
 
