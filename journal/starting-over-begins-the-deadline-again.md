@@ -14,6 +14,10 @@ The simulation had no such queue. The test now has one.
 
 **Tests.** `LostSegmentTest.startingOverDoesNotBeginTheDeadlineAgain` and `aPartitionThatComesBackAfterStartingOverFailsNothing`.
 
+**Two more ways, 2027-01-06.** An independent review suspected them from the code, and a test showed each. A job that had already missed the deadline was gone, so a run that started over while its error
+was being put off had nothing to note. And a job forgot how long it had waited whenever the client fell behind. Now the miss is noted at once, and the wait goes on counting, though it is still not judged
+while the client is behind. Tests: `norDoesStartingOverWhileTheErrorIsPutOff` and `norDoesStartingOverWithAClientThatFallsBehind`. In the first case the new run has a second, and five for rows that are still coming.
+
 **Cost.** If one partition comes back and another goes just then, the second gets only what was left of the deadline.
 
 **What it does not cover.** A new run that has not yet come to the partition when the time is up gives it a whole deadline from when it needs it.

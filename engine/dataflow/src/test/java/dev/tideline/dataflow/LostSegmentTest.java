@@ -137,6 +137,32 @@ class LostSegmentTest {
         assertThat(trial.cluster.now()).isGreaterThan(15 * SECOND);
     }
 
+    /** The deadline has passed by then, and the error only waits for the rows that are still coming. */
+    @Test
+    void norDoesStartingOverWhileTheErrorIsPutOff() {
+        Trial trial = withAPartitionAway(new Memory(1 << 20, 1 << 20, 1 << 20, 1 << 20));
+        Client client = trial.start(ENDLESS, new QueryOptions(false, true, 0, Duration.ofSeconds(8)));
+        assertThat(trial.cluster.runUntil(() -> client.tactics().contains(Tactic.ROUNDS), 13 * SECOND))
+                .isTrue();
+        assertThat(trial.cluster.now()).isGreaterThan(9 * SECOND);
+
+        assertUnreachable(trial, client, 7 * SECOND);
+    }
+
+    /** No work is handed out while the client is behind, but the partition is no less away. */
+    @Test
+    void norDoesStartingOverWithAClientThatFallsBehind() {
+        Trial trial = withAPartitionAway(new Memory(1 << 20, 1 << 20, 1 << 20, 1 << 20), 20_000);
+        QueryOptions options = new QueryOptions(false, true, 0, Duration.ofSeconds(30));
+        Client client = new Client(trial.cluster, 0, trial.certify(ENDLESS), options, 2 * SECOND);
+        assertThat(trial.cluster.runUntil(() -> client.tactics().contains(Tactic.ROUNDS), 30 * SECOND))
+                .isTrue();
+        long movedAt = trial.cluster.now();
+        assertThat(movedAt).isGreaterThan(12 * SECOND);
+
+        assertUnreachable(trial, client, 40 * SECOND - movedAt);
+    }
+
     @Test
     void aPartitionThatComesBackAfterStartingOverFailsNothing() {
         Trial trial = withAPartitionAway(new Memory(1 << 20, 1 << 20, 1 << 20, 1 << 20));
@@ -172,10 +198,14 @@ class LostSegmentTest {
     }
 
     private static Trial withAPartitionAway(Memory memory) {
+        return withAPartitionAway(memory, 1 << 20);
+    }
+
+    private static Trial withAPartitionAway(Memory memory, long mostBytesUnasked) {
         Trial trial = new Trial()
                 .table("t", 100, 2)
                 .on(
-                        new Sizes(20, 1000, 1000, 0, 0, 0, 1 << 20, 1 << 20, memory),
+                        new Sizes(20, 1000, 1000, 0, 0, 0, 1 << 20, mostBytesUnasked, memory),
                         7,
                         segment -> segment.partition() == 0 ? List.of(1, 2, 3) : List.of(4, 5, 6));
         IntStream.of(4, 5, 6).forEach(node -> trial.cluster.node(node).crash());

@@ -10,12 +10,19 @@ final class CarriedDeadline {
 
     private OptionalLong dueAt = OptionalLong.empty();
 
+    /** A job has given up on a partition. The error may wait for more rows, and the query start over meanwhile. */
+    void missed(Query run) {
+        dueAt = OptionalLong.of(run.nanos());
+    }
+
     /** Call while the jobs of a run that gives way are still there. */
     void suspend(Query run) {
         long waited = run.jobs().outOfReachNanos(run.id());
         long deadline = Math.min(run.options().partitionDeadline().toNanos(), Long.MAX_VALUE / 4);
         long due = run.nanos() + deadline - waited;
-        dueAt = waited == 0 ? OptionalLong.empty() : OptionalLong.of(Math.min(due, dueAt.orElse(due)));
+        if (waited > 0) {
+            dueAt = OptionalLong.of(Math.min(due, dueAt.orElse(due)));
+        }
     }
 
     void resume(Query run) {

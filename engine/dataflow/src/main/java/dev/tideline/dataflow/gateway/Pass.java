@@ -445,6 +445,7 @@ public final class Pass {
 
         @Override
         public void failed(SqlException error) {
+            query.jobFailed(error);
             query.fail(error);
         }
 

@@ -527,6 +527,13 @@ public final class Query {
         return host().nanos() - startedAt;
     }
 
+    /** Call on the control thread, as soon as a job has failed. */
+    void jobFailed(SqlException error) {
+        if (error.state() == SqlState.UNREACHABLE) {
+            results.deadline.missed(this);
+        }
+    }
+
     /** Fails once the pieces already accepted have given their rows. */
     void fail(SqlException error) {
         fail(error, nanos() + LONGEST_POSTPONEMENT);

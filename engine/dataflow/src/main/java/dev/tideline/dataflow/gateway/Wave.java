@@ -100,6 +100,7 @@ final class Wave implements StageScheduler.Client {
 
     @Override
     public void failed(SqlException error) {
+        query.jobFailed(error);
         query.later(() -> onFailure.accept(error));
     }
 

@@ -99,6 +99,10 @@ public final class Scheduler implements StageScheduler {
     private List<Split> outOfReach = List.of();
 
     private long outOfReachSince;
+
+    /** It fails at the next check, unless those splits are within reach by then. */
+    private boolean isOutOfTime;
+
     private boolean rollCall;
     private boolean stopped;
     private byte[] encodedDefine;
@@ -718,8 +722,9 @@ public final class Scheduler implements StageScheduler {
         reachability.refusedSplits().stream()
                 .filter(split -> !ledger.isCounted(split))
                 .forEach(doubtful::set);
-        if (doubtful.isEmpty() || client.congested()) {
+        if (doubtful.isEmpty()) {
             outOfReach = List.of();
+            isOutOfTime = false;
             return;
         }
         MovedCopies moved = new MovedCopies(job, jobRegistry.host().latestSnapshot());
@@ -740,12 +745,19 @@ public final class Scheduler implements StageScheduler {
         }
         outOfReachSince = outOfReach.isEmpty() ? clock.elapsed() : outOfReachSince;
         outOfReach = unreachable;
+        isOutOfTime &= outOfReachNanos() > 0;
+        if (client.congested()) {
+            // Nothing is tried again meanwhile, so the wait counts, but is not judged.
+            return;
+        }
         if (overdue != null) {
             fail(overdue.replicas().stream()
                     .filter(shortages::containsKey)
                     .findFirst()
                     .map(node -> new SqlException(SqlState.RESOURCE_LIMIT, shortages.get(node)))
                     .orElseGet(() -> reachability.error(unreachable)));
+        } else if (isOutOfTime) {
+            fail(reachability.error(unreachable));
         } else if (unreachable.size() == ledger.missing()) {
             client.stranded();
         }
@@ -760,9 +772,7 @@ public final class Scheduler implements StageScheduler {
 
     /** An earlier run of the query has used up the rest of the deadline. */
     void giveUpIfOutOfReach() {
-        if (outOfReachNanos() > 0) {
-            fail(reachability.error(outOfReach));
-        }
+        isOutOfTime = outOfReachNanos() > 0;
     }
 
     private void deal(int split) {
