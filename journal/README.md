@@ -258,6 +258,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A default after UNION ALL won over the row that was wanted](default-wins-under-limit-one.md): under `LIMIT 1`. The wait for later branches that the fix brought is open.
 - [A sorted subquery lost its order in UNION ALL](order-is-lost-in-union-all.md)
 - [A LIMIT over a recursion took other rows than the first, or did not end it](limit-over-a-recursion-takes-any-rows.md): so did one over a series or `VALUES`.
+- [A LIMIT above DISTINCT did not end a recursion that had left the gateway](a-limit-does-not-end-rounds.md)
 - [string_agg ignored a sorted subquery](string-agg-ignores-a-sorted-subquery.md)
 - [Two calls of string_agg did not line up](lists-do-not-line-up.md)
 - [An analyst's aggregate could replace a window function](own-aggregate-replaces-window-function.md)
@@ -352,4 +353,3 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [What we had admitted, and what became of it](what-was-admitted.md): every caveat in the documents, judged against the contract.
 - [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come. A fix was tried, and undone.
 - [Tables that earlier builds made from a query still round](what-earlier-builds-defined.md)
-- [A LIMIT above DISTINCT does not end a recursion that has left the gateway](a-limit-does-not-end-rounds.md)

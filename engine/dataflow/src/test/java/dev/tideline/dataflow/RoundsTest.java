@@ -3,6 +3,7 @@ package dev.tideline.dataflow;
 import static dev.tideline.dataflow.GraphRuns.GRAPH;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
 
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Snapshot;
@@ -14,6 +15,7 @@ import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.SimulatedCluster;
 import dev.tideline.dataflow.simulation.SimulatedCluster.Network;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -197,6 +199,29 @@ class RoundsTest {
                                 ? client.rows().getFirst().getFirst()
                                 : (Object) (long) client.rows().size())
                 .isEqualTo(5000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT DISTINCT hops FROM r LIMIT 12",
+                "SELECT DISTINCT n, hops FROM r WHERE n = 0 OR hops > 5 LIMIT 12",
+                "SELECT hops FROM (SELECT DISTINCT n, hops FROM r) d JOIN (VALUES (1), (2)) v(x) ON x = n LIMIT 12",
+                "SELECT hops FROM r UNION SELECT x % 2 FROM t LIMIT 12"
+            })
+    void aLimitEndsEndlessRoundsThroughOtherSteps(String query) {
+        String endless = """
+                WITH RECURSIVE r(n, hops) AS (
+                  SELECT x, 0 FROM t UNION SELECT x, hops + 1 FROM r JOIN t ON x = (n + 1) % 400)
+                """;
+        Supplier<Trial> trial = () -> new Trial().table("t", 400, 5).on(sizes(0, 200));
+
+        assertThat(inRounds(trial.get().run(endless + query)))
+                .matches(Client::isFinal)
+                .extracting(Client::rows, LIST)
+                .hasSize(12);
+        assertThat(trial.get().answer(endless + "SELECT count(*) FROM (" + query + ") few"))
+                .containsExactly(List.of(12L));
     }
 
     /** Any round may have to be done again, so the gateway remembers them all. The LIMIT keeps it from running ahead. */

@@ -91,6 +91,11 @@ public final class GatewayOperators {
         }
     }
 
+    /** Tells the LIMITs above a recursion on the workers how to end it. */
+    void stopsWith(PhysicalNode rounds, Runnable stop) {
+        recursions.stopsWith(rounds, stop);
+    }
+
     GatewayBursts bursts(PhysicalNode runAhead) {
         return new GatewayBursts(query, out -> recursions.connectStep(runAhead, out));
     }

@@ -31,8 +31,8 @@ final class RecursionLoops {
     /** By the id of the recursion's node. */
     private final Map<Integer, Watermark> watermarks = new HashMap<>();
 
-    /** Likewise. */
-    private final Map<Integer, GatewayLoop> loops = new HashMap<>();
+    /** Likewise, what ends each, wherever it runs. */
+    private final Map<Integer, Runnable> stoppers = new HashMap<>();
 
     /** The recursion whose step is being connected, if any. */
     private GatewayLoop current;
@@ -54,7 +54,7 @@ final class RecursionLoops {
         Optional<Watermark> watermark = Optional.ofNullable(watermarks.get(node.id()));
         GatewayLoop loop = newLoop(node, watermark.map(it -> it.watch(rows)).orElse(rows));
         watermark.ifPresent(it -> it.follow(loop));
-        loops.put(node.id(), loop);
+        stopsWith(node, loop::stop);
         gateway.connect(node.input(), Downstream.to(loop.watch(loop.fixpoint.seed())));
         within(loop, node.inputs().getLast(), loop.fixpoint.derived());
         query.budget().diskShare().recursionRuns(loop);
@@ -68,12 +68,16 @@ final class RecursionLoops {
         });
     }
 
+    void stopsWith(PhysicalNode recursion, Runnable stop) {
+        stoppers.put(recursion.id(), stop);
+    }
+
     /**
      * Ends the recursions that feed a node whose rows are no longer needed. One is ended only if fewer rows from it
      * mean fewer rows from the node, and never others, in which an expression might fail.
      */
     void stopBeneath(PhysicalNode node) {
-        Optional.ofNullable(loops.get(node.id())).ifPresent(GatewayLoop::stop);
+        Optional.ofNullable(stoppers.get(node.id())).ifPresent(Runnable::run);
         List<PhysicalNode> inputs = node.inputs();
         List<PhysicalNode> feeding = switch (node.operation()) {
             case Operation.Filter _,

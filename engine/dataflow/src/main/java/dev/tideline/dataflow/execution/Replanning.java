@@ -233,8 +233,8 @@ public final class Replanning {
     }
 
     /**
-     * Whether this is a recursion that has nothing to lose by moving. Rounds are ended only by a LIMIT directly above them, and
-     * with a step that chooses its rows they cannot run ahead, and so take one for each hop.
+     * Whether this is a recursion that has nothing to lose by moving. A LIMIT that is not directly above rounds may get its rows
+     * late, and with a step that chooses its rows they cannot run ahead, and so take one for each hop.
      */
     private boolean isSafeInRounds(PhysicalNode node) {
         return node.origin().step().orElse(null) instanceof Plan.Recursion recursion

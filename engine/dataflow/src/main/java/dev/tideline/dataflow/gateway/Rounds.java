@@ -40,10 +40,7 @@ public final class Rounds {
         this.found = new Shuffle(1, heldAs).keptInPlace();
         this.patience = new Patience(query);
         withinCircle.add(found);
-        found.whenUnwanted(() -> {
-            stopped = true;
-            advance();
-        });
+        found.whenUnwanted(this::stop);
         query.postponeUnreachable();
         query.budget().diskShare().recursionRuns(this);
     }
@@ -85,6 +82,12 @@ public final class Rounds {
         if (runAhead != null) {
             runAhead.attach(found, circle, this::advanceSoon);
         }
+    }
+
+    /** No more rows are needed, so it ends with those that it has. */
+    public void stop() {
+        stopped = true;
+        advance();
     }
 
     private void advanceSoon() {

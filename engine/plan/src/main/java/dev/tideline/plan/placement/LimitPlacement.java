@@ -2,11 +2,13 @@ package dev.tideline.plan.placement;
 
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.certificate.Release;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PhysicalNode;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * A limit stays with a sort by ranges. So does a large one without an order, if its rows are not on their way to the
@@ -27,7 +29,8 @@ final class LimitPlacement {
 
     PhysicalNode place() {
         // The limit may be all that ends a recursion, so it must not wait for the last round.
-        boolean endsRecursion = planner.large.isRecursion(step.input().plan());
+        boolean endsRecursion = planner.large.isRecursion(step.input().plan())
+                || needed < Long.MAX_VALUE && streamsFromRounds(step.input().wanted(true));
         PhysicalNode input = planner.place(endsRecursion ? step.input().wanted(true) : step.input());
         if (input.isOnGateway() || input.operation() instanceof Operation.Sort) {
             return node(limit, input);
@@ -54,6 +57,15 @@ final class LimitPlacement {
                         new Operation.Sort(anyOrder, Optional.empty()),
                         Math.min(needed, input.origin().rows()),
                         List.of(planner.nodes.ranges(input, anyOrder.keys(), needed))));
+    }
+
+    /** Whether a recursion on the workers gives its rows to steps that can all pass some on before it ends. */
+    private boolean streamsFromRounds(Step rows) {
+        return planner.large.isRecursion(rows.plan())
+                || !(rows.release() instanceof Release.AtEnd)
+                        && IntStream.range(0, rows.certificate().inputs().size())
+                                .mapToObj(rows::input)
+                                .anyMatch(input -> input.early() && streamsFromRounds(input));
     }
 
     private PhysicalNode node(Plan.Limit detached, PhysicalNode input) {

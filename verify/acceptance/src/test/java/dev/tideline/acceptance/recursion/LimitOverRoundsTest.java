@@ -2,7 +2,6 @@ package dev.tideline.acceptance.recursion;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.StreamingClient;
 import java.sql.SQLException;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Timeout;
 class LimitOverRoundsTest {
     /** The first thirty levels are 30 MB, so it leaves the gateway before the LIMIT is full. One row then goes on for ever. */
     @Test
-    @KnownIssue(name = "a-limit-does-not-end-rounds", failsWith = "statement timeout")
     void aLimitAboveDistinctEndsARecursionThatHasLeftTheGateway() throws SQLException {
         List<String> hops = new ArrayList<>();
         try (TestCluster cluster = TestCluster.start(5, "512m");
