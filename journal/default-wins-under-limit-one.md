@@ -13,11 +13,22 @@ A larger `LIMIT` is a look at any rows, and streams as before. So does a union w
 
 **Test.** "A row, or else a default" in `sql/orders.sql`.
 
-**Cost.** Such a query waits until every branch has given a row or has ended, and no longer counts as streaming.
+**Cost.** Such a query no longer counts as streaming.
 `EXPLAIN` at first hinted that it would stream without an `ORDER BY` that it does not have. It no longer does (`ExplainTest.aHintIsGivenOnlyIfTheChangeWouldHelp`).
 
-**What stays open.** The query waits for a slow later branch even when the first has given its row, and fails if that branch does, or times out. PostgreSQL would not have started it,
-and before this fix the first row to come ended the query. `FirstBranchTest` shows it, and is expected to fail.
+## The fix made it wait for every branch
 
-The sort on the branch's number does seal, so the row itself can leave early. But a sort that has given all its rows cannot stop its input, and a `LIMIT` above it cannot reach through it.
-That would be new for every sorted `LIMIT`, and was not tried. The fix stays, since a default in place of the wanted row is worse than a wait or an error.
+2027-01-06
+
+**How it showed.** Who found it was not recorded. The query waited for a slow later branch even when the first had given its row, and failed if that branch did. PostgreSQL would not have started it.
+
+**Cause.** The sort on the branch's number could send its row early, but could not stop its input.
+
+**Fix.** The branches run in turn, and one starts only if those before it had no row (`BranchesInTurn`). That holds for any union of which a sort keeps one row, going first by a constant that rises from branch to branch
+(`RankedUnions`). Nothing is final until every partition has answered, so the tables of the spared branches get a roll call.
+
+Having the full sort stop its input was the other way. It would not reach through an aggregate, whose half-read input must not be finished, and timing would decide whether a later branch's error counts.
+
+**Tests.** `BranchesInTurnTest`, and `FirstBranchTest` on real nodes.
+
+**Cost.** If the early branches have no row, their times add up. All branches still run at once in a correlated subquery, where each outer row may need another, and if one holds a recursion.

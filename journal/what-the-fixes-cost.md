@@ -42,7 +42,7 @@ The last three divide decimals, which is now done row by row, [so that no digits
 A sort of 300 MB on a gateway took about 10 s against 7, on a busy machine, since what it spills [has a second copy](gateway-needs-its-own-disk.md).
 
 These were not measured: a query of over 128 stages runs 16 at a time, nodes that work on queries together keep a third connection,
-[several `string_agg` calls](lists-do-not-line-up.md) keep about 35 more bytes for each row, and [a union under `LIMIT 1`](default-wins-under-limit-one.md) waits for every branch.
+[several `string_agg` calls](lists-do-not-line-up.md) keep about 35 more bytes for each row, and [a union under `LIMIT 1`](default-wins-under-limit-one.md) runs its branches one after another.
 
 ## Upgrading
 - It takes one full stop, since `WIRE` is 7. Folders of 43ed0e0 and 82c65289 open in place (`OldFolderTest`), and [there is no way back](last-release-opens-upgraded-folders.md) but a copy of them.

@@ -20,10 +20,13 @@ import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /** Makes the operators of the part of a physical plan that runs on the gateway, and connects them. */
 public final class GatewayOperators {
@@ -46,6 +49,7 @@ public final class GatewayOperators {
     private static final long HEAD_START = 2 * Durations.SECOND;
 
     private final Query query;
+    private final TableSplits tables;
     private final Replanning replanning;
     private final WorkerStages workers;
     private final RecursionLoops recursions;
@@ -53,10 +57,14 @@ public final class GatewayOperators {
     private final GatewayFrontiers frontiers;
     private final boolean hasSeals;
     private final boolean hasRecursion;
+    private final Set<Integer> unionsInTurn = new HashSet<>();
+
+    /** Takes what must happen when the part of the plan that is being connected starts. */
+    private Consumer<Runnable> onStart = Runnable::run;
 
     private GatewayOperators(Query query, PhysicalPlan plan, Optional<PendingRows> pending, Replanning replanning) {
         this.pending = pending;
-        TableSplits tables = new TableSplits(plan, query.nodeCount());
+        this.tables = new TableSplits(plan, query.nodeCount());
         this.query = query;
         this.replanning = replanning;
         PlanFrontiers transfers = new PlanFrontiers(plan);
@@ -114,7 +122,13 @@ public final class GatewayOperators {
                 source.gathers(stages);
                 out.stoppers().add(() -> query.decide(() -> stages.forEach(Stage::rollCall)));
             }
-            case Operation.Values(var rows) -> query.later(() -> emit(rows, out.sink()));
+            case Operation.Values(var rows) -> onStart.accept(() -> query.later(() -> emit(rows, out.sink())));
+            case Operation.Union _
+            when unionsInTurn.contains(node.id()) ->
+                new BranchesInTurn(query, tables, node, out.sink())
+                        .connect(
+                                (branch, sink) -> source.reads(connect(branch, Downstream.to(sink))),
+                                this::wireForLater);
             case Operation.Union _ -> {
                 Sink each =
                         Sink.of(out.sink()::accept, new Countdown(node.inputs().size(), out.sink()::finish));
@@ -132,8 +146,10 @@ public final class GatewayOperators {
             }
             case Operation.Local local ->
                 connectStateful(node, source, out, (budget, sink) -> Operators.of(local, budget, sink));
-            case Operation.Sort sort ->
+            case Operation.Sort sort -> {
+                unionsInTurn.addAll(RankedUnions.beneath(node, sort.step()));
                 connectStateful(node, source, out, (budget, sink) -> new GatewaySort(query, sort, budget, sink));
+            }
             case Operation.Limit(var limit) -> {
                 List<Runnable> stoppers = new ArrayList<>(List.of(() -> recursions.stopBeneath(node)));
                 Sink limiter =
@@ -155,6 +171,19 @@ public final class GatewayOperators {
                     Operation.FoundRows _ -> throw new IllegalArgumentException("Only workers run " + node.operation());
         }
         return source;
+    }
+
+    /** Nothing that this wiring connects gives a row until the returned task has run. */
+    private Runnable wireForLater(Runnable wiring) {
+        Consumer<Runnable> outer = onStart;
+        List<Runnable> starts = new ArrayList<>();
+        onStart = starts::add;
+        Runnable startStages = query.wireForLater(wiring);
+        onStart = outer;
+        return () -> {
+            startStages.run();
+            starts.forEach(Runnable::run);
+        };
     }
 
     private void connectStateful(
@@ -183,7 +212,7 @@ public final class GatewayOperators {
                     node, replanning.watchMemory(node, kept, source.taking(operator.input(index))));
             if (index == last) {
                 startLast.set(query.wireForLater(() -> source.reads(connect(from, Downstream.to(input)))));
-                query.decideAfter(HEAD_START, startLast.get());
+                onStart.accept(() -> query.decideAfter(HEAD_START, startLast.get()));
             } else if (last < 0) {
                 source.reads(connect(from, Downstream.to(input)));
             } else {

@@ -2,21 +2,26 @@ package dev.tideline.dataflow.execution;
 
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.table.SegmentList;
+import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitListing;
 import dev.tideline.dataflow.roster.ScanSplits;
 import dev.tideline.dataflow.roster.ScannedPartition;
 import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
 import dev.tideline.plan.physical.PlanFragment;
 import dev.tideline.plan.source.ScanInput;
 import dev.tideline.plan.source.SourceSplit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Cuts the tables that a plan scans into splits. */
@@ -65,6 +70,24 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
                         .map(ScannedPartition::whole)
                         .sorted(Comparator.comparingLong(split -> -split.work().weight()))
                         .toList();
+    }
+
+    /** A plain scan of each set of segments that these nodes read. */
+    List<Pipeline> storedBeneath(List<PhysicalNode> nodes) {
+        Set<SegmentList> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        List<Pipeline> scans = new ArrayList<>();
+        for (PhysicalNode node :
+                nodes.stream().flatMap(top -> top.subtree().stream()).toList()) {
+            if (node.operation() instanceof Operation.Scan read
+                    && plan.scans().get(node.id()) instanceof ScanInput.Segments stored
+                    && seen.add(stored.segments())) {
+                Operation.Scan plain =
+                        new Operation.Scan(read.scan(), read.condition(), read.kept(), new Operation.Scan.RowRanges());
+                PlanFragment fragment = new PlanFragment(node.id(), plain, List.of());
+                scans.add(new Pipeline(fragment, of(fragment), List.of()));
+            }
+        }
+        return scans;
     }
 
     /** For a recursion's edges. Row ranges of one partition on the same nodes make one split, and share its found rows. */

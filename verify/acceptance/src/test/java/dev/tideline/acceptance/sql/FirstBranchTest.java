@@ -2,7 +2,6 @@ package dev.tideline.acceptance.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
 import dev.tideline.acceptance.TestCluster;
 import java.sql.Connection;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.Test;
 class FirstBranchTest extends SharedCluster {
     /** The second branch has no row, and would take hours to find that out. */
     @Test
-    @KnownIssue(name = "default-wins-under-limit-one", failsWith = "statement timeout")
     void aLaterBranchIsNotWaitedFor() throws SQLException {
         try (Connection connection = CLUSTER.connect(0);
                 Statement statement = connection.createStatement()) {
