@@ -299,7 +299,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A deep expression outlasted its cancel](deep-expression-outlasts-its-cancel.md): its text was copied at every level.
 - [Deep statements outgrew a node's memory](deep-statements-outgrow-node-memory.md): each session kept the 8 MB of stack that one had touched.
 - [Many stages halted a gateway](many-stages-halt-a-gateway.md): only those that ran were bounded.
-- [Late branches wait behind a missing partition](late-branches-wait-behind-a-missing-partition.md), in a wide union. Open.
+- [Late branches waited behind a missing partition](late-branches-wait-behind-a-missing-partition.md), in a wide union.
 - [Idle sessions filled a gateway](idle-sessions-fill-a-gateway.md): with their free allowance, described statements, portals of `SHOW`, the console's cursors, and old catalogs.
 - [Two loops of the planner could not be stopped](grouping-sets-and-long-joins-outlast-their-timeout.md): grouping sets of many keys, and the estimates for a long join.
 - [A costly verifier starved a node](costly-verifier-starves-a-node.md): any user could choose one, and have it tested hundreds of times at once.

@@ -1,14 +1,20 @@
-# Late branches wait behind a missing partition
+# Late branches waited behind a missing partition
 
-2027-01-05
+2027-01-05. Fixed on 2027-01-06.
 
-**How it shows.** Who found it was not recorded. With one partition lost and a deadline of 3 s, a `UNION ALL` of 100 scans gave the rows of 14 before its 58000, and one of 400 groupings those of 112. The rows are true and the error comes in time,
+**How it showed.** Who found it was not recorded. With one partition lost and a deadline of 3 s, a `UNION ALL` of 100 scans gave the rows of 14 before its 58000, and one of 400 groupings those of 112. The rows are true and the error comes in time,
 but the other branches' rows were certain too.
 
-**Cause.** The branches of a wide union take turns two at a time, and the stages of a query of over 128 sixteen at a time (`Turns`). One that waits for a partition keeps its turn, and as many again are let in only
+**Cause.** The branches of a wide union take turns two at a time, and the stages of a query of over 128 sixteen at a time (`Turns`). One that waits for a partition kept its turn, and as many again were let in only
 after 0.4 s in which nothing has moved. The first stage's deadline ends the query.
 
-**Why it is open.** The turns keep a gateway's heap from filling. A stage that waits keeps its scheduler, and sends its last rows unasked when the partition is back, so letting all in would trade late rows for a halted node.
-No fix has been tried. A longer deadline lets more branches in.
+**Fix.** A pass that has only unreachable splits left steps aside, if others are waiting (`Turn`). The first to do so goes on waiting without a turn, so the error comes when it did. Each of the others stops its job,
+goes to the back of the line, and there starts a new job for the splits that were not counted (`Pass.suspend`). A scheduler on the gateway now says at once that it is stranded, and not at its next check.
 
-**Test.** `AbsurdStatementsTest.everyBranchGivesItsRowsThoughAPartitionIsLost`, which is expected to fail.
+Letting all branches in was the simpler way. But a stage that waits keeps its scheduler, and sends its last rows unasked when the partition is back, so that would trade late rows for a full heap.
+
+**Tests.** `LateBranchesTest`, in the simulation, and the long `AbsurdStatementsTest.everyBranchGivesItsRowsThoughAPartitionIsLost` on real nodes.
+The second had a deadline of 2 s while it was expected to fail. That measures the machine: five cold nodes on three busy cores ran 85 of its 200 branches in that time. It now has 30 s, in which standstills alone let in about 150.
+
+**Cost.** A pass that steps aside counts its own deadline from when its turn comes again. The branches still run two at a time, so a union whose reachable rows take longer than the deadline to read fails before
+it has given them all, as a single scan would.

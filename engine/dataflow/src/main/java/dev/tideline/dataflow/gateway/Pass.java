@@ -74,6 +74,7 @@ public final class Pass {
     private final Supplier<List<Split>> chooseSplits;
     private final Optional<Sharding.Cut> sharded;
     private Runnable spillSplits = () -> {};
+    private Runnable whenStranded = () -> {};
 
     /** Null once they have been spilled. */
     private List<Split> splits;
@@ -171,6 +172,33 @@ public final class Pass {
         beingCombined = madeAs.size() + 1;
         madeAs.keySet().forEach(input -> combineIfWide(input, oneLess));
         oneLess.run();
+    }
+
+    /** Call before it starts. The watcher is told once, when the only splits left are some that no replica can do. */
+    void whenStranded(Runnable watcher) {
+        whenStranded = watcher;
+    }
+
+    /** Stops its job, and returns what starts another for the splits that are not yet counted. */
+    Runnable suspend() {
+        Attempt stopped = main;
+        stopped.coordinator.stop();
+        query.forget(stopped.coordinator);
+        int[] numbers = stopped.tally.uncounted();
+        return () -> {
+            BiConsumer<TaskOutput, int[]> renumbered = (piece, counted) -> {
+                int[] inPass =
+                        IntStream.of(counted).map(split -> numbers[split]).toArray();
+                stopped.tally.count(inPass);
+                stopped.onPiece.accept(piece.renumbered(numbers), inPass);
+            };
+            main = new Attempt(
+                    IntStream.of(numbers).mapToObj(splits::get).toList(), Set.of(), true, renumbered, stopped.whenDone);
+            if (rollCall) {
+                main.coordinator.rollCall();
+            }
+            main.start();
+        };
     }
 
     void rollCall() {
@@ -473,6 +501,11 @@ public final class Pass {
         @Override
         public void stranded() {
             query.stranded();
+            if (this == main) {
+                Runnable watcher = whenStranded;
+                whenStranded = () -> {};
+                watcher.run();
+            }
         }
 
         @Override

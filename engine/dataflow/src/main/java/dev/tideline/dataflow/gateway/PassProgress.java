@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** What is noted of a pass, so that its {@link Progress} can be worked out if anyone asks. Any thread may. */
 final class PassProgress {
@@ -32,6 +33,12 @@ final class PassProgress {
         for (int number : numbers) {
             counted.set(number);
         }
+    }
+
+    synchronized int[] uncounted() {
+        return IntStream.range(0, splitCount)
+                .filter(split -> !counted.get(split))
+                .toArray();
     }
 
     synchronized void delayed(List<Delay> now) {

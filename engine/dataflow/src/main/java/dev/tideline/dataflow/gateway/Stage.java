@@ -272,14 +272,17 @@ public final class Stage {
 
     private void start(Pass pass) {
         running.add(pass);
-        Optional<Turns> amongAll = query.turnsIfManyStages();
-        Runnable run = () -> pass.start(this::accept, rollCall, () -> {
+        Turn turn = new Turn(
+                query,
+                Stream.concat(Stream.ofNullable(turns), query.turnsIfManyStages().stream())
+                        .toList());
+        if (pipeline.scansTable() && !(output.route() instanceof OutputSpec.Route.Store)) {
+            pass.whenStranded(() -> turn.stepAside(pass));
+        }
+        turn.take(() -> pass.start(this::accept, rollCall, () -> {
             running.remove(pass);
             frontier.ended(pass);
-            amongAll.ifPresent(Turns::giveBack);
-            if (turns != null) {
-                turns.giveBack();
-            }
+            turn.giveBack();
             if (running.isEmpty() && !waiting.isEmpty()) {
                 start(waiting.remove());
             }
@@ -287,14 +290,7 @@ public final class Stage {
                 frontier.idle();
             }
             finishIfDone();
-        });
-        Runnable start = () -> amongAll.ifPresentOrElse(all -> all.take(run), run);
-        // Not at once: a pass with no splits ends as it starts, which must not look like the end of all passes.
-        if (turns == null) {
-            query.decide(start);
-        } else {
-            turns.take(start);
-        }
+        }));
     }
 
     private void accept(Pass pass, TaskOutput piece, int[] counted) {

@@ -26,6 +26,9 @@ public final class Turns {
     private boolean watching;
     private long quietNanos;
 
+    /** Whether a pass that has given up its turn is still waiting for a partition. */
+    private boolean isDeadlineKept;
+
     private Turns(Query query, int atOnce) {
         this.query = query;
         this.atOnce = atOnce;
@@ -49,6 +52,21 @@ public final class Turns {
     void take(Runnable start) {
         waiting.add(start);
         startMore();
+    }
+
+    boolean isAwaited() {
+        return !waiting.isEmpty();
+    }
+
+    /** Returns whether no other pass keeps it. */
+    boolean keepDeadline() {
+        boolean isFirst = !isDeadlineKept;
+        isDeadlineKept = true;
+        return isFirst;
+    }
+
+    void dropDeadline() {
+        isDeadlineKept = false;
     }
 
     void giveBack() {

@@ -103,6 +103,7 @@ public final class Scheduler implements StageScheduler {
     /** It fails at the next check, unless those splits are within reach by then. */
     private boolean isOutOfTime;
 
+    private boolean hasRunDry;
     private boolean rollCall;
     private boolean stopped;
     private byte[] encodedDefine;
@@ -629,11 +630,22 @@ public final class Scheduler implements StageScheduler {
             justHedged.clear();
             client.delayed(new Delays(splits, ledger, assignees.values(), suspicion).find(uncovered, now));
         }
-        if (clock.elapsed() - checkedAt > reachability.checkInterval()) {
+        if (clock.elapsed() - checkedAt > reachability.checkInterval() || hasJustRunDry()) {
             checkedAt = clock.elapsed();
             checkDeadline();
         }
         scheduleTick();
+    }
+
+    /** Whether for the first time no node can be given any of the splits that are left. Other jobs may wait to hear it. */
+    private boolean hasJustRunDry() {
+        boolean isNews = !hasRunDry
+                && id.coordinator() == id.query().gateway()
+                && !client.congested()
+                && uncovered.cardinality() == ledger.missing()
+                && assignees.values().stream().allMatch(each -> each.owed.isEmpty());
+        hasRunDry |= isNews;
+        return isNews;
     }
 
     /** Finds a throttled node while the others still have work, so that nobody need stand idle to find it out. */

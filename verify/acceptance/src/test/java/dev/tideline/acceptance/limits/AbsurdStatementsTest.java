@@ -4,7 +4,6 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static dev.tideline.acceptance.limits.Tables.list;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.StreamingClient;
 import java.io.IOException;
@@ -24,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -130,8 +130,9 @@ class AbsurdStatementsTest {
         assertThat(cluster.query(4, doubled + " SELECT count(*) FROM a6")).containsExactly("512000");
     }
 
+    /** If only standstills let more branches in, five in a second, they would not all have run by the deadline. */
     @Test
-    @KnownIssue(name = "late-branches-wait-behind-a-missing-partition", failsWith = "branches that gave rows")
+    @Tag("long")
     void everyBranchGivesItsRowsThoughAPartitionIsLost() throws Exception {
         try (TestCluster damaged = TestCluster.start(5, "512m")) {
             damaged.execute(
@@ -151,7 +152,7 @@ class AbsurdStatementsTest {
             damaged.restart();
             Set<String> branches = new HashSet<>();
             try (StreamingClient client = new StreamingClient(damaged.url(0))) {
-                client.run("SET tideline.partition_deadline = '2s'");
+                client.run("SET tideline.partition_deadline = '30s'");
                 String union = list(200, " UNION ALL ", n -> "SELECT " + n + ", x FROM holed");
                 assertFails("58000", () -> client.run(union, row -> branches.add(row[0])));
             }

@@ -1,0 +1,56 @@
+package dev.tideline.dataflow.gateway;
+
+import java.util.List;
+
+/** One pass's place in the {@link Turns} that it must take, which may be none. Lives on the control thread. */
+final class Turn {
+    private final Query query;
+    private final List<Turns> lines;
+    private boolean isTaken;
+    private boolean keepsDeadline;
+
+    Turn(Query query, List<Turns> lines) {
+        this.query = query;
+        this.lines = lines;
+    }
+
+    /** Never starts it at once: a pass with no splits ends as it starts, which must not look like the end of all passes. */
+    void take(Runnable start) {
+        isTaken = true;
+        if (lines.isEmpty()) {
+            query.decide(start);
+        } else {
+            takeFrom(0, start);
+        }
+    }
+
+    void giveBack() {
+        if (isTaken) {
+            isTaken = false;
+            lines.reversed().forEach(Turns::giveBack);
+        }
+        if (keepsDeadline) {
+            lines.getFirst().dropDeadline();
+        }
+    }
+
+    /**
+     * The pass waits for a partition, and others could give rows meanwhile. The first to say so goes on waiting, since its
+     * deadline is what ends the query. The others go to the back of the line, so that they do not all send their rows
+     * at once when the partition returns.
+     */
+    void stepAside(Pass pass) {
+        if (lines.stream().noneMatch(Turns::isAwaited)) {
+            return;
+        }
+        giveBack();
+        keepsDeadline = lines.getFirst().keepDeadline();
+        if (!keepsDeadline) {
+            take(pass.suspend());
+        }
+    }
+
+    private void takeFrom(int line, Runnable start) {
+        lines.get(line).take(line + 1 == lines.size() ? start : () -> takeFrom(line + 1, start));
+    }
+}
