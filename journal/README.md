@@ -200,6 +200,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A load id went to an unrelated write](load-id-goes-to-unrelated-write.md): after a block failed before its first write, or behind a `SET LOCAL`.
 - [Random histories saved a load twice](load-ids-under-random-histories.md): when another block had guessed at its id.
 - [A repeat in another form was saved twice, or refused](repeat-in-another-form.md): reworded after `40003`, or through another staging table.
+- [Making sure of a table took its load id](create-if-not-exists-takes-a-load-id.md): its real load was then dropped.
+- [A repeat could not see its staging table](repeat-cannot-see-its-staging-table.md): it failed, and the next write was dropped.
 - [One writer could use up everybody's load ids](one-user-fills-the-load-ids.md): each user now has a share.
 - [CSV with a value of over 16 MB could not be loaded](csv-with-a-huge-value-cannot-be-loaded.md)
 - [Some writes were refused needlessly, or with the wrong error](refusals-after-the-load-id-fixes.md): after a `DROP`, or after `40003`.

@@ -51,7 +51,8 @@ record LoadIdChain(List<String> ids, long user, boolean endedInGuess) {
         for (int index = 0; index < ids.size(); index++) {
             LoadScope scope = new LoadScope(ids.get(index), user, targets);
             for (String target : scope.savedIn(state)) {
-                boolean byGuess = scope.hasNote(GUESSED_TARGET + target, state);
+                boolean byGuess =
+                        LoadScope.signsOf(target).anyMatch(sign -> scope.hasNote(GUESSED_TARGET + sign, state));
                 if (!byGuess || mayRepeatGuess(index, wording, state)) {
                     saved.add(new Saved(target, byGuess));
                 }

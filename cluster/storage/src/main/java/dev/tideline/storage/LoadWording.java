@@ -25,7 +25,7 @@ public record LoadWording(
     /** All but a sure one are taken for a repeat only of the very same writes. */
     public enum Claim {
         SURE,
-        /** Only its query shows it to be the block that failed, and another has come between. */
+        /** Only its query shows it to be the block that failed, and another has come between. Or it follows a repeat that was rolled back. */
         LIKELY,
         /** The id was waiting for a block that failed before it wrote, and this may be that block or another. */
         GUESSED,

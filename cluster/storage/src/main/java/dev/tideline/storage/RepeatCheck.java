@@ -53,6 +53,9 @@ final class RepeatCheck {
     /** Whether its commit has proved to repeat one that had not guessed. No rollback undoes that. */
     private boolean lostToSureLoad;
 
+    /** Whether any target was ever found to be saved. No rollback undoes that either. */
+    private boolean metSavedLoad;
+
     /** How many of the first targets have been looked up. */
     private int checked;
 
@@ -97,6 +100,7 @@ final class RepeatCheck {
                 targets.reversed().stream().limit(targets.size() - checked).toList();
         for (LoadIdChain.Saved found : chain.saved(newest, wording, committed)) {
             saved.put(found.target(), found);
+            metSavedLoad = true;
         }
         lookedIn = committed;
         newest.forEach(perhapsSaved::remove);
@@ -121,8 +125,13 @@ final class RepeatCheck {
     boolean takeForRepeat(String target) {
         if (perhapsSaved.contains(target)) {
             saved.putIfAbsent(target, new LoadIdChain.Saved(target, false));
+            metSavedLoad = true;
         }
         return isRepeat();
+    }
+
+    boolean metSavedLoad() {
+        return metSavedLoad;
     }
 
     /** For an id that was set after the last write. */
@@ -184,8 +193,12 @@ final class RepeatCheck {
                         .isPresent())
                 .toList();
         // The repeat of a write to one table alone may as well be told that the table is gone.
+        long things = targets.stream()
+                .map(target -> LoadScope.written(target).map(LoadScope::table).orElse(target))
+                .distinct()
+                .count();
         return Optional.ofNullable(chain)
-                .map(ids -> ids.toCommit(List.copyOf(targets), wording).naming(targets.size() > 1 ? kept : List.of()));
+                .map(ids -> ids.toCommit(List.copyOf(targets), wording).naming(things > 1 ? kept : List.of()));
     }
 
     long bytes() {

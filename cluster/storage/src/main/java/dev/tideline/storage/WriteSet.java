@@ -51,7 +51,7 @@ public final class WriteSet implements AutoCloseable {
     public record Mark(int steps, RepeatCheck.Mark load) {}
 
     /** The first {@code steps} steps, taken on top of a committed state. */
-    private record Preview(CatalogState base, int steps, CatalogState state) {}
+    private record Preview(CatalogState base, int steps, boolean ofRepeat, CatalogState state) {}
 
     private final Catalog catalog;
     private final Staging staging;
@@ -106,8 +106,13 @@ public final class WriteSet implements AutoCloseable {
      * For a statement that could only fail as a first attempt, since its table is missing or is there already: whether it
      * may be a repeat instead. Call after {@link #isRepeat}.
      */
-    public boolean takeForRepeat(String table) {
-        return load.takeForRepeat(LoadScope.table(table));
+    public boolean takeForRepeat(String target) {
+        return load.takeForRepeat(target);
+    }
+
+    /** Whether it has ever been found to repeat a transaction, even if it has been rolled back since. */
+    public boolean metSavedLoad() {
+        return load.metSavedLoad();
     }
 
     /** Whether it has turned out to repeat a transaction that did not guess at the load id. */
@@ -137,16 +142,19 @@ public final class WriteSet implements AutoCloseable {
 
     /**
      * A committed state as this transaction sees it, with the rows that have been {@link #stage staged}. Fails with
-     * 40001 if another transaction has made its commit impossible.
+     * 40001 if another transaction has made its commit impossible. A repeat sees only its {@link PassingRelations}.
      */
     public CatalogState over(CatalogState committed) {
-        if (isRepeat(committed)) {
-            return committed;
-        }
-        Preview from = preview != null && preview.base() == committed ? preview : new Preview(committed, 0, committed);
+        boolean isRepeat = isRepeat(committed);
+        Preview from = preview != null && preview.base() == committed && preview.ofRepeat() == isRepeat
+                ? preview
+                : new Preview(committed, 0, isRepeat, committed);
+        List<TransactionStep> later = steps.subList(from.steps(), steps.size());
         try {
-            CatalogState state = from.state().preview(steps.subList(from.steps(), steps.size()));
-            preview = new Preview(committed, steps.size(), state);
+            CatalogState state = isRepeat
+                    ? new PassingRelations(committed).preview(from.state(), later)
+                    : from.state().preview(later);
+            preview = new Preview(committed, steps.size(), isRepeat, state);
             return state;
         } catch (Refusal refusal) {
             throw conflict(refusal.getMessage());
@@ -156,6 +164,9 @@ public final class WriteSet implements AutoCloseable {
     /** Adds a CREATE, a DROP or a change of users, or throws what the catalog would refuse it with. */
     public void define(Command command, CatalogState committed) {
         CatalogState before = over(committed);
+        if (load.isRepeat() && !new PassingRelations(committed).include(command)) {
+            return;
+        }
         Define step = Define.of(command, before, staging::nextObjectId);
         long bytes = definitionBytes + Footprint.of(step);
         Budget.seenFromHere(committed).checkTransaction(definitions + 1, bytes);
@@ -163,7 +174,7 @@ public final class WriteSet implements AutoCloseable {
         steps.add(step);
         definitions++;
         definitionBytes = bytes;
-        preview = new Preview(committed, steps.size(), after);
+        preview = new Preview(committed, steps.size(), load.isRepeat(), after);
         if (command instanceof Command.DropTable) {
             for (long table : List.copyOf(open.keySet())) {
                 if (after.table(table).isEmpty()) {

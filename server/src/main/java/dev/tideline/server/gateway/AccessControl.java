@@ -75,6 +75,11 @@ final class AccessControl implements Transaction {
     }
 
     @Override
+    public boolean metSavedLoad() {
+        return transaction.metSavedLoad();
+    }
+
+    @Override
     public BooleanSupplier doubt() {
         return transaction.doubt();
     }

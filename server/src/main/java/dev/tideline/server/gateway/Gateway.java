@@ -116,7 +116,6 @@ public final class Gateway implements Database {
         @Override
         public String write(Request request, BooleanSupplier alone, Caller caller) throws IOException {
             changes.require(AccessControl.toWrite(request.statement(), caller));
-            LoadTargets.of(request.statement()).forEach(changes::aimAt);
             return writes.run(request, snapshots, alone, caller);
         }
 
@@ -138,6 +137,11 @@ public final class Gateway implements Database {
         @Override
         public boolean repeatsSureLoad() {
             return changes.repeatsSureLoad();
+        }
+
+        @Override
+        public boolean metSavedLoad() {
+            return changes.metSavedLoad();
         }
 
         @Override

@@ -9,12 +9,14 @@ import java.util.List;
 final class LoadTargets {
     private LoadTargets() {}
 
-    static List<String> of(Statement statement) {
+    static List<String> of(Statement statement, StatementSnapshot view) {
         return switch (statement) {
+            case Statement.CreateTable create when create.ifNotExists() && view.has(create.name()) -> List.of();
+            case Statement.CreateTableAs create when create.ifNotExists() && view.has(create.name()) -> List.of();
             case Statement.Insert insert -> List.of(LoadScope.table(insert.table()));
             case Statement.CopyFrom copy -> List.of(LoadScope.table(copy.table()));
             case Statement.CopyBatches copy -> List.of(LoadScope.table(copy.table()));
-            case Statement.CreateTable create -> List.of(LoadScope.table(create.name()));
+            case Statement.CreateTable create -> List.of(LoadScope.creationOf(create.name()));
             case Statement.CreateTableAs create -> List.of(LoadScope.table(create.name()));
             case Statement.DropTable drop ->
                 drop.names().stream().map(LoadScope::dropOf).toList();

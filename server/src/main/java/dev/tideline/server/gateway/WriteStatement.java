@@ -2,6 +2,7 @@ package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.LoadScope;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.TransactionStep;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * How one statement's changes reach its transaction. A statement that is the whole transaction is committed at once,
@@ -42,7 +44,7 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
         return isRepeat()
                 || view.changes().hasLoadId()
                         && view.table(table).isEmpty()
-                        && view.changes().takeForRepeat(table);
+                        && view.changes().takeForRepeat(LoadScope.table(table));
     }
 
     /** Likewise, for one that creates a table. The first attempt may have left it empty. */
@@ -50,12 +52,25 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
         return isRepeat()
                 || view.changes().hasLoadId()
                         && view.table(table).isPresent()
-                        && view.changes().takeForRepeat(table);
+                        && LoadScope.signsOf(LoadScope.creationOf(table)).anyMatch(view.changes()::takeForRepeat);
+    }
+
+    /** For a repeat, whose later statements may name what this one makes. What the command is made from may be gone. */
+    void defineIfPossible(Supplier<Command> command) {
+        try {
+            view.changes().define(command.get(), view.committed());
+        } catch (SqlException e) {
+            if (SqlState.isTrouble(e.state().code()) || e.state() == SqlState.CANCELLED) {
+                throw e;
+            }
+        }
     }
 
     void define(Command command) {
         if (!alone.getAsBoolean()) {
-            if (!isRepeat()) {
+            if (isRepeat()) {
+                defineIfPossible(() -> command);
+            } else {
                 view.changes().define(command, view.committed());
             }
         } else if (command instanceof Command.CreateView create) {

@@ -67,6 +67,7 @@ final class Writes {
         Rights rights = AccessControl.toWrite(request.statement(), caller);
         while (true) {
             try (StatementSnapshot view = snapshots.next(caller, rights)) {
+                LoadTargets.of(request.statement(), view).forEach(view.changes()::aimAt);
                 return run(request, new WriteStatement(catalog, view, alone, caller, rights));
             } catch (SqlException e) {
                 // If what a lone view names has changed between its check and its commit, it is checked again.
@@ -169,19 +170,24 @@ final class Writes {
 
     private String createView(Statement.CreateView create, Request request, WriteStatement write) {
         checkUnreserved(create.name());
-        if (!write.isRepeat()) {
-            long version = write.view().committed().version();
-            Planner.ViewDescription checked =
-                    planner.describe(create, write.view().context(request));
-            StoredView stored = new StoredView(
-                    create.name(),
-                    create.queryText(),
-                    asRecorded(checked.columns(), write.view().storedView(create.name())),
-                    checked.relations(),
-                    checked.aggregates());
-            write.define(new Command.CreateView(stored, create.replace(), version));
+        if (write.isRepeat()) {
+            write.defineIfPossible(() -> definition(create, request, write.view()));
+        } else {
+            write.define(definition(create, request, write.view()));
         }
         return "CREATE VIEW";
+    }
+
+    private Command.CreateView definition(Statement.CreateView create, Request request, StatementSnapshot view) {
+        long version = view.committed().version();
+        Planner.ViewDescription checked = planner.describe(create, view.context(request));
+        StoredView stored = new StoredView(
+                create.name(),
+                create.queryText(),
+                asRecorded(checked.columns(), view.storedView(create.name())),
+                checked.relations(),
+                checked.aggregates());
+        return new Command.CreateView(stored, create.replace(), version);
     }
 
     /** A view that is replaced must keep its types, but the zeros that a NUMERIC is printed with do not count. */
@@ -199,11 +205,14 @@ final class Writes {
     }
 
     private String createTable(Statement.CreateTable create, WriteStatement write) {
+        Command.CreateTable table =
+                definition(create.name(), create.columns(), create.partitionKey(), create.partitions());
         if (!create.ifNotExists() && write.repeatsCreationOf(create.name())) {
+            write.defineIfPossible(() -> table);
             return "CREATE TABLE";
         }
         try {
-            write.define(definition(create.name(), create.columns(), create.partitionKey(), create.partitions()));
+            write.define(table);
         } catch (SqlException e) {
             if (e.state() != SqlState.DUPLICATE_TABLE || !create.ifNotExists()) {
                 throw e;
@@ -214,10 +223,11 @@ final class Writes {
 
     private String createTableAs(Statement.CreateTableAs create, Request request, WriteStatement write)
             throws IOException {
+        StatementSnapshot view = write.view();
         if (create.ifNotExists() ? write.isRepeat() : write.repeatsCreationOf(create.name())) {
+            write.defineIfPossible(() -> definition(create, planner.columns(create, view.context(request))));
             return "SELECT 0";
         }
-        StatementSnapshot view = write.view();
         try {
             if (view.table(create.name()).isPresent()) {
                 throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");

@@ -60,6 +60,9 @@ final class LoadId {
     /** A digest of a guess that was saved, or else zero. The id is then left only for the block with that query. */
     private long outlivedGuess;
 
+    /** The writes of a repeat that did not commit, or else null. What follows it may be its correction, or new rows. */
+    private WriteDigest abandonedRepeat;
+
     LoadId(String text) {
         this.text = text;
     }
@@ -125,7 +128,12 @@ final class LoadId {
             return ownerMayBeSaved ? Claim.GUESSED_AGAIN : Claim.GUESSED;
         }
         boolean isFirstPastAGuess = owner == null ? outlivedGuess != 0 : owner.first() != writes.first();
-        return isFirstPastAGuess ? Claim.LIKELY : Claim.SURE;
+        boolean followsARepeat = owner == null && abandonedRepeat != null && !abandonedRepeat.equals(writes);
+        return isFirstPastAGuess || followsARepeat ? Claim.LIKELY : Claim.SURE;
+    }
+
+    void repeatWasRolledBack(WriteDigest writes) {
+        abandonedRepeat = writes;
     }
 
     /**

@@ -125,6 +125,12 @@ final class LoadIdClaim {
         }
     }
 
+    void rolledBack() {
+        if (claimed != null && transaction.metSavedLoad()) {
+            claimed.repeatWasRolledBack(writes);
+        }
+    }
+
     /** Call once the settings are rolled back. An id that was set inside the transaction is kept for its repeat too. */
     void failed(SqlState why) {
         if (claimed == null) {

@@ -32,6 +32,11 @@ public interface Transaction extends AutoCloseable {
         return false;
     }
 
+    /** Whether it found a write saved under its load id, however it has ended. */
+    default boolean metSavedLoad() {
+        return false;
+    }
+
     /** After 40003: what finds out whether anything is saved under the load id, or may yet be. It outlasts the transaction. */
     default BooleanSupplier doubt() {
         return () -> true;

@@ -206,6 +206,7 @@ final class TransactionBlock {
 
     void rollBack() {
         abandon();
+        claim.rolledBack();
         if (failure != null) {
             claim.failed(failure);
         }

@@ -146,6 +146,11 @@ final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
         }
 
         @Override
+        public boolean metSavedLoad() {
+            return changes.metSavedLoad();
+        }
+
+        @Override
         public BooleanSupplier doubt() {
             return () -> mayBeSaved;
         }

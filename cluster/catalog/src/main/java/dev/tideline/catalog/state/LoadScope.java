@@ -27,29 +27,40 @@ public record LoadScope(
     private static final String UNLESS = "\3";
     private static final String SEPARATOR = "\0";
     private static final String TABLE = "table ";
+    private static final String CREATION = "create table ";
     private static final String DROP = "drop table ";
 
     public LoadScope(String id, long user, List<String> targets) {
         this(id, user, targets, List.of(), List.of(), true);
     }
 
-    /** The target of a statement that creates this table, or adds rows to it. */
+    /** The target of a statement that adds rows to this table. */
     public static String table(String name) {
         return TABLE + name;
+    }
+
+    /** The target of a statement that creates this table with no rows, which leaves the id free for its load. */
+    public static String creationOf(String table) {
+        return CREATION + table;
     }
 
     public static String dropOf(String table) {
         return DROP + table;
     }
 
-    /** The table's name, if the target is a {@link #table}. */
+    /** The table's name, if the target is a {@link #table} or its {@link #creationOf creation}. */
     public static Optional<String> written(String target) {
-        return target.startsWith(TABLE) ? Optional.of(target.substring(TABLE.length())) : Optional.empty();
+        return after(TABLE, target).or(() -> after(CREATION, target));
     }
 
     /** The table's name, if the target is the {@link #dropOf drop of} one. */
     public static Optional<String> dropped(String target) {
-        return target.startsWith(DROP) ? Optional.of(target.substring(DROP.length())) : Optional.empty();
+        return after(DROP, target);
+    }
+
+    /** The targets of which any, once saved, shows this one to be done. A table that has been given rows has been created. */
+    public static Stream<String> signsOf(String target) {
+        return Stream.concat(Stream.of(target), after(CREATION, target).map(LoadScope::table).stream());
     }
 
     /** A bare id has no targets. */
@@ -92,7 +103,7 @@ public record LoadScope(
         boolean bare = mayBeBare(state);
         LoadIds own = state.loads.under(user, id);
         return targets.stream()
-                .filter(target -> own.contains(key(target, state.tables))
+                .filter(target -> signsOf(target).anyMatch(sign -> own.contains(key(sign, state.tables)))
                         || bare
                                 && tableOf(target, state)
                                         .map(table -> isOld(table, state) && table.segmentCount() > 0)
@@ -110,7 +121,7 @@ public record LoadScope(
                 .filter(target -> written(target).isPresent())
                 .filter(target -> tableOf(target, state)
                         .map(table -> bare && isOld(table, state) && table.segmentCount() == 0)
-                        .orElseGet(() -> hasNote(target, state)))
+                        .orElseGet(() -> signsOf(target).anyMatch(sign -> hasNote(sign, state))))
                 .toList();
     }
 
@@ -162,6 +173,10 @@ public record LoadScope(
 
     private static boolean isOld(TableSnapshot table, CatalogState state) {
         return BareIds.mayKnow(table.table().id(), state);
+    }
+
+    private static Optional<String> after(String verb, String target) {
+        return target.startsWith(verb) ? Optional.of(target.substring(verb.length())) : Optional.empty();
     }
 
     private static boolean isNumber(String text) {

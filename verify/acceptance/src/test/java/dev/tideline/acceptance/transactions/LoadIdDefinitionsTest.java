@@ -1,0 +1,142 @@
+package dev.tideline.acceptance.transactions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.KnownIssue;
+import dev.tideline.acceptance.SharedCluster;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Blocks under a load id that make tables and views on their way. */
+class LoadIdDefinitionsTest extends SharedCluster {
+    private final String set = "SET tideline.load_id = '" + UUID.randomUUID() + "'; ";
+    private WireSession session;
+
+    @BeforeEach
+    void connect() throws IOException {
+        session = new WireSession(CLUSTER.url(0));
+        assertThat(session.query("CREATE TABLE made_a (x INTEGER)")).doesNotContain("error");
+    }
+
+    @AfterEach
+    void disconnect() throws IOException, SQLException {
+        session.close();
+        CLUSTER.execute(0, "DROP TABLE IF EXISTS made_a, made_b, made_source");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void makingSureOfATableLeavesTheIdToItsLoad(boolean exists) throws IOException, SQLException {
+        if (exists) {
+            session.query("CREATE TABLE made_b (x INTEGER)");
+        }
+        String schema =
+                "BEGIN; CREATE TABLE IF NOT EXISTS made_a (x INTEGER); CREATE TABLE IF NOT EXISTS made_b (x INTEGER); ";
+        for (String added : List.of("1", "0")) {
+            for (String table : List.of("made_a", "made_b")) {
+                assertThat(session.query(set + schema + "INSERT INTO " + table + " VALUES (1); COMMIT"))
+                        .endsWith("INSERT 0 " + added + ", COMMIT, I");
+            }
+        }
+        assertThat(CLUSTER.query(3, "SELECT x FROM made_a UNION ALL SELECT x FROM made_b"))
+                .containsExactly("1", "1");
+    }
+
+    @Test
+    void soDoesAQueryThatIsNotStoredSinceItsTableExists() throws IOException {
+        session.query(
+                set
+                        + "BEGIN; CREATE TABLE IF NOT EXISTS made_a AS SELECT 9 AS x; CREATE TABLE made_b AS SELECT 2 AS x; COMMIT");
+        assertThat(session.query(set + "INSERT INTO made_a VALUES (1)")).contains("INSERT 0 1");
+    }
+
+    @Test
+    void rowsAreNoRepeatOfAnEmptyTable() throws IOException {
+        String create = set + "BEGIN; CREATE TABLE made_b (x INTEGER); ";
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(session.query(create + "COMMIT")).endsWith("COMMIT, I");
+        }
+        assertThat(session.query(create + "INSERT INTO made_b VALUES (1); COMMIT"))
+                .endsWith("error 55000, I");
+        assertThat(session.query(set + "INSERT INTO made_b VALUES (1)")).contains("INSERT 0 1");
+    }
+
+    @Test
+    void aStoredQueryIsRepeatedAsATableAndItsRows() throws IOException, SQLException {
+        session.query(set + "CREATE TABLE made_b AS SELECT 1 AS x");
+        assertThat(session.query(set + "BEGIN; CREATE TABLE made_b (x INTEGER); INSERT INTO made_b VALUES (1); COMMIT"))
+                .endsWith("INSERT 0 0, COMMIT, I");
+        assertThat(CLUSTER.query(3, "SELECT x FROM made_b")).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE %1$s (x INTEGER); INSERT INTO %1$s VALUES (1); %2$s; DROP TABLE %1$s",
+                "CREATE TABLE IF NOT EXISTS %1$s (x INTEGER); INSERT INTO %1$s VALUES (1); %2$s; DROP TABLE %1$s",
+                "CREATE TABLE %1$s (y TEXT); DROP TABLE %1$s; CREATE TABLE %1$s AS SELECT 1 AS x; %2$s; DROP TABLE %1$s",
+            })
+    void aRepeatReadsItsStagingTable(String block) throws IOException, SQLException {
+        for (String staging : List.of("made_stage1", "made_stage1", "made_stage2")) {
+            String reads = "SELECT max(x) FROM %1$s; INSERT INTO made_a SELECT x FROM %1$s; SELECT max(x) FROM %1$s"
+                    .formatted(staging);
+            assertThat(session.query(set + "BEGIN; " + block.formatted(staging, reads) + "; COMMIT"))
+                    .endsWith("COMMIT, I");
+        }
+        assertThat(CLUSTER.query(3, "SELECT x FROM made_a")).containsExactly("1");
+    }
+
+    @Test
+    void aRepeatReadsItsPassingViewAndTheTableThatItReplaced() throws IOException {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(session.query(set + """
+                    BEGIN; DROP TABLE made_a; CREATE TABLE made_a AS SELECT 7 AS x;
+                    CREATE VIEW made_view AS SELECT x * 6 FROM made_a; SELECT * FROM made_view; DROP VIEW made_view; COMMIT
+                    """)).contains("42").endsWith("COMMIT, I");
+        }
+    }
+
+    @Test
+    void aRepeatSucceedsThoughWhatItStagedIsGone() throws IOException {
+        session.query("CREATE TABLE made_source AS SELECT 1 AS x");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(session.query(set + """
+                    BEGIN; CREATE TABLE made_stage AS SELECT x FROM made_source;
+                    INSERT INTO made_a SELECT x FROM made_stage; DROP TABLE made_stage, made_source; COMMIT
+                    """)).endsWith("COMMIT, I");
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "repeat-cannot-see-its-staging-table", failsWith = "42P01")
+    void aRepeatIsDescribedThoughItsTableHasBeenDropped() throws IOException {
+        String first = set + "BEGIN; INSERT INTO made_a VALUES (1); ";
+        session.query("CREATE TABLE made_b (x INTEGER)");
+        session.query(first + "INSERT INTO made_b VALUES (2); COMMIT; DROP TABLE made_b");
+        session.query(first);
+        session.send('P', "\0INSERT INTO made_b VALUES ($1)\0\0\0");
+        session.send('D', "S\0");
+        assertThat(session.batch()).doesNotContain("error");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT * FROM made_never", "SELECT 1"})
+    void theWriteAfterARepeatThatWasRolledBackIsNotDropped(String last) throws IOException, SQLException {
+        String block = "BEGIN; INSERT INTO made_a VALUES (1); INSERT INTO made_a VALUES (2); COMMIT";
+        session.query(set + block);
+        session.query(set);
+        session.query("BEGIN; INSERT INTO made_a VALUES (1); " + last);
+        session.query("ROLLBACK");
+        assertThat(session.query("INSERT INTO made_a VALUES (100)")).endsWith("error 55000, I");
+        assertThat(session.query(block)).endsWith("INSERT 0 0, COMMIT, I");
+        assertThat(session.query("INSERT INTO made_a VALUES (100)")).contains("INSERT 0 1");
+        assertThat(CLUSTER.query(3, "SELECT x FROM made_a ORDER BY x")).containsExactly("1", "2", "100");
+    }
+}
