@@ -1,0 +1,18 @@
+# A repeat could not see its staging table
+
+2027-01-06
+
+**How it showed.** Found by an independent tester of the promises. A block made a staging table, counted its rows, copied them and dropped it. Its repeat got `42P01` at the count.
+So did a JDBC batch into the staging table, since the driver has it described. The session's next `INSERT` was then acknowledged and dropped.
+
+**Cause.** A repeat skipped its `CREATE`s and saw only what was committed. And `42P01` is a mistake, after which the id goes to the next write, though the gateway knew it to be saved.
+
+**Fix.** A repeat keeps the tables and views that it makes and that the catalog lacks (`PassingRelations`). It adds no rows to them, and still saves nothing.
+After a repeat is rolled back, for whatever reason, only the very same writes are taken for a repeat. Others to its tables get `55000`, since they may be its correction or new rows.
+
+**Test.** The later tests of `LoadIdDefinitionsTest`.
+
+**Cost.** A client that corrects a repeat must set the id again.
+
+**What is left.** If a table was dropped between the attempts, an `INSERT` into it cannot be described, since nothing records its columns. The repeat gets `42P01`, and nothing is lost or doubled.
+`aRepeatIsDescribedThoughItsTableHasBeenDropped` is expected to fail.
