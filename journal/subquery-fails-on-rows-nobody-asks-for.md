@@ -1,6 +1,6 @@
 # A subquery failed on rows that nobody asks for
 
-2027-01-05, and 2027-01-06. Fixed, but for five rare forms.
+2027-01-05, and 2027-01-06. Fixed, but for seven forms.
 
 **How it showed.** The documents admitted it, and an independent review of 82c65289 reproduced it. These failed with 22012 if some `x` was 0, though PostgreSQL never meets that row:
 
@@ -72,7 +72,16 @@ For the same reason the askers' own joins are no longer restricted a second time
 And moving outputs before the semi joins were placed failed a query that had been answered, since one of those had spared a key by the way. `LateOutputs` now only adds to them.
 
 The cost is that more joins have a careful plan: those that drop rows of a view whose outputs the statistics do not clear. Such a join starts over once if it streams a large result, and starts on that plan
-if it has a `LIMIT` or a sealed sort. Moving outputs reads no table twice, but works them out for each joined row. No label got worse in several thousand random queries.
+if it has a `LIMIT` or a sealed sort. Moving outputs reads no table twice, but works them out for each joined row. No such join's label got worse in some 2,000 random queries.
+A recursion whose subquery could fail and is compared with a constant, or holds a recursion, may now start on the careful plan as other such recursions do. Of 500 random ones, two so went from streaming to a barrier.
+
+**What an independent tester of queries found, 2027-01-06.**
+
+- Making the careful plan for a query of 1 KB took minutes, and ended in 53200. Askers ask in their turn at each inner join, and the plan's size was checked only once it was built.
+  Now they count their reads as they go, and give up at the same limit as before (`UnaskedRowsTest.aCarefulPlanThatGrowsTooLargeIsGivenUp`).
+- A running total over a `generate_series` of days failed on a row that no day asks for. Such a series is a recursion, which was never copied to ask beneath a join.
+  Now it is, if the outer rows run it to its end anyway (`aRunningTotalOverACalendarMeetsOnlyItsDays`). That costs another run of it.
+- The last two forms below.
 
 **What stays open.** These can still fail for a row that nobody asks for. Each gives an error, never a wrong row, and has a test in `UnaskedRowsTest` that is expected to fail.
 
@@ -83,5 +92,8 @@ if it has a `LIMIT` or a sealed sort. Moving outputs reads no table twice, but w
   It was tried, in the hope that `DeferStepErrors` would excuse the worse value. The checker rightly refuses that plan, whose outer and anti joins read the best value, and the rule that it lacks would need a proof.
 - Anywhere, a subquery with a full join that stays one. `IS NOT DISTINCT FROM` accepts its padded rows, and an inequality is carried by such a test. A row that is dropped beneath a full join would make another be padded.
 - Anywhere, a subquery with a join or a nested subquery, whose correlation can fail on both sides, as in `i.code::int = o.code::int`. An outer row whose key fails would have to ask for all rows, which no hash join can do.
+- Where a `LIMIT` or a `row_number` is read twice, as under two `count(DISTINCT)`, a column beneath it that nothing reads, or that a `CASE` guards. `Repeatable` breaks ties by all columns, before any is pruned.
+  Leaving out the computed ones may cure it, but a mistake there would let two copies differ, and give a wrong answer. It was not tried.
+- A subquery inside a view, if another above the view is correlated by more than equalities. The second reads a copy of the view, whose own subquery seems not to be restricted. No fix was tried.
 
 A view under a join with a recursion is worked out in full if it has a window or a condition that can fail, and a later `NOT IN` does not guard its outputs. PostgreSQL leaves those to its plan.

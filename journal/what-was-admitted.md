@@ -29,7 +29,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | `USING KEY` gave its value or an overflow, by timing. | [Fixed](using-key-overflows-by-timing.md). |
 | So did a product whose factors cancel. | [Fixed](product-fails-by-timing.md). |
 | A failing row that the answer does not need may or may not be reached. | No broken promise. PostgreSQL leaves that to the plan too, and whatever is called final is right. |
-| A subquery fails on rows that nobody asks for. | [Fixed](subquery-fails-on-rows-nobody-asks-for.md), but **open** for five forms: `UnaskedRowsTest`. |
+| A subquery fails on rows that nobody asks for. | [Fixed](subquery-fails-on-rows-nobody-asks-for.md), but **open** for seven forms: `UnaskedRowsTest`. |
 | Large variances and products of averages overflow. | [Fixed](tiny-and-huge-decimals.md): `ValuesTest`. |
 | Some invalid SQL is accepted. | [Fixed](invalid-requests-are-accepted.md). |
 | An old view lists its old types. | [Fixed](old-views-listed-old-types.md). |

@@ -12,6 +12,8 @@ import dev.tideline.plan.Plans;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -29,7 +31,11 @@ final class Askers {
     private final int width;
     private final Correlations correlations;
 
-    private Askers(FailingSteps failures, UnaryOperator<Plan> repeatable, Plan rows) {
+    /** Shared with the askers that these ask in their turn. Their copies hold copies, so they can double at each join. */
+    private final AtomicLong readsLeft;
+
+    private Askers(FailingSteps failures, UnaryOperator<Plan> repeatable, Plan rows, AtomicLong readsLeft) {
+        this.readsLeft = readsLeft;
         this.repeatable = repeatable;
         this.failures = failures;
         this.rows = failures.excuse(rows);
@@ -37,8 +43,22 @@ final class Askers {
         this.correlations = new Correlations(width);
     }
 
-    /** A right input with which the join gives the same rows. The left input is then read again, perhaps several times. */
-    static Plan restrictRight(Plan.Join join, FailingSteps failures, UnaryOperator<Plan> repeatable) {
+    /**
+     * A right input with which the join gives the same rows. The left input is then read again, perhaps several times.
+     * Empty if that would add more than so many reads of tables.
+     */
+    static Optional<Plan> restrictRight(
+            Plan.Join join, FailingSteps failures, UnaryOperator<Plan> repeatable, long mostReads) {
+        AtomicLong readsLeft = new AtomicLong(mostReads);
+        return Optional.of(restrictRight(join, failures, repeatable, readsLeft)).filter(_ -> readsLeft.get() >= 0);
+    }
+
+    static long reads(Plan plan) {
+        return Math.max(1, plan.inputs().stream().mapToLong(Askers::reads).sum());
+    }
+
+    private static Plan restrictRight(
+            Plan.Join join, FailingSteps failures, UnaryOperator<Plan> repeatable, AtomicLong readsLeft) {
         int width = Plans.width(join.left());
         List<Expression> own = new ArrayList<>();
         List<Expression> conditions = new ArrayList<>();
@@ -49,7 +69,7 @@ final class Askers {
         Plan rows = withoutUnusedJoins(Plans.filter(join.left(), own), used);
         // A step of its own, since the join's own input is not excused.
         Plan copy = new Plan.Project(rows, Expressions.references(rows.columns()), rows.columns());
-        return new Askers(failures, repeatable, copy).restrict(join.right(), conditions, false);
+        return new Askers(failures, repeatable, copy, readsLeft).restrict(join.right(), conditions, false);
     }
 
     static boolean isLimit(Plan step) {
@@ -95,6 +115,9 @@ final class Askers {
 
     /** @param exactly whether rows that nobody asks for must go. Otherwise they may, and some may be wrong. */
     private Plan restrict(Plan step, List<Expression> conditions, boolean exactly) {
+        if (readsLeft.get() < 0) {
+            return step;
+        }
         // What ends a recursion is left as it is.
         if (!failures.within(step) || isLimit(step) && hasRecursion(step)) {
             return exactly ? asked(step, conditions) : step;
@@ -191,15 +214,24 @@ final class Askers {
                 it -> Expressions.remap(it, column -> column < width ? column : column - leftWidth));
         if (join.kind() == JoinKind.INNER && !onRight.isEmpty()) {
             // This is how a correlation that is no equality reaches a table: through a join with the outer values.
-            boolean leftIsAsked = failures.within(left) && !hasRecursion(right) && !Plans.readsFound(join);
+            boolean leftIsAsked = failures.within(left) && mayBeCopied(right) && !Plans.readsFound(join);
             right = restrict(leftIsAsked ? repeatable.apply(right) : right, onRight, risky || leftIsAsked);
             if (leftIsAsked) {
                 Plan.Join both = (Plan.Join) Plans.withInputs(join, List.of(left, right));
-                left = restrictRight(Plans.turnedRound(JoinKind.INNER, both), failures, repeatable);
+                left = restrictRight(Plans.turnedRound(JoinKind.INNER, both), failures, repeatable, readsLeft);
             }
         }
         Plan restricted = Plans.withInputs(join, List.of(left, right));
         return exactly && !allOnLeft ? asked(restricted, conditions) : restricted;
+    }
+
+    /** A recursion may be, if the askers run it to its end anyway, as they do a series of days. */
+    private boolean mayBeCopied(Plan step) {
+        return !hasRecursion(step)
+                || Plans.hasOneAnswer(step)
+                        && (step instanceof Plan.Recursion recursion
+                                ? runs(rows, recursion)
+                                : step.inputs().stream().allMatch(this::mayBeCopied));
     }
 
     private Plan asked(Plan step, List<Expression> conditions) {
@@ -225,6 +257,9 @@ final class Askers {
     }
 
     private Plan semiJoin(Plan step, List<Expression> conditions) {
+        if (readsLeft.get() < 0 || readsLeft.addAndGet(-reads(rows)) < 0) {
+            return step;
+        }
         return Plans.turnedRound(
                 JoinKind.SEMI, new Plan.Join(JoinKind.INNER, rows, step, List.of(), Expressions.and(conditions)));
     }

@@ -197,7 +197,7 @@ public final class CarefulSubqueries {
     /** The join's right input, restricted, if the plan has room for that. */
     private Optional<Plan> asked(Plan.Join join) {
         return readsAdded < MOST_READS
-                ? Optional.of(Askers.restrictRight(join, failures, repeatable))
+                ? Askers.restrictRight(join, failures, repeatable, MOST_READS_COPIED)
                         .filter(asked -> takeRoom(asked, join.right(), MOST_READS_COPIED))
                 : Optional.empty();
     }
@@ -228,7 +228,7 @@ public final class CarefulSubqueries {
     }
 
     private boolean takeRoom(Plan larger, Plan replaced, long mostAdded) {
-        long added = PlanSize.fits(larger) ? reads(larger) - reads(replaced) : Long.MAX_VALUE;
+        long added = PlanSize.fits(larger) ? Askers.reads(larger) - Askers.reads(replaced) : Long.MAX_VALUE;
         readsAdded += added <= mostAdded ? added : 0;
         return added <= mostAdded;
     }
@@ -237,10 +237,5 @@ public final class CarefulSubqueries {
         return left == join.left() && right == join.right()
                 ? join
                 : new Plan.Join(join.kind(), left, right, join.keys(), join.residual());
-    }
-
-    private static long reads(Plan plan) {
-        return Math.max(
-                1, plan.inputs().stream().mapToLong(CarefulSubqueries::reads).sum());
     }
 }

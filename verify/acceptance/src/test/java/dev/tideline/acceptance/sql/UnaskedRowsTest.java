@@ -241,6 +241,62 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
+    void aRunningTotalOverACalendarMeetsOnlyItsDays() throws SQLException {
+        String total = """
+                SELECT (SELECT sum(amount::int) FROM (
+                  VALUES (date '2024-01-01', '10'), (date '2024-01-02', '20'), (date '2024-06-01', 'n/a')) v (due, amount)
+                  WHERE due <= d)
+                FROM generate_series(timestamp '2024-01-01', '%s', '1 day') d""";
+        assertThat(CLUSTER.query(0, total.formatted("2024-01-03"))).containsExactlyInAnyOrder("10", "30", "30");
+        assertFails("22P02", () -> CLUSTER.query(0, total.formatted("2024-06-01")));
+    }
+
+    /** From a fuzzer. Its careful plan doubles at each inner join, and would fill the heap. */
+    @Test
+    void aCarefulPlanThatGrowsTooLargeIsGivenUp() throws SQLException {
+        CLUSTER.execute(
+                0, "CREATE TABLE pairs AS SELECT * FROM (VALUES (1, 1), (1, 2), (2, NULL), (3, 0), (90, 9)) v (a, b)");
+        assertThat(CLUSTER.query(0, """
+                EXPLAIN SELECT o.a, count(o.b) FROM (
+                  WITH few AS (
+                    SELECT DISTINCT f.b AS a, p.a AS b FROM (
+                      SELECT DISTINCT ON (1) 2 AS a, (y.a = y.b)::int AS b FROM pairs x LEFT JOIN pairs y ON x.b = y.a
+                      ORDER BY 1, 2 LIMIT 1 OFFSET 1) f
+                    FULL JOIN pairs p ON f.b = p.a WHERE p.a = NULL::int ORDER BY 1, 2 LIMIT 2)
+                  SELECT x.a, y.b FROM few x JOIN few y ON x.b = y.a) o
+                WHERE (SELECT CASE WHEN count(DISTINCT i.a + o.a)::int IS NULL THEN 7 ELSE 8 END FROM pairs i
+                  WHERE i.a = o.b AND i.b + 0 * (1 / (i.b - 9)) <> i.a) IS NULL
+                GROUP BY ROLLUP (o.a) HAVING NOT EXISTS (
+                  SELECT s.b, count(s.a) FILTER (WHERE s.a = o.a AND s.b IS NOT NULL)::int
+                  FROM (SELECT (o.a <= o.a)::int AS a, i.b FROM pairs i WHERE i.a = o.a AND NOT i.a = o.a) s
+                  CROSS JOIN pairs t CROSS JOIN LATERAL (SELECT s.b AS a, o.a AS b) l
+                  WHERE t.a = o.a AND EXISTS (
+                    SELECT DISTINCT ON (1) greatest(y.a, y.b), x.a FROM pairs x JOIN pairs y ON x.b = y.b
+                    WHERE x.b + 0 * (1 / (x.b - 9)) >= y.b ORDER BY 1, 2 LIMIT 2)
+                  GROUP BY s.b, t.a + 0 HAVING length(string_agg((t.a + greatest(l.b, t.a))::text, ',')) < s.b)""")).isNotEmpty();
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void aColumnThatNothingReadsDoesNotFailWhereAWindowIsReadTwice() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                SELECT count(DISTINCT k), count(*) FROM (
+                  SELECT *, row_number() OVER (PARTITION BY k % 2 ORDER BY k) AS n
+                  FROM (SELECT k, 10 / x AS share FROM (VALUES (1, 5), (2, 0), (3, 1)) t (k, x)) v) numbered
+                WHERE n = 1""")).containsExactly("2|2");
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void aViewsSubqueryIsSparedInTheCopyThatAnInequalityReads() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                WITH o (k, g) AS (VALUES (1, 1), (2, 1), (3, 2)), i (k, x, g) AS (VALUES (1, 1, 1), (2, 1, 2), (3, 0, 3))
+                SELECT k FROM (
+                  SELECT * FROM o WHERE g = 1 AND (SELECT count(*) FROM i WHERE i.k = o.k AND 10 / x > 0) > 0) v
+                WHERE (SELECT count(*) FROM i WHERE i.k = v.k AND i.g <> v.g AND 10 / x > 0) > 0""")).containsExactly("2");
+    }
+
+    @Test
     void aViewThatIsWrittenFirstInAJoinFailsOnlyOnRowsThatMatch() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 SELECT sum(share) FROM (SELECT k, 10 / x AS share FROM (VALUES (1, 5), (2, 0)) t (k, x)) v
