@@ -11,7 +11,7 @@
   <description>The ledger, scheduling and exchange.</description>
 
   <properties>
-    <!-- Simulations make garbage fast, so several forks would each grow to the default, though they keep under 2 GB. -->
+    <!-- Simulations make garbage fast, and without a cap each fork grows to a quarter of the machine. -->
     <tideline.testHeap>-Xmx8g</tideline.testHeap>
   </properties>
 
