@@ -14,7 +14,8 @@ goes to the back of the line, and there starts a new job for the splits that wer
 Letting all branches in was the simpler way. But a stage that waits keeps its scheduler, and sends its last rows unasked when the partition is back, so that would trade late rows for a full heap.
 
 **Tests.** `LateBranchesTest`, in the simulation, and the long `AbsurdStatementsTest.everyBranchGivesItsRowsThoughAPartitionIsLost` on real nodes.
-The second had a deadline of 2 s while it was expected to fail. That measures the machine: five cold nodes on three busy cores ran 85 of its 200 branches in that time. It now has 30 s, in which standstills alone let in about 150.
+The second had a deadline of 2 s while it was expected to fail. That measures the machine: five cold nodes on three busy cores ran 85 of its 200 branches in that time, with the fix.
+So `LateBranchesTest` replaces it, with the same 200 branches and 2 s on the simulation's clock. The test on real nodes stays as an extra, with 30 s.
 
 **Cost.** A pass that steps aside counts its own deadline from when its turn comes again. The branches still run two at a time, so a union whose reachable rows take longer than the deadline to read fails before
 it has given them all, as a single scan would.

@@ -37,12 +37,12 @@ class LateBranchesTest {
         Trial trial = trial(1, 7);
         IntStream.of(4, 5, 6).forEach(node -> trial.cluster.node(node).crash());
 
-        Client client = trial.start(union(150, branch), new QueryOptions(false, true, 0, Duration.ofSeconds(4)));
+        Client client = trial.start(union(200, branch), new QueryOptions(false, true, 0, Duration.ofSeconds(2)));
 
-        assertThat(trial.cluster.runUntil(client::isOver, 5 * SECOND)).isTrue();
+        assertThat(trial.cluster.runUntil(client::isOver, 3 * SECOND)).isTrue();
         assertThat(client.error().state()).isEqualTo(SqlState.UNREACHABLE);
         assertThat(client.rows().stream().map(List::getFirst).distinct().count())
-                .isEqualTo(150);
+                .isEqualTo(200);
         assertThat(Scenario.bag(client.rows()).values()).containsOnly(1);
     }
 
