@@ -213,6 +213,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`load` altered values, and dropped or doubled rows](load-alters-or-drops-values.md): floats, decimals, gzip members, Delta partitions and a file named twice.
 - [`load` read Parquet durations as seconds](parquet-durations-are-read-as-seconds.md): 90 seconds became 25 million hours.
 - [A Parquet export rounded values](parquet-export-rounds.md): if 38 digits did not hold a whole column.
+- [A power cut emptied a finished export](export-is-not-synced.md): it was never synced.
 - [Killing a node missed one that was being launched](kill-misses-a-node-that-is-being-launched.md)
 - [`up` failed where it should have said which voter is missing](up-does-not-report-a-missing-voter.md)
 - [Some parameters were stored otherwise than in PostgreSQL](parameters-are-stored-as-other-values.md): dates out of range, and padding.

@@ -6,9 +6,11 @@ import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
 import java.util.concurrent.Callable;
 import java.util.zip.GZIPOutputStream;
@@ -50,8 +52,22 @@ final class ExportCommand implements Callable<Integer> {
                 return 1;
             }
         }
-        Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+        publish(partial);
         return 0;
+    }
+
+    /** The rows reach the disk before the name does, or a power cut could leave the name on an empty file. */
+    private void publish(Path partial) throws IOException {
+        try (FileChannel rows = FileChannel.open(partial, StandardOpenOption.WRITE)) {
+            rows.force(true);
+        }
+        Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel names = FileChannel.open(file.toAbsolutePath().getParent())) {
+            names.force(true);
+        } catch (IOException e) {
+            // Some network folders cannot be synced, nor can one that we may only write to.
+            System.err.println("Warning: " + file + " is whole, but a power cut may yet undo its naming: " + e);
+        }
     }
 
     private OutputFormat format() {
