@@ -224,6 +224,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`load` could not read Parquet with long rows](load-fails-on-wide-parquet.md): not even `export`'s own.
 - [A header with one of two names misspelt was loaded as a row](header-with-one-of-two-names-misspelt.md)
 - [`sql` and `export` ignored a URL's options](commands-drop-url-options.md)
+- [`load` on one processor called every node silent](load-on-one-processor-gives-up.md): its own work starved the pulse.
 
 ### Connections and the protocol
 - [A portal saw writes that were made after its Bind](portal-sees-writes-after-its-bind.md)

@@ -27,7 +27,8 @@ final class Vigil {
         AtomicLong silentPulses = new AtomicLong();
         FutureTask<T> task = new FutureTask<>(work::run);
         Thread worker = Thread.startVirtualThread(task);
-        Thread pulse = Thread.startVirtualThread(() -> takePulse(url, silentPulses));
+        // Virtual threads are not preempted, and with one processor the work would keep another from ever running.
+        Thread pulse = Thread.ofPlatform().daemon().start(() -> takePulse(url, silentPulses));
         try {
             while (silentPulses.getAndIncrement() < LONGEST_SILENCE.dividedBy(PULSE)) {
                 try {
