@@ -216,6 +216,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A power cut emptied a finished export](export-is-not-synced.md): it was never synced.
 - [Killing a node missed one that was being launched](kill-misses-a-node-that-is-being-launched.md)
 - [`up` failed where it should have said which voter is missing](up-does-not-report-a-missing-voter.md)
+- [`up` said "Up." of nodes that did not answer](up-calls-waiting-nodes-up.md): if it had found them running.
 - [Some parameters were stored otherwise than in PostgreSQL](parameters-are-stored-as-other-values.md): dates out of range, and padding.
 - [Carriage returns and bad bytes were changed silently](carriage-returns-are-altered.md): in scripts, and in COPY.
 - [The shell hung on a frozen node](shell-hangs-on-a-frozen-first-node.md): though it had been given others.

@@ -275,7 +275,17 @@ public final class LocalCluster {
     private boolean startTogether(List<Integer> starting, boolean trustDisk) {
         List<ProcessHandle> processes =
                 starting.stream().map(node -> launch(node, trustDisk)).toList();
-        BooleanSupplier serving = () -> allAnswer(starting, processes, "ready");
+        return awaitServing(starting, processes, () -> allAnswer(starting, processes, "ready"), trustDisk);
+    }
+
+    /** For nodes that another command started: waits as that one would have, until the cluster answers or lacks voters. */
+    boolean awaitServing() {
+        BooleanSupplier serving = () -> nodes().stream().anyMatch(node -> answers(node, "ready"));
+        return awaitServing(List.of(), List.of(), serving, false);
+    }
+
+    private boolean awaitServing(
+            List<Integer> starting, List<ProcessHandle> processes, BooleanSupplier serving, boolean trustDisk) {
         if (await(() -> allAnswer(starting, processes, "health"), START_LIMIT)) {
             List<Integer> running = nodes().stream()
                     .filter(node -> starting.contains(node) || answers(node, "health"))

@@ -7,7 +7,9 @@ import dev.tideline.cli.client.Connections;
 import dev.tideline.server.system.Ports;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -86,19 +88,34 @@ final class UpCommand implements Runnable {
             throw new IllegalArgumentException(
                     "The nodes are numbered from 0 to " + cluster.nodes().getLast() + ".");
         }
-        if (cluster.start(chosen, trustDisk)) {
-            String password = cluster.passwordFile()
-                    .map(file -> "TIDELINE_PASSWORD=$(cat " + file + ") ")
-                    .orElse("");
-            System.out.println("Up. Connect with: " + password + "./tideline sql --url "
-                    + Connections.withoutPassword(cluster.url(chosen.getFirst())));
-            System.out.println("The console is at " + (password.isEmpty() ? "http" : "https") + "://127.0.0.1:"
-                    + (cluster.sqlPort(chosen.getFirst()) + Ports.HTTP_OFFSET) + "/console");
-        } else {
+        List<Integer> found = chosen.stream()
+                .filter(node -> cluster.process(node).isPresent())
+                .toList();
+        if (!cluster.start(chosen, trustDisk) || found.equals(chosen) && !cluster.awaitServing()) {
             System.out.println(
                     "Started, but waiting for more of the voters before it answers. For which, see: ./tideline status --dir "
                             + directory);
+        } else if (checkAnswers(cluster, found)) {
+            announce(cluster, chosen.getFirst());
         }
+    }
+
+    /** A node that was found running may be frozen, or still catching up. Names each such one. */
+    private static boolean checkAnswers(LocalCluster cluster, List<Integer> found) {
+        Map<Integer, String> waits = found.isEmpty() ? new TreeMap<>() : cluster.waits();
+        waits.keySet().retainAll(found);
+        waits.forEach((node, why) -> System.out.printf("Node %d is running, but does not answer: %s%n", node, why));
+        return waits.isEmpty();
+    }
+
+    private static void announce(LocalCluster cluster, int node) {
+        String password = cluster.passwordFile()
+                .map(file -> "TIDELINE_PASSWORD=$(cat " + file + ") ")
+                .orElse("");
+        System.out.println("Up. Connect with: " + password + "./tideline sql --url "
+                + Connections.withoutPassword(cluster.url(node)));
+        System.out.println("The console is at " + (password.isEmpty() ? "http" : "https") + "://127.0.0.1:"
+                + (cluster.sqlPort(node) + Ports.HTTP_OFFSET) + "/console");
     }
 
     /** Options that are left out keep the values of the last run. */

@@ -26,6 +26,24 @@ class WaitingVotersTest {
         }
     }
 
+    @Test
+    void upDoesNotCallNodesUpThatItFindsRunningAndSilent() throws Exception {
+        try (TestCluster cluster = TestCluster.start(5, "512m")) {
+            String folder = cluster.directory().toString();
+            cluster.kill(0, 1, 2, 3, 4);
+            for (List<Integer> some : List.of(List.of(0, 1), List.of(2, 3))) {
+                assertThat(cluster.local().start(some)).isFalse();
+                assertThat(tideline("up", "--dir", folder, "--only", "0,1").output())
+                        .contains("waiting");
+            }
+            assertThat(tideline("up", "--dir", folder).output()).startsWith("Up.");
+            cluster.pause(3);
+            assertThat(tideline("up", "--dir", folder).output())
+                    .contains("Node 3")
+                    .doesNotContain("Up.");
+        }
+    }
+
     /** On a busy machine the voters take a while to say whom they wait for. */
     @Test
     void upReportsAMissingVoterThoughTheOthersAreSlowToNameIt() throws Exception {
