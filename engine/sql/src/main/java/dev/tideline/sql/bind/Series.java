@@ -1,6 +1,7 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -55,6 +56,11 @@ final class Series {
         }
         if (step.value() != null && Expressions.isTrue(binding.fold(compareWithZero(Function.EQUAL, step)))) {
             throw new SqlException(SqlState.INVALID_PARAMETER, "step size cannot equal zero");
+        }
+        if (step.type().equals(Type.INTERVAL) && step.value() != null) {
+            binding.library()
+                    .checkSeries(
+                            terms.subList(0, 2), arguments.get(0), arguments.get(1), Interval.unpack(step.value()));
         }
         Relation.With series = step.type().isInteger()
                         && arguments.get(0) instanceof Literal(Long start, Type type)

@@ -1,5 +1,6 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.columns.Interval;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
@@ -51,6 +52,11 @@ public final class Library {
 
     public ZonedTimes zonedTimes() {
         return zonedTimes;
+    }
+
+    /** Refuses a series of times that the session's time zone would change. */
+    public void checkSeries(List<TypedExpression> bounds, Expression start, Expression stop, Interval step) {
+        times.checkSeries(bounds, start, stop, step);
     }
 
     public Optional<DeclaredScales> scales() {

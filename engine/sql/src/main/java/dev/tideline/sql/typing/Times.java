@@ -44,7 +44,7 @@ final class Times {
     private final SessionZone zone;
     private final ZonedTimes zonedTimes;
     private final UnaryOperator<Expression> folder;
-    private boolean hasTruncatedDate;
+    private boolean hasZonedDate;
     private boolean hasEpochOfColumn;
 
     /** Every clock stands still at a moment, which travels in the plan as a literal. */
@@ -108,12 +108,57 @@ final class Times {
                         TypedExpression.of(new Literal(0L, Type.TIMESTAMP)), arguments, List.of(UNITS.getLast()));
             }
             case "make_timestamp/6" -> makeTimestamp(arguments);
-            case "date_bin/3" -> bin(first, time(name, arguments.get(1)), time(name, last));
+            case "date_bin/3" -> {
+                if (areZoned(arguments.subList(1, 3))) {
+                    zone.requireUtc("date_bin of a date");
+                }
+                yield bin(first, time(name, arguments.get(1)), time(name, last));
+            }
             case "justify_hours/1" -> TypedExpression.of(Intervals.justifyHours(Intervals.of(first)));
             case "justify_interval/1" -> TypedExpression.of(Intervals.justify(Intervals.of(first)));
             default ->
                 throw SqlException.notSupported("The function %s of %d arguments".formatted(name, arguments.size()));
         };
+    }
+
+    /** @param bounds the start and the stop of a series of times, as they were written */
+    void checkSeries(List<TypedExpression> bounds, Expression start, Expression stop, Interval step) {
+        if (areZoned(bounds)) {
+            addZonedDate();
+            zonedTimes.addZonedColumn();
+            if (step.micros() != 0) {
+                requireOneOffset("A series of dates in steps of hours or less", start, stop);
+            }
+        }
+        for (TypedExpression bound : bounds) {
+            if (bound instanceof TypedExpression.Untyped quoted && quoted.text() != null) {
+                zonedTimes.checkOffset(quoted.text());
+            }
+        }
+    }
+
+    private static boolean areZoned(List<TypedExpression> times) {
+        List<TypedExpression> timestamps =
+                times.stream().filter(time -> time.is(Type.Kind.TIMESTAMP)).toList();
+        return timestamps.isEmpty() || timestamps.stream().anyMatch(time -> truncatesDate(time.value()));
+    }
+
+    private void addZonedDate() {
+        hasZonedDate = true;
+        checkEpochsOfColumns();
+    }
+
+    /** For what counts the hours between two times, which are not those on the clock if that was changed meanwhile. */
+    private void requireOneOffset(String feature, Expression one, Expression other) {
+        if (zone.hasOneOffset()) {
+            return;
+        }
+        boolean isKnownToKeepIt = folder.apply(one) instanceof Literal(Long from, Type _)
+                && folder.apply(other) instanceof Literal(Long to, Type _)
+                && zone.keepsItsOffset(from, to);
+        if (!isKnownToKeepIt) {
+            zone.requireUtc(feature);
+        }
     }
 
     /** PostgreSQL gives a date a zone wherever a function takes either kind of timestamp. */
@@ -190,8 +235,9 @@ final class Times {
                     unit == null ? new Literal(null, Type.INTERVAL) : Intervals.truncate(unit, time.value()));
         }
         Expression truncated = byUnit(Function.DATE_TRUNC, unit, time("date_trunc", time), Type.TIMESTAMP);
-        hasTruncatedDate |= truncatesDate(truncated);
-        checkEpochsOfColumns();
+        if (truncatesDate(truncated)) {
+            addZonedDate();
+        }
         return TypedExpression.of(truncated);
     }
 
@@ -217,10 +263,10 @@ final class Times {
         return TypedExpression.of(byUnit(Function.EXTRACT, unit, time, type));
     }
 
-    /** A column's type does not say whether a subquery or a view made it by truncating a date, so any of them may be one. */
+    /** A column's type does not say whether a subquery or a view made it of a date, so any of them may be one. */
     private void checkEpochsOfColumns() {
-        if (hasTruncatedDate && hasEpochOfColumn) {
-            zone.requireUtc("The epoch of a timestamp, in a query that also truncates a date,");
+        if (hasZonedDate && hasEpochOfColumn) {
+            zone.requireUtc("The epoch of a timestamp, in a query that also truncates a date or has a series of dates,");
         }
     }
 

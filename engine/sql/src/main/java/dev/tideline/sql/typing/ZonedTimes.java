@@ -30,14 +30,19 @@ public final class ZonedTimes {
         @Override
         public void accept(Type type) {
             plain.onTyped().accept(type);
-            if (type.equals(Type.TIMESTAMP)
-                    && (times.amongOperands || times.amongColumns)
-                    && !TimeText.withOffset(plain.text()).map(times.zone::shows).orElse(true)) {
-                throw new SqlException(
-                        SqlState.NOT_SUPPORTED,
-                        "The offset in '%s' is not supported beside now(), to_timestamp or a truncated date. Write the time in the session's time zone, or cast it to TIMESTAMP to ignore the offset."
-                                .formatted(plain.text()));
+            if (type.equals(Type.TIMESTAMP)) {
+                times.checkOffset(plain.text());
             }
+        }
+    }
+
+    void checkOffset(String quoted) {
+        if ((amongOperands || amongColumns)
+                && !TimeText.withOffset(quoted).map(zone::shows).orElse(true)) {
+            throw new SqlException(
+                    SqlState.NOT_SUPPORTED,
+                    "The offset in '%s' is not supported beside now(), to_timestamp, a truncated date or a series of dates. Write the time in the session's time zone, or cast it to TIMESTAMP to ignore the offset."
+                            .formatted(quoted));
         }
     }
 
@@ -69,6 +74,10 @@ public final class ZonedTimes {
     /** Says that the call that is being bound gives one. */
     void addZone() {
         amongOperands = true;
+    }
+
+    void addZonedColumn() {
+        amongColumns = true;
     }
 
     void dropZone() {
