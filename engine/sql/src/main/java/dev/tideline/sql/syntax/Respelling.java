@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  *   <li>{@code DISTINCT ON (...)} and {@code USING KEY (...)} become calls at the head of a select list.
  *   <li>{@code a ^ b} becomes {@code a['^'][b]}. PostgreSQL applies a sign before the power, so {@code -a ^ b} is refused.
  *   <li>Calcite reads {@code ((query) ORDER BY ...)} only after a WITH, so it gets one that nothing uses.
+ *   <li>The start of a series gets parentheses, or Calcite would take {@code FROM s(f(x), ...)} for a list of columns.
  *   <li>A number after a unary plus is wrapped in a call, or Calcite would make {@code ORDER BY +1} a position.
  * </ul>
  */
@@ -94,6 +95,9 @@ public final class Respelling {
         if (function.equals("extract") && tokens.peek(1).is("from")) {
             write(quote('\'', tokens.next().text()));
         }
+        if (function.equals("generate_series") && tokens.peek().kind() == Kind.WORD && !startsQuery(tokens.peek())) {
+            spellArgumentInParentheses();
+        }
         spellUntilClosed(function);
         tokens.expect(")");
         write(")");
@@ -101,6 +105,14 @@ public final class Respelling {
         lacksFrom = lackedFrom;
         operandHasSign = hadSign;
         afterComparison = wasAfterComparison;
+    }
+
+    private void spellArgumentInParentheses() {
+        write("(");
+        while (!tokens.atEnd() && !tokens.sees(",") && !tokens.sees(")")) {
+            spellNext();
+        }
+        write(")");
     }
 
     /** Whether the rest of this group has such a clause of its own. */
