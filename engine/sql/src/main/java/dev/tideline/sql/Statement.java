@@ -22,6 +22,11 @@ public sealed interface Statement {
         public int parameterCount() {
             return parameters.isEmpty() ? 0 : Collections.max(parameters);
         }
+
+        /** If so, a decimal column's precision and scale may change with their values. */
+        public boolean computesFromParameters() {
+            return !parameters.isEmpty() && ResultParameters.occurIn(tree);
+        }
     }
 
     /** @param witness whether each barrier is to be shown with rows that make an early result false */

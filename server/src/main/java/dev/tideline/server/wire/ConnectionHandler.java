@@ -281,7 +281,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             current = prepared.source();
             Portal portal = new Portal(prepared, List.of(), FormatCodes.TEXT, session.scope());
             replace(UNNAMED, portal);
-            portal.open(session).ifPresent(rows -> replies.describe(rows.columns(), FormatCodes.TEXT, true));
+            portal.describe(session).ifPresent(columns -> replies.describe(columns, FormatCodes.TEXT));
             boolean isLast = prepared == all.getLast();
             execute(portal, 0, () -> isLast, isLast);
             restOfQuery = parts.subList(parts.size() - restOfQuery.size() + 1, parts.size());
@@ -362,21 +362,11 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             out.end();
             description
                     .columns()
-                    .ifPresentOrElse(
-                            columns -> replies.describe(
-                                    columns,
-                                    FormatCodes.TEXT,
-                                    description.parameters().isEmpty()),
-                            replies::noData);
+                    .ifPresentOrElse(columns -> replies.describe(columns, FormatCodes.TEXT), replies::noData);
         } else {
             Portal portal = opened(name);
-            portal.open(session)
-                    .ifPresentOrElse(
-                            rows -> replies.describe(
-                                    rows.columns(),
-                                    portal.formats(),
-                                    portal.request().parameters().isEmpty()),
-                            replies::noData);
+            portal.describe(session)
+                    .ifPresentOrElse(columns -> replies.describe(columns, portal.formats()), replies::noData);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.session.BlockScope;
@@ -56,14 +57,18 @@ final class Portal implements AutoCloseable {
         if (rows.isEmpty()) {
             rows = session.open(request);
             try {
-                rows.ifPresent(opened -> prepared.checkResult(
-                        opened.columns(), request.parameters().isEmpty()));
+                rows.ifPresent(opened -> prepared.checkResult(opened.columns()));
             } catch (SqlException changed) {
                 close();
                 throw changed;
             }
         }
         return rows;
+    }
+
+    /** What a RowDescription says of its rows. It opens them. */
+    Optional<List<Column>> describe(Session session) {
+        return open(session).map(opened -> prepared.asDescribed(opened.columns()));
     }
 
     /** Empty until it is opened. */

@@ -38,6 +38,9 @@ final class Prepared {
     /** A tree is a hundred times its text, and drivers keep hundreds of statements. So it is parsed again when need be. */
     private WeakReference<Statement> parsed;
 
+    /** Whether a parameter's value may decide a decimal's precision and scale, which then differ from run to run. */
+    private final boolean hasOpenDigits;
+
     private List<WireType> inferredTypes;
     private List<Heading> result;
     private int highestParameter = -1;
@@ -52,7 +55,9 @@ final class Prepared {
     Prepared(Excerpt source, List<WireType> declaredTypes, LongConsumer charge) {
         this.charge = charge;
         this.source = source;
-        this.parsed = new WeakReference<>(Statements.parse(source.text()));
+        Statement statement = Statements.parse(source.text());
+        this.parsed = new WeakReference<>(statement);
+        this.hasOpenDigits = statement instanceof Statement.Query query && query.computesFromParameters();
         this.declaredTypes = declaredTypes;
     }
 
@@ -82,6 +87,7 @@ final class Prepared {
         Signature shape = session.describe(with(declaredTypes.stream()
                 .map(type -> ParameterDecoder.decode(type, false, null))
                 .toList()));
+        shape.columns().ifPresent(this::checkResult);
         List<Type> inferred = shape.parameterTypes();
         if (inferredTypes == null) {
             charge.accept(BYTES_PER_PARAMETER * inferred.size());
@@ -91,8 +97,7 @@ final class Prepared {
             WireType fallback = i < inferred.size() ? WireType.of(inferred.get(i)) : WireType.TEXT;
             inferredTypes.add(declared(i) == WireType.UNKNOWN ? fallback : declared(i));
         }
-        shape.columns().ifPresent(columns -> checkResult(columns, inferredTypes.isEmpty()));
-        return new Description(inferredTypes, shape.columns());
+        return new Description(inferredTypes, shape.columns().map(this::asDescribed));
     }
 
     /** A value that nothing uses is a mistake in the client, which may have meant it for another place. */
@@ -116,17 +121,19 @@ final class Prepared {
         return parameter < inferredTypes.size() ? inferredTypes.get(parameter) : WireType.UNKNOWN;
     }
 
-    /**
-     * Drivers remember a result's columns, and would misread the rows of a table that was created anew.
-     *
-     * @param hasFixedDigits false if there are parameters, whose values may decide a decimal's precision and scale
-     */
-    void checkResult(List<Column> columns, boolean hasFixedDigits) {
-        List<Heading> now = columns.stream()
-                .map(column -> new Heading(
-                        column.name(),
-                        WireType.of(column.type()),
-                        hasFixedDigits ? WireType.modifier(column.type()) : -1))
+    /** Drivers round later results to the scale that they were told, so they are told none that may not last. */
+    List<Column> asDescribed(List<Column> columns) {
+        return columns.stream()
+                .map(column -> hasOpenDigits && column.type().kind() == Type.Kind.DECIMAL
+                        ? new Column(column.name(), Type.numeric(0), column.nullable())
+                        : column)
+                .toList();
+    }
+
+    /** Drivers remember a result's columns, and would misread the rows of a table that was created anew. */
+    void checkResult(List<Column> columns) {
+        List<Heading> now = asDescribed(columns).stream()
+                .map(column -> new Heading(column.name(), WireType.of(column.type()), WireType.modifier(column.type())))
                 .toList();
         if (result == null) {
             charge.accept(now.stream()

@@ -30,8 +30,8 @@ final class Replies implements Client {
         this.out = out;
     }
 
-    void describe(List<Column> columns, FormatCodes formats, boolean hasFixedDigits) {
-        new RowEncoder(out, columns, formats).describe(hasFixedDigits);
+    void describe(List<Column> columns, FormatCodes formats) {
+        new RowEncoder(out, columns, formats).describe();
     }
 
     void noData() {

@@ -40,13 +40,12 @@ final class RowEncoder {
         }
     }
 
-    /** Drivers keep a description, and round to its scale. So it gives digits only if no later run can have others. */
-    void describe(boolean hasFixedDigits) {
+    void describe() {
         out.begin('T').int16(types.length);
         for (int i = 0; i < types.length; i++) {
             WireType type = WireType.of(types[i]);
             out.string(columns.get(i).name()).int32(0).int16(0);
-            out.int32(type.oid).int16(type.bytes).int32(hasFixedDigits ? WireType.modifier(types[i]) : -1);
+            out.int32(type.oid).int16(type.bytes).int32(WireType.modifier(types[i]));
             out.int16(binary[i] ? 1 : 0);
         }
         out.end();

@@ -23,6 +23,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The extended protocol, as PostgreSQL's own driver speaks it. */
 class JdbcTest extends SharedCluster {
@@ -159,6 +160,49 @@ class JdbcTest extends SharedCluster {
             select.executeQuery();
             CLUSTER.execute(0, "DROP TABLE reborn", "CREATE TABLE reborn AS SELECT CAST(1.5 AS DOUBLE PRECISION) AS x");
             assertFails("0A000", select::executeQuery);
+        }
+    }
+
+    /** The driver describes a statement once, and rounds every later result to the scale that it was told. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sum(n * ?) FROM (VALUES (3)) v(n)",
+                "SELECT 3 * rate FROM (VALUES (?)) v(rate)",
+                "WITH r AS (SELECT ? AS rate) SELECT n * rate FROM r JOIN (VALUES (3)) v(n) ON true ORDER BY 1",
+                "SELECT 0 WHERE false UNION ALL SELECT (SELECT 3 * ?)"
+            })
+    void aParameterWithMoreDecimalsThanTheLastIsNotRoundedAway(String query) throws SQLException {
+        try (Connection connection = Connections.open(CLUSTER.url(1) + "?prepareThreshold=1");
+                PreparedStatement select = connection.prepareStatement(query)) {
+            // In a block, the driver cannot hide an error by preparing again.
+            connection.setAutoCommit(false);
+            select.setBigDecimal(1, BigDecimal.ONE);
+            select.getMetaData();
+            for (String rate : List.of("1", "1.5", "0.125", "1000")) {
+                select.setBigDecimal(1, new BigDecimal(rate));
+                assertThat(rows(select.executeQuery()))
+                        .containsExactly(new BigDecimal(rate)
+                                .multiply(BigDecimal.valueOf(3))
+                                .toString());
+            }
+        }
+    }
+
+    @Test
+    void parametersThatOnlyChooseRowsLeaveAColumnItsDigitsAndTheirCheck() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE tariff AS SELECT CAST(10.25 AS DECIMAL(10,2)) AS charge");
+        try (Connection connection = Connections.open(CLUSTER.url(1) + "?prepareThreshold=1");
+                PreparedStatement select = connection.prepareStatement(
+                        "SELECT charge FROM tariff JOIN (VALUES (1)) v(n) ON n < ? WHERE charge > ? LIMIT ?")) {
+            select.setInt(1, 2);
+            select.setBigDecimal(2, new BigDecimal("0.12345"));
+            select.setInt(3, 1);
+            assertThat(select.getMetaData().getScale(1)).isEqualTo(2);
+            assertThat(rows(select.executeQuery())).containsExactly("10.25");
+            CLUSTER.execute(
+                    0, "DROP TABLE tariff", "CREATE TABLE tariff AS SELECT CAST(10.2549 AS DECIMAL(12,4)) AS charge");
+            assertThat(rows(select.executeQuery())).containsExactly("10.2549");
         }
     }
 
