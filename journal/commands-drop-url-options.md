@@ -6,8 +6,10 @@
 
 **Cause.** These commands have their own client, which sent only the name before the `@`.
 
-**Fix.** It sends `options`, and takes `user` and `password` from the query, as psql does. A shell with options stays on its node, since a load id that is set again elsewhere could make a new write a repeat.
+**Fix.** It obeys `options`, `user` and `password`, passes over a few keys that cannot change an answer, and refuses the rest. A session whose URL sets a load id
+[stays on its node](shell-leaves-its-load-id-behind.md), since a new connection would set the id again for another write. `load` replaced such an id with a random
+one, and now asks for `--load-id`.
 
-**Test.** `RoamingClientTest.itObeysTheOptionsAndTheUserInItsUrl`.
+**Test.** `UrlOptionsTest`, and in `RoamingClientTest`, `itObeysTheOptionsAndTheUserInItsUrl` and `itStaysIfItsUrlGaveItALoadId`.
 
-**Cost.** Such a shell does not leave a slow or lost node.
+**Cost.** `load` now refuses the JDBC driver's own keys, which it used to pass on, though no document said so.

@@ -46,7 +46,7 @@ final class ExportCommand implements Callable<Integer> {
         partial.toFile().deleteOnExit();
         try (OutputStream plain = Files.newOutputStream(partial);
                 OutputStream out = file.toString().endsWith(".gz") ? new GZIPOutputStream(plain, 1 << 16) : plain;
-                StatementRunner runner = new StatementRunner(nodes.urls, out)) {
+                StatementRunner runner = new StatementRunner(nodes.urls(), out)) {
             if (!runner.run(query, format)) {
                 System.err.println("Nothing was written to " + file + ".");
                 return 1;

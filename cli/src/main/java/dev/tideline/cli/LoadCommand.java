@@ -1,5 +1,6 @@
 package dev.tideline.cli;
 
+import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.files.DataFiles;
 import dev.tideline.cli.files.DataFolders;
 import dev.tideline.cli.output.LiveLine;
@@ -66,11 +67,14 @@ final class LoadCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, SQLException {
+        if (nodes.urls().stream().anyMatch(Connections::setsLoadId)) {
+            throw new IllegalArgumentException("Give the load id with --load-id, and not in the URL.");
+        }
         List<Path> files = DataFolders.expand(paths, file -> warn("A file that is named twice is read once", file));
         String id = loadId == null ? UUID.randomUUID().toString() : loadId;
         Loader.Receipt receipt;
         try (LiveLine live = new LiveLine(() -> status)) {
-            Loader loader = new Loader(nodes.urls, retry -> live.above(() -> System.err.println(retry))).withPeers();
+            Loader loader = new Loader(nodes.urls(), retry -> live.above(() -> System.err.println(retry))).withPeers();
             List<Column> columns = loader.columns(table);
             receipt = loader.load(table, columns, id, out -> send(files, columns, out));
         }

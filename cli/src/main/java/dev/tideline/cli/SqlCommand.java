@@ -39,7 +39,7 @@ final class SqlCommand implements Callable<Integer> {
         if (format == OutputFormat.PARQUET) {
             throw new IllegalArgumentException("For Parquet, use ./tideline export.");
         }
-        try (StatementRunner runner = new StatementRunner(nodes.urls, new FileOutputStream(FileDescriptor.out))) {
+        try (StatementRunner runner = new StatementRunner(nodes.urls(), new FileOutputStream(FileDescriptor.out))) {
             return run(runner) ? 0 : 1;
         }
     }

@@ -1,20 +1,33 @@
 package dev.tideline.cli.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tideline.server.access.Protection;
 import java.net.URI;
+import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 
 /** JDBC connections from Tideline's URLs. A password comes from the URL or from TIDELINE_PASSWORD. */
 public final class Connections {
     public static final int DEFAULT_PORT = 5439;
     public static final String DEFAULT_URL = "postgresql://tideline@127.0.0.1:" + DEFAULT_PORT + "/tideline";
     private static final List<String> SSL_MODES = List.of("disable", "prefer", "require", "verify-ca", "verify-full");
+    private static final List<String> OBEYED_KEYS = List.of("user", "password", "options", "sslmode", "sslrootcert");
+
+    /** These change neither an answer nor who gives it. */
+    private static final Pattern HARMLESS_KEY =
+            Pattern.compile("(fallback_)?application_name|connect_timeout|keepalives\\w*|tcp_user_timeout");
+
+    private static final Pattern LOAD_ID = Pattern.compile("tideline\\.load[-_]id=", Pattern.CASE_INSENSITIVE);
 
     private Connections() {}
 
@@ -37,7 +50,7 @@ public final class Connections {
 
     /** For showing. */
     public static String withoutPassword(String url) {
-        return url.replaceFirst("(://[^:/@]*):[^/]*@", "$1@").replaceAll("([?&]password=)[^&]*", "$1");
+        return url.replaceFirst("(://[^:/@]*):[^/]*@", "$1@").replaceAll("([?&]password=)[^&]*", "$1...");
     }
 
     public static String address(String url) {
@@ -61,12 +74,36 @@ public final class Connections {
         return sslMode(uri).equals("require") && !password(uri).isEmpty();
     }
 
+    /** Whether each connection to this URL starts with a load id. */
+    public static boolean setsLoadId(String url) {
+        return option(parse(url), "options").filter(LOAD_ID.asPredicate()).isPresent();
+    }
+
+    /** For our own client, which must not drop what another would obey. */
+    public static void checkKeys(String url) {
+        for (String key : options(parse(url)).keySet()) {
+            if (!OBEYED_KEYS.contains(key) && !HARMLESS_KEY.matcher(key).matches()) {
+                throw new IllegalArgumentException("In a URL, \"%s\" is not supported. These are: %s."
+                        .formatted(key, String.join(", ", OBEYED_KEYS)));
+            }
+        }
+    }
+
     static Optional<String> option(URI uri, String name) {
-        return Stream.ofNullable(uri.getQuery())
-                .flatMap(query -> Stream.of(query.split("&")))
-                .filter(pair -> pair.startsWith(name + "="))
-                .map(pair -> pair.substring(name.length() + 1))
-                .findFirst();
+        return Optional.ofNullable(options(uri).get(name));
+    }
+
+    /** As psql reads them: the last of a name counts, and a plus sign is no space. */
+    private static Map<String, String> options(URI uri) {
+        Map<String, String> options = new LinkedHashMap<>();
+        for (String pair : Objects.requireNonNullElse(uri.getRawQuery(), "").split("&")) {
+            if (!pair.isEmpty()) {
+                String[] parts = pair.replace("+", "%2B").split("=", 2);
+                options.put(
+                        URLDecoder.decode(parts[0], UTF_8), parts.length < 2 ? "" : URLDecoder.decode(parts[1], UTF_8));
+            }
+        }
+        return options;
     }
 
     public static URI parse(String url) {
@@ -91,10 +128,9 @@ public final class Connections {
 
     static String password(URI uri) {
         String userInfo = uri.getUserInfo();
-        return option(uri, "password")
-                .orElse(
-                        userInfo != null && userInfo.contains(":")
-                                ? userInfo.split(":", 2)[1]
-                                : System.getenv().getOrDefault("TIDELINE_PASSWORD", ""));
+        String usual = userInfo != null && userInfo.contains(":")
+                ? userInfo.split(":", 2)[1]
+                : System.getenv().getOrDefault("TIDELINE_PASSWORD", "");
+        return option(uri, "password").orElse(usual);
     }
 }

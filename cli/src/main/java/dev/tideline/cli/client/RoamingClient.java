@@ -57,11 +57,7 @@ public final class RoamingClient implements AutoCloseable {
     RoamingClient(List<String> urls, Duration patienceWhenTied) throws SQLException {
         this.urls = urls;
         this.patienceWhenTied = patienceWhenTied;
-        // A URL's options may hold a load id.
-        this.tied = urls.size() == 1
-                || urls.stream()
-                        .anyMatch(url -> Connections.option(Connections.parse(url), "options")
-                                .isPresent());
+        this.tied = urls.size() == 1 || urls.stream().anyMatch(Connections::setsLoadId);
         for (int index = 0; gateway == null; index++) {
             try {
                 Duration patience = index == urls.size() - 1 ? StreamingClient.PATIENTLY : StreamingClient.BRIEFLY;

@@ -98,6 +98,7 @@ public final class StreamingClient implements AutoCloseable {
     /** @param patience with each step of the login. A frozen node's kernel still takes connections. */
     public StreamingClient(String url, Duration patience) throws SQLException {
         URI uri = Connections.parse(url);
+        Connections.checkKeys(url);
         try {
             socket.connect(new InetSocketAddress(uri.getHost(), Connections.port(uri)), CONNECT_MILLIS);
             socket.setTcpNoDelay(true);

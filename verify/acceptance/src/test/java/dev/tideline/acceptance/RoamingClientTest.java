@@ -71,6 +71,20 @@ class RoamingClientTest {
     }
 
     @Test
+    void itStaysIfItsUrlGaveItALoadId() throws SQLException {
+        List<String> urls = URLS.stream()
+                .map(url -> url + "?options=--tideline.load-id%3Donce")
+                .toList();
+        try (RoamingClient client = new RoamingClient(urls)) {
+            CLUSTER.kill(4);
+            assertFails("08006", () -> ask(client, "SELECT 1"));
+            assertFails("08006", () -> ask(client, "SELECT 2"));
+        } finally {
+            CLUSTER.restart();
+        }
+    }
+
+    @Test
     void itStaysThoughTheLineThatSetItsLoadIdGotNoReply() throws Exception {
         String endless = "SELECT count(*) FROM generate_series(1, 1000000) a (i), generate_series(1, 1000000) b (j)"
                 + " WHERE i + j <> i - j";
