@@ -6,8 +6,8 @@
 
 **Cause.** A first line counted as a header only if more than half of it named columns.
 
-**Fix.** Half is enough. The misspelt name is then an error.
+**Fix.** Half is enough. The misspelt name is then an error. If fewer fields name columns, the command asks for `--header` or `--no-header`. A line that names none is still data: nothing tells it from a row.
 
-**Test.** `LoadCommandTest.aHeaderOfTwoNamesWithOneMisspeltIsNotARow`.
+**Test.** `LoadCommandTest.aHeaderOfTwoNamesWithOneMisspeltIsNotARow` and `aFirstLineThatNamesOnlyAFewColumnsIsNotGuessedAt`.
 
-**Cost.** A first row of which just half the values are columns' names needs `--no-header`.
+**Cost.** A file with no header, whose first row happens to hold a column's name, needs `--no-header`.

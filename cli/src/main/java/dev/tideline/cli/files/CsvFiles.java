@@ -26,7 +26,7 @@ final class CsvFiles {
 
     static void read(Path file, FileColumns columns, Optional<Boolean> header, Consumer<Batch> out) throws IOException {
         List<String> first = firstLine(file);
-        boolean hasHeader = header.orElseGet(() -> namesColumns(first, columns));
+        boolean hasHeader = header.orElseGet(() -> namesColumns(file, first, columns));
         if (first.isEmpty()) {
             return;
         }
@@ -37,9 +37,16 @@ final class CsvFiles {
         }
     }
 
-    /** Half is enough: a header with one misspelt name should be an error, not a row of data. */
-    private static boolean namesColumns(List<String> line, FileColumns columns) {
-        return 2 * line.stream().filter(name -> columns.find(name).isPresent()).count() >= line.size();
+    /** A header with misspelt names must be an error, not a row of data. With under half right, it could be either. */
+    private static boolean namesColumns(Path file, List<String> line, FileColumns columns) {
+        List<String> names =
+                line.stream().filter(name -> columns.find(name).isPresent()).toList();
+        if (!names.isEmpty() && 2 * names.size() < line.size()) {
+            throw new IllegalArgumentException(
+                    "%s: line 1 names some columns, such as \"%s\", but not most. Give --header or --no-header."
+                            .formatted(file, names.getFirst()));
+        }
+        return !names.isEmpty();
     }
 
     private static List<String> firstLine(Path file) throws IOException {

@@ -86,6 +86,17 @@ class LoadCommandTest extends SharedCluster {
         assertThat(CLUSTER.query(2, "SELECT count(*) FROM strict")).containsExactly("0");
     }
 
+    @Test
+    void aFirstLineThatNamesOnlyAFewColumnsIsNotGuessedAt() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE lanes (depot TEXT, carrier TEXT, lane TEXT)");
+        assertThat(load("lanes", csv("carrier,depot_name,way\nAlbatross,Leeds,north\n"))
+                        .errors())
+                .contains("bad.csv", "--no-header");
+        Path rows = csv("Leeds,carrier,north\n");
+        Finished.tideline("load", "--url", CLUSTER.url(3), "--no-header", "lanes", rows.toString());
+        assertThat(CLUSTER.query(1, "SELECT * FROM lanes")).containsExactly("Leeds|carrier|north");
+    }
+
     /** Arrow writes a duration of 90 seconds as this bare integer. */
     @Test
     void aDurationWithoutItsUnitIsRefused() throws Exception {
