@@ -219,6 +219,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`up` said "Up." of nodes that did not answer](up-calls-waiting-nodes-up.md): if it had found them running.
 - [Some parameters were stored otherwise than in PostgreSQL](parameters-are-stored-as-other-values.md): dates out of range, and padding.
 - [Carriage returns and bad bytes were changed silently](carriage-returns-are-altered.md): in scripts, and in COPY.
+- [The console saved bytes that are not UTF-8 as U+FFFD](console-saves-bad-bytes.md): only a script could send them.
 - [The shell hung on a frozen node](shell-hangs-on-a-frozen-first-node.md): though it had been given others.
 - [`status` hung while a node was frozen](status-hangs-while-a-node-is-frozen.md): it logged in to each with no limit.
 - [`drain --dir` stopped another node](drain-stops-another-node.md): and said that the live node's folder could be deleted.

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import dev.tideline.catalog.state.User.Role;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.text.Utf8;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.FairShares;
 import dev.tideline.server.http.HttpPort;
@@ -64,6 +65,8 @@ public final class Console {
         } else if (sql.length > MOST_SQL_BYTES) {
             HttpPort.reply(
                     exchange, HttpURLConnection.HTTP_ENTITY_TOO_LARGE, "The console takes 256 KB of SQL at most.");
+        } else if (!isText(sql)) {
+            HttpPort.reply(exchange, HttpURLConnection.HTTP_BAD_REQUEST, "The SQL must be UTF-8, with no zero byte.");
         } else {
             begin(exchange, "application/x-ndjson", 0);
             Script.Mode mode = switch (exchange.getRequestURI().getQuery()) {
@@ -73,6 +76,15 @@ public final class Console {
             };
             new Script(new Browser(exchange.getResponseBody()), mode, shares)
                     .run(new String(sql, StandardCharsets.UTF_8), database, account);
+        }
+    }
+
+    private static boolean isText(byte[] bytes) {
+        try {
+            Utf8.check(bytes, 0, bytes.length);
+            return true;
+        } catch (SqlException _) {
+            return false;
         }
     }
 

@@ -266,7 +266,8 @@ final class Times {
     /** A column's type does not say whether a subquery or a view made it of a date, so any of them may be one. */
     private void checkEpochsOfColumns() {
         if (hasZonedDate && hasEpochOfColumn) {
-            zone.requireUtc("The epoch of a timestamp, in a query that also truncates a date or has a series of dates,");
+            zone.requireUtc(
+                    "The epoch of a timestamp, in a query that also truncates a date or has a series of dates,");
         }
     }
 
