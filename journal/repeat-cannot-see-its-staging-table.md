@@ -7,12 +7,15 @@ So did a JDBC batch into the staging table, since the driver has it described. T
 
 **Cause.** A repeat skipped its `CREATE`s and saw only what was committed. And `42P01` is a mistake, after which the id goes to the next write, though the gateway knew it to be saved.
 
-**Fix.** A repeat keeps the tables and views that it makes and that the catalog lacks (`PassingRelations`). It adds no rows to them, and still saves nothing.
+**Fix.** A repeat keeps the tables and views that it makes and that the catalog lacks (`PassingRelations`). It fills them, and still saves nothing.
 After a repeat is rolled back, for whatever reason, only the very same writes are taken for a repeat. Others to its tables get `55000`, since they may be its correction or new rows.
+
+**A second tester broke the first version.** It left the staging table empty, so a client that skips empty input committed another load with nothing saved. Its `55000` came only once, since the refused write
+counted as the repeat. And it missed a `ROLLBACK TO`, and a repeat that failed before its first write.
 
 **Test.** The later tests of `LoadIdDefinitionsTest`.
 
-**Cost.** A client that corrects a repeat must set the id again.
+**Cost.** A repeat takes the time to fill its staging table. A client that corrects a repeat must set the id again, and so must one that sends it again after a mistake, if it was saved without `BEGIN`.
 
-**What is left.** If a table was dropped between the attempts, an `INSERT` into it cannot be described, since nothing records its columns. The repeat gets `42P01`, and nothing is lost or doubled.
-`aRepeatIsDescribedThoughItsTableHasBeenDropped` is expected to fail.
+**What is left.** If a table was dropped between the attempts, an `INSERT` into it cannot be described, since nothing records its columns. Nor can a block read a table that its first attempt dropped,
+or a staging table made from one, other than in a write that is skipped. Either gets `42P01`, and nothing is lost or doubled. Each has a test that is expected to fail.

@@ -45,7 +45,7 @@ These were not measured: a query of over 128 stages runs 16 at a time, nodes tha
 [several `string_agg` calls](lists-do-not-line-up.md) keep about 35 more bytes for each row, and [a union under `LIMIT 1`](default-wins-under-limit-one.md) runs its branches one after another.
 
 ## Upgrading
-- It takes one full stop, since `WIRE` is 7. Folders of 43ed0e0 and 82c65289 open in place (`OldFolderTest`), and [there is no way back](last-release-opens-upgraded-folders.md) but a copy of them.
+- It takes one full stop, since `WIRE` is 8. Folders of 43ed0e0 and 82c65289 open in place (`OldFolderTest`), and [there is no way back](last-release-opens-upgraded-folders.md) but a copy of them.
 - `load` must be of the nodes' build.
 - Until every member has started once with this build, or been drained, only the gateway checks a write's rights and the catalog's budget.
 - A file that is tiled from now on takes [two or three more bytes for each row](override-deletes-rows-that-it-lists.md).

@@ -26,6 +26,8 @@ record LoadIdChain(List<String> ids, long user, boolean endedInGuess) {
     /** What {@link #WAS} says of a guess, this says of any other transaction. */
     private static final String WROTE = "wrote ";
 
+    private static final String LEFT_EMPTY = "left empty ";
+
     static LoadIdChain of(String id, long user, LoadWording wording, CatalogState state) {
         List<String> ids = new ArrayList<>(List.of(id));
         while (true) {
@@ -73,13 +75,19 @@ record LoadIdChain(List<String> ids, long user, boolean endedInGuess) {
                         || mayRepeatAGuess && link.hasNote(WAS + wording.all(), state));
     }
 
+    /** Whether the transaction that saved this target had made its table, and left it empty. */
+    boolean leftEmpty(String target, CatalogState state) {
+        return ids.stream().anyMatch(id -> new LoadScope(id, user, List.of()).hasNote(LEFT_EMPTY + target, state));
+    }
+
     /** Under the id to commit under. */
     LoadScope last(List<String> targets) {
         return new LoadScope(ids.getLast(), user, targets);
     }
 
-    LoadScope toCommit(List<String> targets, LoadWording wording) {
+    LoadScope toCommit(List<String> targets, List<String> leftEmpty, LoadWording wording) {
         List<String> notes = new ArrayList<>();
+        leftEmpty.forEach(target -> notes.add(LEFT_EMPTY + target));
         if (ids.size() > 1) {
             notes.add(DERIVED);
         }
@@ -87,7 +95,7 @@ record LoadIdChain(List<String> ids, long user, boolean endedInGuess) {
             notes.addAll(List.of(GUESSED, BEGAN + wording.first(), WAS + wording.all()));
             wording.queries().forEach(query -> notes.add(AWAITED + query));
             targets.forEach(target -> notes.add(GUESSED_TARGET + target));
-        } else if (wording.mayFailUnread()) {
+        } else if (wording.mayFailUnread() || wording.claim() == LoadWording.Claim.LIKELY || !leftEmpty.isEmpty()) {
             notes.add(WROTE + wording.all());
         }
         // Once a guess is saved here, another attempt at this transaction would commit under the next id.

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.pcollections.HashTreePSet;
 import org.pcollections.PSet;
 
@@ -38,6 +39,9 @@ final class RepeatCheck {
 
     /** The targets that are about a table which was not there when they were looked up. */
     private final Set<String> absent = new HashSet<>();
+
+    /** The creations that an IF NOT EXISTS was spared. A repeat may have them, if their tables are dropped meanwhile. */
+    private final Set<String> spared = new HashSet<>();
 
     private String loadId;
     private long user;
@@ -80,6 +84,15 @@ final class RepeatCheck {
         }
         LoadScope.written(target).ifPresent(table -> dropped = dropped.minus(table));
         LoadScope.dropped(target).ifPresent(table -> dropped = dropped.plus(table));
+    }
+
+    /** For a table that seems to be there. Returns false if only a repeat could still see it, since it has been dropped. */
+    boolean spareCreationOf(String table) {
+        if (dropped.contains(table)) {
+            return false;
+        }
+        spared.add(LoadScope.creationOf(table));
+        return true;
     }
 
     /** True as soon as one target is known to be saved. Whether all are is judged at the commit, after any ROLLBACK TO. */
@@ -161,7 +174,10 @@ final class RepeatCheck {
 
     /** Such a transaction can neither be saved nor be acknowledged. */
     boolean isRepeatInPart() {
-        return isRepeat() && (isDoubtfulRepeat() || !targets.stream().allMatch(this::isDone));
+        return isRepeat()
+                && (isDoubtfulRepeat()
+                        || mayFillEmptyTable()
+                        || !targets.stream().allMatch(this::isDone));
     }
 
     void refuseRepeatInPart() {
@@ -171,6 +187,11 @@ final class RepeatCheck {
                     wording.claim() != LoadWording.Claim.SURE
                             ? "Nothing was saved: tideline.load_id is kept for a block that failed, and these tables were written under it before. SET it again if this is that block, and RESET it if not."
                             : "Nothing was saved: this load id went to a block that may not have been meant to have it, and that wrote other words or data to these tables. If these are new rows, send them under another id.");
+        }
+        if (isRepeat() && mayFillEmptyTable()) {
+            throw new SqlException(
+                    SqlState.WRONG_STATE,
+                    "Nothing was saved: this load id went to the query that made one of these tables, and left it empty. Send its rows under another id.");
         }
         if (isRepeatInPart()) {
             String left = targets.stream()
@@ -184,8 +205,12 @@ final class RepeatCheck {
         }
     }
 
-    /** For the commit. Empty if there is no id. */
-    Optional<LoadScope> scope() {
+    /**
+     * For the commit. Empty if there is no id.
+     *
+     * @param madeEmpty the tables that the transaction has made, and given no rows
+     */
+    Optional<LoadScope> scope(Set<String> madeEmpty) {
         checkCount();
         List<String> kept = targets.stream()
                 .filter(target -> LoadScope.written(target)
@@ -197,8 +222,16 @@ final class RepeatCheck {
                 .map(target -> LoadScope.written(target).map(LoadScope::table).orElse(target))
                 .distinct()
                 .count();
+        List<String> named = Stream.concat(things > 1 ? kept.stream() : Stream.empty(), spared.stream())
+                .toList();
+        List<String> leftEmpty = madeEmpty.stream()
+                .filter(table -> !dropped.contains(table))
+                .map(LoadScope::table)
+                .filter(targets::contains)
+                .toList();
         return Optional.ofNullable(chain)
-                .map(ids -> ids.toCommit(List.copyOf(targets), wording).naming(things > 1 ? kept : List.of()));
+                .map(ids ->
+                        ids.toCommit(List.copyOf(targets), leftEmpty, wording).naming(named));
     }
 
     long bytes() {
@@ -230,6 +263,12 @@ final class RepeatCheck {
         boolean isSure = wording.claim() == LoadWording.Claim.SURE
                 && saved.values().stream().noneMatch(LoadIdChain.Saved::byGuess);
         return !isSure && !chain.holds(wording, lookedIn);
+    }
+
+    /** A table's first rows are hardly a repeat of the statement that copied its columns. */
+    private boolean mayFillEmptyTable() {
+        return saved.keySet().stream().anyMatch(target -> chain.leftEmpty(target, lookedIn))
+                && !chain.holds(wording, lookedIn);
     }
 
     /**

@@ -25,6 +25,7 @@ import dev.tideline.storage.ingest.Staging;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +92,11 @@ public final class WriteSet implements AutoCloseable {
     /** Notes what a statement is about to change, as {@link LoadScope} names it. Call before {@link #isRepeat}. */
     public void aimAt(String target) {
         load.add(target);
+    }
+
+    /** For a CREATE TABLE IF NOT EXISTS that finds its table. Returns whether it then has no target. */
+    public boolean spareCreationOf(String table) {
+        return load.spareCreationOf(table);
     }
 
     public boolean hasLoadId() {
@@ -161,11 +167,11 @@ public final class WriteSet implements AutoCloseable {
         }
     }
 
-    /** Adds a CREATE, a DROP or a change of users, or throws what the catalog would refuse it with. */
-    public void define(Command command, CatalogState committed) {
+    /** Adds a CREATE, a DROP or a change of users, or throws what the catalog would refuse it with. Returns false if a repeat has no use for it. */
+    public boolean define(Command command, CatalogState committed) {
         CatalogState before = over(committed);
         if (load.isRepeat() && !new PassingRelations(committed).include(command)) {
-            return;
+            return false;
         }
         Define step = Define.of(command, before, staging::nextObjectId);
         long bytes = definitionBytes + Footprint.of(step);
@@ -182,6 +188,7 @@ public final class WriteSet implements AutoCloseable {
                 }
             }
         }
+        return true;
     }
 
     /** Where to put rows for a table. */
@@ -322,13 +329,28 @@ public final class WriteSet implements AutoCloseable {
             // Until every node is upgraded, a commit cannot say that it has asked again.
             restoreLostCopies(Set.of(), node -> !upload.withdrawals().containsKey(node));
         }
-        Optional<LoadScope> scope = load.scope();
+        Optional<LoadScope> scope = load.scope(madeEmpty());
         scope.ifPresent(sent -> doubt = doubt(catalog, staging.upload(), sent));
         return new Command.CommitTransaction(
                 staging.upload(),
                 List.copyOf(steps),
                 scope.map(LoadScope::encode).orElse(null),
                 vouchedAt);
+    }
+
+    /** The names whose latest table this transaction has made, and given no rows. */
+    private Set<String> madeEmpty() {
+        Map<String, Long> made = new HashMap<>();
+        Set<Long> filled = new HashSet<>();
+        for (TransactionStep step : steps) {
+            if (step instanceof Define(Command.CreateTable create, long table, var _)) {
+                made.put(create.name(), table);
+            } else if (step instanceof Append(long table, List<Segment> segments) && !segments.isEmpty()) {
+                filled.add(table);
+            }
+        }
+        made.values().removeAll(filled);
+        return made.keySet();
     }
 
     /** Once its upload has ended, a commit that is still on its way will be refused. */

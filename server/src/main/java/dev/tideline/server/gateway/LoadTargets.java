@@ -11,8 +11,8 @@ final class LoadTargets {
 
     static List<String> of(Statement statement, StatementSnapshot view) {
         return switch (statement) {
-            case Statement.CreateTable create when create.ifNotExists() && view.has(create.name()) -> List.of();
-            case Statement.CreateTableAs create when create.ifNotExists() && view.has(create.name()) -> List.of();
+            case Statement.CreateTable create when create.ifNotExists() && isSpared(create.name(), view) -> List.of();
+            case Statement.CreateTableAs create when create.ifNotExists() && isSpared(create.name(), view) -> List.of();
             case Statement.Insert insert -> List.of(LoadScope.table(insert.table()));
             case Statement.CopyFrom copy -> List.of(LoadScope.table(copy.table()));
             case Statement.CopyBatches copy -> List.of(LoadScope.table(copy.table()));
@@ -36,6 +36,10 @@ final class LoadTargets {
             // CANCEL QUERY and ALTER NODE are no part of a transaction.
             default -> List.of();
         };
+    }
+
+    private static boolean isSpared(String table, StatementSnapshot view) {
+        return view.table(table).isPresent() && view.changes().spareCreationOf(table);
     }
 
     private static List<String> each(String verb, List<String> names) {

@@ -100,10 +100,6 @@ final class StatementSnapshot implements AutoCloseable {
         return state().table(name).map(TableSnapshot::table);
     }
 
-    boolean has(String relation) {
-        return table(relation).isPresent() || storedView(relation).isPresent();
-    }
-
     Optional<StoredView> storedView(String name) {
         return Optional.ofNullable(state().views().get(name));
     }

@@ -17,6 +17,7 @@ import dev.tideline.storage.Write;
 import dev.tideline.storage.WriteSet;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -39,40 +40,42 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
         return view.changes().hasLoadId() && view.changes().isRepeat(view.committed());
     }
 
-    /** Likewise, for one that adds rows. The table may have been dropped since the first attempt. */
+    /**
+     * Likewise, for one that adds rows. The table may have been dropped since the first attempt. A repeat does fill its
+     * staging table, since its client may go by what it reads there.
+     */
     boolean repeatsRowsFor(String table) {
-        return isRepeat()
-                || view.changes().hasLoadId()
-                        && view.table(table).isEmpty()
-                        && view.changes().takeForRepeat(LoadScope.table(table));
+        if (!view.changes().hasLoadId()) {
+            return false;
+        }
+        return view.table(table).isEmpty()
+                ? isRepeat() || view.changes().takeForRepeat(LoadScope.table(table))
+                : isRepeat() && view.committed().table(table).isPresent();
     }
 
-    /** Likewise, for one that creates a table. The first attempt may have left it empty. */
+    /** Likewise, for one that creates a table which is there already. The first attempt may have left it empty. */
     boolean repeatsCreationOf(String table) {
-        return isRepeat()
-                || view.changes().hasLoadId()
-                        && view.table(table).isPresent()
-                        && LoadScope.signsOf(LoadScope.creationOf(table)).anyMatch(view.changes()::takeForRepeat);
+        return view.changes().hasLoadId()
+                && view.table(table).isPresent()
+                && (isRepeat()
+                        || LoadScope.signsOf(LoadScope.creationOf(table)).anyMatch(view.changes()::takeForRepeat));
     }
 
-    /** For a repeat, whose later statements may name what this one makes. What the command is made from may be gone. */
-    void defineIfPossible(Supplier<Command> command) {
+    /** Empty if this is a repeat and the step has a mistake: the first attempt may have dropped what it names. */
+    <T> Optional<T> unlessGone(Supplier<T> step) {
         try {
-            view.changes().define(command.get(), view.committed());
+            return Optional.of(step.get());
         } catch (SqlException e) {
-            if (SqlState.isTrouble(e.state().code()) || e.state() == SqlState.CANCELLED) {
+            if (SqlState.isTrouble(e.state().code()) || e.state() == SqlState.CANCELLED || !isRepeat()) {
                 throw e;
             }
+            return Optional.empty();
         }
     }
 
     void define(Command command) {
         if (!alone.getAsBoolean()) {
-            if (isRepeat()) {
-                defineIfPossible(() -> command);
-            } else {
-                view.changes().define(command, view.committed());
-            }
+            unlessGone(() -> view.changes().define(command, view.committed()));
         } else if (command instanceof Command.CreateView create) {
             submitView(create);
         } else {

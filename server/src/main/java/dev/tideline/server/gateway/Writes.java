@@ -170,11 +170,7 @@ final class Writes {
 
     private String createView(Statement.CreateView create, Request request, WriteStatement write) {
         checkUnreserved(create.name());
-        if (write.isRepeat()) {
-            write.defineIfPossible(() -> definition(create, request, write.view()));
-        } else {
-            write.define(definition(create, request, write.view()));
-        }
+        write.unlessGone(() -> definition(create, request, write.view())).ifPresent(write::define);
         return "CREATE VIEW";
     }
 
@@ -205,14 +201,11 @@ final class Writes {
     }
 
     private String createTable(Statement.CreateTable create, WriteStatement write) {
-        Command.CreateTable table =
-                definition(create.name(), create.columns(), create.partitionKey(), create.partitions());
         if (!create.ifNotExists() && write.repeatsCreationOf(create.name())) {
-            write.defineIfPossible(() -> table);
             return "CREATE TABLE";
         }
         try {
-            write.define(table);
+            write.define(definition(create.name(), create.columns(), create.partitionKey(), create.partitions()));
         } catch (SqlException e) {
             if (e.state() != SqlState.DUPLICATE_TABLE || !create.ifNotExists()) {
                 throw e;
@@ -223,18 +216,23 @@ final class Writes {
 
     private String createTableAs(Statement.CreateTableAs create, Request request, WriteStatement write)
             throws IOException {
-        StatementSnapshot view = write.view();
-        if (create.ifNotExists() ? write.isRepeat() : write.repeatsCreationOf(create.name())) {
-            write.defineIfPossible(() -> definition(create, planner.columns(create, view.context(request))));
+        if (!create.ifNotExists() && write.repeatsCreationOf(create.name())) {
             return "SELECT 0";
         }
+        StatementSnapshot view = write.view();
         try {
             if (view.table(create.name()).isPresent()) {
                 throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
             }
-            Plan plan = planner.plan(create.query(), view.context(request));
-            view.changes().define(definition(create, planner.columns(create, view.context(request))), view.committed());
-            return "SELECT " + addResult(view.state().table(create.name()).orElseThrow(), request, plan, write);
+            Optional<Plan> plan = write.unlessGone(() -> planner.plan(create.query(), view.context(request)));
+            if (plan.isEmpty()
+                    || !view.changes()
+                            .define(
+                                    definition(create, planner.columns(create, view.context(request))),
+                                    view.committed())) {
+                return "SELECT 0";
+            }
+            return "SELECT " + addResult(view.state().table(create.name()).orElseThrow(), request, plan.get(), write);
         } catch (SqlException e) {
             if (e.state() == SqlState.DUPLICATE_TABLE && create.ifNotExists()) {
                 return "CREATE TABLE AS";
@@ -272,7 +270,9 @@ final class Writes {
 
     private long insert(Statement.Insert insert, Request request, WriteStatement write) throws IOException {
         TableSnapshot target = target(insert.table(), write.view().state());
-        return addResult(target, request, planner.plan(insert, write.view().context(request)), write);
+        Optional<Plan> plan =
+                write.unlessGone(() -> planner.plan(insert, write.view().context(request)));
+        return plan.isEmpty() ? 0 : addResult(target, request, plan.get(), write);
     }
 
     private long copyText(Statement.CopyFrom copy, WriteStatement write) throws IOException {

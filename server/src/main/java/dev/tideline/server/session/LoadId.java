@@ -60,7 +60,7 @@ final class LoadId {
     /** A digest of a guess that was saved, or else zero. The id is then left only for the block with that query. */
     private long outlivedGuess;
 
-    /** The writes of a repeat that did not commit, or else null. What follows it may be its correction, or new rows. */
+    /** The writes of the first that may have been a repeat and was given up, or else null. New rows may follow it. */
     private WriteDigest abandonedRepeat;
 
     LoadId(String text) {
@@ -128,12 +128,15 @@ final class LoadId {
             return ownerMayBeSaved ? Claim.GUESSED_AGAIN : Claim.GUESSED;
         }
         boolean isFirstPastAGuess = owner == null ? outlivedGuess != 0 : owner.first() != writes.first();
-        boolean followsARepeat = owner == null && abandonedRepeat != null && !abandonedRepeat.equals(writes);
+        boolean followsARepeat = abandonedRepeat != null && !abandonedRepeat.equals(writes);
         return isFirstPastAGuess || followsARepeat ? Claim.LIKELY : Claim.SURE;
     }
 
-    void repeatWasRolledBack(WriteDigest writes) {
-        abandonedRepeat = writes;
+    /** @param why null for a ROLLBACK. After a failure that may pass, the id waits for those writes instead. */
+    void repeatWasRolledBack(WriteDigest writes, SqlState why) {
+        if (abandonedRepeat == null && !PASSING.contains(why)) {
+            abandonedRepeat = writes;
+        }
     }
 
     /**

@@ -125,9 +125,16 @@ final class LoadIdClaim {
         }
     }
 
-    void rolledBack() {
+    /**
+     * A block that fails before its first write has had no chance to show whether it is a repeat.
+     *
+     * @param why null unless it had failed
+     */
+    void rolledBack(SqlState why) {
         if (claimed != null && transaction.metSavedLoad()) {
-            claimed.repeatWasRolledBack(writes);
+            claimed.repeatWasRolledBack(writes, why);
+        } else if (claimed == null && why != null && inBlock.getAsBoolean()) {
+            settings.loadId().repeatWasRolledBack(writes, why);
         }
     }
 
@@ -154,6 +161,9 @@ final class LoadIdClaim {
     }
 
     void restore(Saved saved) {
+        if (claimed != null && saved.claimed() == null) {
+            rolledBack(null);
+        }
         writes = saved.writes();
         claimed = saved.claimed();
     }

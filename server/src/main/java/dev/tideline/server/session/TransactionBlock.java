@@ -206,7 +206,7 @@ final class TransactionBlock {
 
     void rollBack() {
         abandon();
-        claim.rolledBack();
+        claim.rolledBack(failure);
         if (failure != null) {
             claim.failed(failure);
         }

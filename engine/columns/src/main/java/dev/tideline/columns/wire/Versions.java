@@ -8,7 +8,7 @@ import dev.tideline.columns.Since;
  */
 public final class Versions {
     /** Messages between nodes. Every connection begins with it, and both ends must have the same. */
-    public static final int WIRE = 7;
+    public static final int WIRE = 8;
 
     /** A node's folder. Each entry of the catalog's log, and each of its snapshots, begins with it too. */
     public static final int DISK = 3;

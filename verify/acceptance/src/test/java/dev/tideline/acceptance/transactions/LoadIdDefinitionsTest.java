@@ -85,9 +85,11 @@ class LoadIdDefinitionsTest extends SharedCluster {
             })
     void aRepeatReadsItsStagingTable(String block) throws IOException, SQLException {
         for (String staging : List.of("made_stage1", "made_stage1", "made_stage2")) {
-            String reads = "SELECT max(x) FROM %1$s; INSERT INTO made_a SELECT x FROM %1$s; SELECT max(x) FROM %1$s"
-                    .formatted(staging);
+            String reads =
+                    "SELECT max(x) + 40 FROM %1$s; INSERT INTO made_a SELECT x FROM %1$s; SELECT max(x) + 50 FROM %1$s"
+                            .formatted(staging);
             assertThat(session.query(set + "BEGIN; " + block.formatted(staging, reads) + "; COMMIT"))
+                    .contains("41", "51")
                     .endsWith("COMMIT, I");
         }
         assertThat(CLUSTER.query(3, "SELECT x FROM made_a")).containsExactly("1");
@@ -126,15 +128,69 @@ class LoadIdDefinitionsTest extends SharedCluster {
         assertThat(session.batch()).doesNotContain("error");
     }
 
+    @Test
+    @KnownIssue(name = "repeat-cannot-see-its-staging-table", failsWith = "42P01")
+    void aRepeatSucceedsThoughItBeginsByReadingWhatItDropped() throws IOException {
+        session.query("CREATE TABLE made_source AS SELECT 1 AS x");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(session.query(set + """
+                    BEGIN; SELECT count(*) FROM made_source; INSERT INTO made_a SELECT x FROM made_source; DROP TABLE made_source; COMMIT
+                    """)).endsWith("COMMIT, I");
+        }
+    }
+
+    @Test
+    void aRepeatSucceedsThoughATableThatItMadeSureOfIsGone() throws IOException {
+        session.query("CREATE TABLE made_b (x INTEGER)");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(
+                            session.query(
+                                    set
+                                            + "BEGIN; CREATE TABLE IF NOT EXISTS made_b (x INTEGER); INSERT INTO made_a VALUES (1); COMMIT"))
+                    .endsWith("COMMIT, I");
+            session.query("DROP TABLE made_b");
+        }
+    }
+
+    @Test
+    void aTableThatTheBlockHasDroppedIsNotFoundToExist() throws IOException {
+        session.query(set + "BEGIN; DROP TABLE made_a; COMMIT");
+        session.query("CREATE TABLE made_a (x INTEGER)");
+        assertThat(session.query(
+                        set + "BEGIN; DROP TABLE made_a; CREATE TABLE IF NOT EXISTS made_a AS SELECT 6 AS x; COMMIT"))
+                .endsWith("error 55000, I");
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = {"SELECT * FROM made_never", "SELECT 1"})
-    void theWriteAfterARepeatThatWasRolledBackIsNotDropped(String last) throws IOException, SQLException {
+    @ValueSource(
+            strings = {
+                "CREATE TABLE made_b AS SELECT * FROM made_a WHERE false",
+                "BEGIN; CREATE TABLE made_b AS SELECT 1 AS x; DROP TABLE made_b; CREATE TABLE made_b (x INTEGER); COMMIT"
+            })
+    void theFirstRowsOfATableThatWasLeftEmptyAreNotDropped(String making) throws IOException {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(session.query(set + making)).doesNotContain("error");
+        }
+        assertThat(session.query(set + "INSERT INTO made_b VALUES (2)")).endsWith("error 55000, I");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO made_a VALUES (1)",
+                "INSERT INTO made_a VALUES (1); SELECT * FROM made_never",
+                "SAVEPOINT s; INSERT INTO made_a VALUES (1); ROLLBACK TO s",
+                "SELECT * FROM made_never"
+            })
+    void theWriteAfterARepeatThatWasRolledBackIsNotDropped(String givenUp) throws IOException, SQLException {
         String block = "BEGIN; INSERT INTO made_a VALUES (1); INSERT INTO made_a VALUES (2); COMMIT";
         session.query(set + block);
         session.query(set);
-        session.query("BEGIN; INSERT INTO made_a VALUES (1); " + last);
+        session.query("BEGIN; " + givenUp);
         session.query("ROLLBACK");
-        assertThat(session.query("INSERT INTO made_a VALUES (100)")).endsWith("error 55000, I");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(session.query("INSERT INTO made_a VALUES (100)")).endsWith("error 55000, I");
+        }
         assertThat(session.query(block)).endsWith("INSERT 0 0, COMMIT, I");
         assertThat(session.query("INSERT INTO made_a VALUES (100)")).contains("INSERT 0 1");
         assertThat(CLUSTER.query(3, "SELECT x FROM made_a ORDER BY x")).containsExactly("1", "2", "100");
