@@ -31,4 +31,16 @@ Having the full sort stop its input was the other way. It would not reach throug
 
 **Tests.** `BranchesInTurnTest`, and `FirstBranchTest` on real nodes.
 
-**Cost.** If the early branches have no row, their times add up. All branches still run at once in a correlated subquery, where each outer row may need another, and if one holds a recursion.
+**Cost.** If the early branches have no row, their times add up.
+
+## Rounds waited for a branch that never started
+
+2027-01-06
+
+**How it showed.** Found by an independent tester of that fix. A recursion over two million edges never ended if its seed or step held `a UNION ALL b LIMIT 1`, and `a` had a row.
+
+**Cause.** Rounds end once every stage beneath them has finished, and those of a spared branch never start.
+
+**Fix.** The stages of later branches are not shown to the rounds (`WorkerStages.wireOptional`). These still wait for the stage that reads the union's row, which comes only after the branches that were needed, and the roll call of the others.
+
+**Test.** `BranchesInTurnTest.roundsDoNotWaitForASparedBranch`. The fix costs nothing.

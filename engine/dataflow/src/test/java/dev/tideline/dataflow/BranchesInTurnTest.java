@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.gateway.Tactic;
+import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.Dataset;
@@ -41,6 +43,28 @@ class BranchesInTurnTest {
                     .containsExactly(List.of(206L));
             assertThat(tables(1).on(sizes).run(firstOf(NONE, failing, WANTED)).error())
                     .hasMessageContaining("zero");
+        }
+    }
+
+    /** Each finds the ten numbers from 7 to 16, if the union gives 7. */
+    static final List<String> RECURSIONS = List.of(
+            "(%s) UNION SELECT x + 1 FROM r JOIN t ON x = n WHERE n < 16",
+            "SELECT (%s) UNION SELECT x + 1 FROM r JOIN t ON x = n WHERE n < 16",
+            "SELECT x FROM t WHERE x IN (%s) UNION SELECT x + 1 FROM r JOIN t ON x = n WHERE n < 16",
+            "SELECT x FROM t WHERE x = 7 UNION SELECT x + 1 FROM r JOIN t ON x = n WHERE n < 9 + (%s)",
+            "SELECT x FROM t WHERE x = 7 UNION SELECT x + 1 FROM r JOIN t ON x = n WHERE n < 16 AND x >= (%s)");
+
+    @ParameterizedTest
+    @FieldSource("RECURSIONS")
+    void roundsDoNotWaitForASparedBranch(String recursion) {
+        Sizes inRounds = new Sizes(20, 1000, 1000, 8, 0, 10, 20, 20_000, new Memory(1 << 20, 1 << 20, 1 << 20, 1));
+        for (String failing : FAILING) {
+            String body = recursion.formatted(firstOf(NONE, WANTED, failing));
+            Client client = tables(1).on(inRounds).run("WITH RECURSIVE r(n) AS (" + body + ") SELECT count(*) FROM r");
+
+            assertThat(client.error()).as(body).isNull();
+            assertThat(client.rows()).as(body).containsExactly(List.of(10L));
+            assertThat(client.tactics()).as(body).contains(Tactic.ROUNDS);
         }
     }
 

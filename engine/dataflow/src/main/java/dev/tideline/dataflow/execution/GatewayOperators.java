@@ -178,7 +178,7 @@ public final class GatewayOperators {
         Consumer<Runnable> outer = onStart;
         List<Runnable> starts = new ArrayList<>();
         onStart = starts::add;
-        Runnable startStages = query.wireForLater(wiring);
+        Runnable startStages = workers.wireOptional(wiring);
         onStart = outer;
         return () -> {
             startStages.run();

@@ -47,7 +47,7 @@ final class WorkerStages {
     private final Replanning replanning;
     private final PlanFrontiers frontiers;
 
-    /** Every stage so far, each after those that feed it. */
+    /** Every stage so far that is sure to start, each after those that feed it. */
     private final List<Stage> made = new ArrayList<>();
 
     /** By the id of the recursion. */
@@ -85,6 +85,17 @@ final class WorkerStages {
             Turns.ifWide(query, stages);
         }
         return stages;
+    }
+
+    /**
+     * Runs wiring whose stages may never start, and returns what starts them. Rounds must not wait for such stages, and
+     * need not: they wait for the stage that reads their rows.
+     */
+    Runnable wireOptional(Runnable wiring) {
+        int first = made.size();
+        Runnable start = query.wireForLater(wiring);
+        made.subList(first, made.size()).clear();
+        return start;
     }
 
     /** A stage's splits are followed only if a split that has been counted can add no rows in a later pass. */
