@@ -44,3 +44,11 @@ Having the full sort stop its input was the other way. It would not reach throug
 **Fix.** The stages of later branches are not shown to the rounds (`WorkerStages.wireOptional`). These still wait for the stage that reads the union's row, which comes only after the branches that were needed, and the roll call of the others.
 
 **Test.** `BranchesInTurnTest.roundsDoNotWaitForASparedBranch`. The fix costs nothing.
+
+## What stays open
+
+All branches still run at once in two forms, so one that PostgreSQL would not start can fail the query, or keep it from ending. No fix has been tried for either.
+- In a correlated subquery, each outer row may need another branch. A later one would have to be restricted to the outer rows that the earlier ones left without a row.
+- If a branch holds a recursion, the union keeps its plain `LIMIT`, which may be all that ends it, and takes the first row to come. A recursion is started by its wiring, and so cannot wait for its turn.
+
+`FirstBranchTest` shows both, in tests that are expected to fail.

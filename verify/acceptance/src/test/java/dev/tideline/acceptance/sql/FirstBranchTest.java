@@ -2,6 +2,7 @@ package dev.tideline.acceptance.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
 import dev.tideline.acceptance.TestCluster;
 import java.sql.Connection;
@@ -20,6 +21,29 @@ class FirstBranchTest extends SharedCluster {
             assertThat(TestCluster.query(connection, """
                     SELECT 1 UNION ALL SELECT i FROM generate_series(1, 10000000000000) i WHERE i % 7 = i % 5 + 8
                     LIMIT 1""")).containsExactly("1");
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "default-wins-under-limit-one", failsWith = "invalid input syntax")
+    void aCorrelatedSubquerySparesALaterBranch() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE agreed_rates AS SELECT 1 AS lane, 10 AS rate");
+        CLUSTER.execute(0, "CREATE TABLE listed_rates AS SELECT 1 AS lane, 'n/a' AS rate");
+
+        assertThat(CLUSTER.query(0, """
+                WITH rates AS (SELECT lane, rate FROM agreed_rates UNION ALL SELECT lane, rate::int FROM listed_rates)
+                SELECT (SELECT rate FROM rates WHERE lane = asked.lane LIMIT 1) FROM agreed_rates asked""")).containsExactly("10");
+    }
+
+    @Test
+    @KnownIssue(name = "default-wins-under-limit-one", failsWith = "statement timeout")
+    void aLaterBranchWithARecursionIsNotWaitedFor() throws SQLException {
+        try (Connection connection = CLUSTER.connect(0);
+                Statement statement = connection.createStatement()) {
+            statement.execute("SET statement_timeout = '1s'");
+            assertThat(TestCluster.query(connection, """
+                    WITH RECURSIVE endless(n) AS (SELECT 0 UNION ALL SELECT 1 - n FROM endless)
+                    SELECT 7 UNION ALL SELECT max(n) FROM endless LIMIT 1""")).containsExactly("7");
         }
     }
 }
