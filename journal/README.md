@@ -309,6 +309,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Many stages halted a gateway](many-stages-halt-a-gateway.md): only those that ran were bounded.
 - [Late branches waited behind a missing partition](late-branches-wait-behind-a-missing-partition.md), in a wide union.
 - [Idle sessions filled a gateway](idle-sessions-fill-a-gateway.md): with their free allowance, described statements, portals of `SHOW`, the console's cursors, and old catalogs.
+- [Unpacked statistics filled a gateway for good](unpacked-statistics-fill-a-gateway.md): the heap's alarm could not drop them.
 - [Two loops of the planner could not be stopped](grouping-sets-and-long-joins-outlast-their-timeout.md): grouping sets of many keys, and the estimates for a long join.
 - [A costly verifier starved a node](costly-verifier-starves-a-node.md): any user could choose one, and have it tested hundreds of times at once.
 - [Limits that honest use could meet](limits-that-were-too-tight.md), and what an independent review of the security fixes tried.

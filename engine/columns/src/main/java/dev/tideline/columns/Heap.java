@@ -55,6 +55,7 @@ public final class Heap {
         threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         fullCollections = new FullCollections();
         // Classes that are first needed on a full heap may fail to load, and would then stay broken for good.
+        Droppable.dropAll();
         System.gc();
         fullCollections.afterLast().ifPresent(Heap::shrinkCacheIfCrowded);
         fullCollections.watch(() -> fullCollections.afterLast().ifPresent(Heap::shrinkCacheIfCrowded));
@@ -135,6 +136,7 @@ public final class Heap {
     }
 
     static void shrinkCache(long bytes) {
+        Droppable.dropAll();
         cache.accept(bytes);
     }
 
@@ -204,6 +206,7 @@ public final class Heap {
 
     private static boolean tryToRecover() {
         if (!hasRoom()) {
+            Droppable.dropAll();
             // What failed queries held still counts as used, until something collects it.
             System.gc();
         }

@@ -7,6 +7,11 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.wire.WireWriter;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
@@ -14,12 +19,14 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -98,6 +105,41 @@ class HeapTest {
     @Test
     void workThatWasStoppedForAFullHeapCanStillCleanUp() throws IOException, InterruptedException {
         assertThat(run("Serial", "cleanUp")).isZero();
+    }
+
+    /** It exits with 0 only if no query was stopped, though together they unpack far more than the heap holds. */
+    @ParameterizedTest
+    @CsvSource({"Serial, statisticsOfPages", "Parallel, statisticsOfPages", "Serial, statisticsOfSegments"})
+    void whatEarlierQueriesUnpackedMakesRoomForLaterOnes(String collector, String greed)
+            throws IOException, InterruptedException {
+        assertThat(run(collector, greed)).isZero();
+    }
+
+    private static void queryEachTableOnce(ObjIntConsumer<TableSnapshot> unpackColumn) {
+        List<Column> columns = IntStream.range(0, 100)
+                .mapToObj(column -> new Column("c" + column, Type.TEXT, true))
+                .toList();
+        var statistics = Collections.nCopies(columns.size(), new ColumnStatistics("a", "z", 2, 0, 2));
+        List<Segment> segments = IntStream.range(0, 50)
+                .mapToObj(partition -> new Segment(partition, 0, partition, 2, 100, statistics, List.of(0, 1, 2)))
+                .toList();
+        Table table = new Table(1, "t", columns, List.of(0), segments.size());
+        List<SegmentPage> pages = new TableSnapshot(table, segments).pageList();
+        for (int count = 0; count < 500; count++) {
+            TableSnapshot content = TableSnapshot.of(
+                    table,
+                    pages.stream()
+                            .map(page -> SegmentPage.decode(page.encoded()))
+                            .toList(),
+                    segments.size());
+            kept = new Object[] {kept, content};
+            Cancellation.run(() -> {}, () -> {
+                for (int column = 0; column < columns.size(); column++) {
+                    Cancellation.checkBetweenBatches();
+                    unpackColumn.accept(content, column);
+                }
+            });
+        }
     }
 
     /** Deleting a file on another node takes a message, and so may whatever else a budget lets go of. */
@@ -277,6 +319,11 @@ class HeapTest {
                 Batch rows = new Batch(10_000, List.of(new LongVector(new long[10_000], null, 10_000)));
                 keepWithoutChecking(() -> Batches.slice(rows, 1, 9000));
             }
+            case "statisticsOfPages" ->
+                queryEachTableOnce((table, column) -> table.pages().forEach(page -> page.statistics(column)));
+            case "statisticsOfSegments" ->
+                queryEachTableOnce((table, column) ->
+                        table.segments().forEach(segment -> segment.statistics().get(column)));
             case "cleanUp" -> cleanUpAfterBeingStopped();
             case "noThread" -> askForAThreadTooMany();
             case "noThreadUncaught" ->

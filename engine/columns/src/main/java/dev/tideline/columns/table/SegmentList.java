@@ -98,7 +98,7 @@ public final class SegmentList extends AbstractList<Segment> implements RandomAc
 
     /**
      * Something that depends only on these segments and the key. It is kept as long as the list is, which for a whole
-     * table of moderate size is until its next commit.
+     * table of moderate size is until its next commit, or until the heap needs the room.
      */
     public <T> T derived(Object key, Class<T> type, Supplier<T> make) {
         return type.cast(derived.computeIfAbsent(key, _ -> make.get()));

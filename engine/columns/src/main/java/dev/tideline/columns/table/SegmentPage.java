@@ -1,11 +1,11 @@
 package dev.tideline.columns.table;
 
+import dev.tideline.columns.Droppable;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.columns.wire.UnknownTagException;
 import dev.tideline.columns.wire.WireReader;
 import dev.tideline.columns.wire.WireWriter;
-import java.lang.ref.SoftReference;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,7 +46,7 @@ public final class SegmentPage {
     private volatile long digest;
 
     /** A small page as queries last unpacked it. A table has many, and each query would unpack them all again. */
-    private volatile SoftReference<Unpacked> kept;
+    private final Droppable<Unpacked> kept = new Droppable<>();
 
     private SegmentPage(byte[] packed) {
         this.packed = packed;
@@ -279,12 +279,7 @@ public final class SegmentPage {
     }
 
     private Unpacked unpacked() {
-        Unpacked unpacked = kept == null ? null : kept.get();
-        if (unpacked == null) {
-            unpacked = new Unpacked(List.copyOf(entries()), afterHeader().readInts(size), new Summary[columns]);
-            kept = new SoftReference<>(unpacked);
-        }
-        return unpacked;
+        return kept.get(() -> new Unpacked(List.copyOf(entries()), afterHeader().readInts(size), new Summary[columns]));
     }
 
     private static byte[] packIdentities(List<Placed> entries) {

@@ -1,5 +1,6 @@
 package dev.tideline.columns.table;
 
+import dev.tideline.columns.Droppable;
 import dev.tideline.columns.table.SegmentPage.Placed;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,11 +24,11 @@ public final class TableSnapshot implements TableStatistics {
     private final Table table;
     private final List<List<SegmentPage>> partitions;
     private final long arrivals;
-    private final Map<Integer, Summary> summaries = new ConcurrentHashMap<>();
-    private final Map<Integer, ZoneMaps> pageMarks = new ConcurrentHashMap<>();
+    private final Droppable<Map<Integer, Summary>> summaries = new Droppable<>();
+    private final Droppable<Map<Integer, ZoneMaps>> pageMarks = new Droppable<>();
+    private final Droppable<SegmentList> kept = new Droppable<>();
     private volatile List<SegmentPage> pageList;
     private volatile Totals totals;
-    private volatile SegmentList kept;
 
     /** Takes the segments in the order in which their rows arrived. */
     public TableSnapshot(Table table, List<Segment> segments) {
@@ -79,19 +80,14 @@ public final class TableSnapshot implements TableStatistics {
     /** All pages' bounds in one place, so that a filter can rule pages out without visiting each. */
     public ZoneMaps pageMarks(int column) {
         ColumnStatistics whole = statistics(column);
-        return pageMarks.computeIfAbsent(
+        return pageMarks.get(ConcurrentHashMap::new).computeIfAbsent(
                 column,
                 _ -> ZoneMaps.of(
                         whole, pages().map(page -> page.statistics(column)).toArray(ColumnStatistics[]::new)));
     }
 
     public SegmentList segments() {
-        SegmentList all = kept;
-        if (all == null) {
-            all = new SegmentList(pages().map(SegmentList.Slice::whole).toList());
-            kept = all.size() <= MOST_KEPT_UNPACKED ? all : null;
-        }
-        return all;
+        return segmentCount() <= MOST_KEPT_UNPACKED ? kept.get(this::listSegments) : listSegments();
     }
 
     /** In arrival order. */
@@ -191,8 +187,12 @@ public final class TableSnapshot implements TableStatistics {
         return after;
     }
 
+    private SegmentList listSegments() {
+        return new SegmentList(pages().map(SegmentList.Slice::whole).toList());
+    }
+
     private Summary summary(int column) {
-        return summaries.computeIfAbsent(column, _ -> summarise(pages(), column));
+        return summaries.get(ConcurrentHashMap::new).computeIfAbsent(column, _ -> summarise(pages(), column));
     }
 
     private static Summary summarise(Stream<SegmentPage> pages, int column) {
