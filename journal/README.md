@@ -190,12 +190,15 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Two drains at once could leave four nodes up](two-drains-leave-four-nodes-up.md)
 - [One cut link stopped all deletion](one-cut-link-stops-deletion.md)
 - [A gateway that was paused for five minutes lost its snapshot](paused-gateway-loses-its-snapshot.md), and its open blocks: partly open.
+- [A machine that is switched off keeps files from being deleted](silent-machine-keeps-files.md): open.
+- [Files that only an open transaction needs are not repaired](open-transactions-files-are-not-repaired.md): open.
 - [A node with a read that hung never started](node-with-a-hung-disk-never-starts.md)
 - [A node with a replaced disk looked healthy for a moment](replaced-disk-looks-healthy.md)
 
 ### Load ids and the commands
 - [A relay took over a login](relay-takes-over-a-login.md): the commands sent a proof that was bound to no certificate.
 - [Another user's load id swallowed a load](user-without-role-swallows-a-load.md): an id now belongs to its user and its tables.
+- [A repeat by another user is saved again](repeat-by-another-user-is-saved-again.md): open.
 - [`load` said "Saved 2 rows" and added none](load-says-saved-and-adds-nothing.md): it printed its own count.
 - [A load id went to an unrelated write](load-id-goes-to-unrelated-write.md): after a block failed before its first write, or behind a `SET LOCAL`.
 - [Random histories saved a load twice](load-ids-under-random-histories.md): when another block had guessed at its id.

@@ -103,6 +103,23 @@ class SilentGatewayTest {
         abort("Known issue paused-gateway-loses-its-snapshot: the block of a gateway that still runs was ended");
     }
 
+    /** A known issue too. To the others, a machine that is switched off is the paused gateway of the first test. */
+    @Test
+    void theFilesOfAMachineThatIsSwitchedOffShouldGoWithinSevenMinutes() {
+        start(QUICK_BEAT);
+        openABlock();
+        long ofTheDead = cluster.node(OTHER).begin().openUpload();
+        pauseTheGateway();
+        cluster.stop(OTHER);
+        await("five minutes have passed", () -> cluster.catalog.state().hasEnded(ofTheDead));
+        letBeatsPass(25);
+
+        assertThat(cluster.catalog.state().hasEnded(upload))
+                .as("The block is ended. Make this an ordinary test, and remove its line in the README")
+                .isFalse();
+        abort("Known issue silent-machine-keeps-files: the files of a machine that never answers again are kept");
+    }
+
     private void start(Duration beat) {
         cluster = new StorageCluster(directory, 7, new StorageOptions(1 << 20, 1 << 20, beat));
         cluster.create("t", 8);

@@ -80,10 +80,13 @@ public final class TableSnapshot implements TableStatistics {
     /** All pages' bounds in one place, so that a filter can rule pages out without visiting each. */
     public ZoneMaps pageMarks(int column) {
         ColumnStatistics whole = statistics(column);
-        return pageMarks.get(ConcurrentHashMap::new).computeIfAbsent(
-                column,
-                _ -> ZoneMaps.of(
-                        whole, pages().map(page -> page.statistics(column)).toArray(ColumnStatistics[]::new)));
+        return pageMarks
+                .get(ConcurrentHashMap::new)
+                .computeIfAbsent(
+                        column,
+                        _ -> ZoneMaps.of(
+                                whole,
+                                pages().map(page -> page.statistics(column)).toArray(ColumnStatistics[]::new)));
     }
 
     public SegmentList segments() {

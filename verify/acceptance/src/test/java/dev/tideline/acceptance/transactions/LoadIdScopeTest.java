@@ -56,6 +56,15 @@ class LoadIdScopeTest extends SharedCluster {
     }
 
     @Test
+    @KnownIssue(name = "repeat-by-another-user-is-saved-again", failsWith = "saved twice")
+    void theVerySameWriteIsARepeatWhoeverSendsIt() throws IOException, SQLException {
+        first.query("CREATE USER id_writer PASSWORD 'p' IN ROLE writer");
+        runAs("id_writer", set + "INSERT INTO id_a VALUES (1)");
+        assertThat(first.query(set + "INSERT INTO id_a VALUES (1)")).doesNotContain("error");
+        assertThat(rows()).as("saved twice").containsExactly("1");
+    }
+
+    @Test
     void aWriteToAnotherTableIsNoRepeatNorOneToANamesake() throws IOException, SQLException {
         assertThat(first.query(set + "INSERT INTO id_a VALUES (1)")).contains("INSERT 0 1");
         assertThat(first.query(set + "INSERT INTO id_b VALUES (2)")).contains("INSERT 0 1");
