@@ -13,7 +13,8 @@ The second block got `INSERT 0 0` and `COMMIT`, and its rows were never saved.
 **A second tester broke that fix.**
 - The catalog keys the new target differently from the build before, and the two could run side by side. All five nodes then stopped with `FORKED`. `WIRE` is now 8.
 - A repeat still sees a table that it has dropped, so `DROP` and then `CREATE TABLE IF NOT EXISTS … AS` had no target, and was dropped. It now keeps its target.
-- `CREATE TABLE … AS … WHERE false` still swallowed the table's first load. The commit now notes a table that it made and left empty, and only the very same writes repeat it. Others get `55000`.
+- `CREATE TABLE … AS … WHERE false` still swallowed the table's first load. The commit now notes a table that it made and left empty, and only the very same writes repeat it. Others get `55000`,
+  unless another of their tables shows them to be a repeat, which a third tester found missing.
 - A repeat got `55000` if a table that it had only made sure of was gone. Those are now noted too.
 
 **Test.** `LoadIdDefinitionsTest`. `FormatsTest` holds the new `WIRE`; no test mixes the two builds.

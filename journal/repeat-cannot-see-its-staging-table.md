@@ -13,6 +13,9 @@ After a repeat is rolled back, for whatever reason, only the very same writes ar
 **A second tester broke the first version.** It left the staging table empty, so a client that skips empty input committed another load with nothing saved. Its `55000` came only once, since the refused write
 counted as the repeat. And it missed a `ROLLBACK TO`, and a repeat that failed before its first write.
 
+**A third broke the second.** A repeat can also fail after `IF NOT EXISTS`, or in a staging table of another name, so now any block that is given up counts. And a staging query could fail on what the first attempt
+had changed. It now adds nothing then.
+
 **Test.** The later tests of `LoadIdDefinitionsTest`.
 
 **Cost.** A repeat takes the time to fill its staging table. A client that corrects a repeat must set the id again, and so must one that sends it again after a mistake, if it was saved without `BEGIN`.

@@ -5,19 +5,21 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.TransactionStep;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The tables and views that a repeat makes and that the catalog lacks, such as a staging table. The repeat saves
  * nothing, but its later statements name them. For all else it sees what its first attempt left.
  */
 record PassingRelations(CatalogState committed) {
-    boolean include(Command command) {
+    /** What is left of a command for them. A DROP may also name what the first attempt has dropped. */
+    Optional<Command> partOf(Command command) {
         return switch (command) {
-            case Command.CreateTable create -> isAbsent(create.name());
-            case Command.CreateView create -> isAbsent(create.view().name());
-            case Command.DropTable drop -> drop.names().stream().allMatch(this::isAbsent);
-            case Command.DropView drop -> drop.names().stream().allMatch(this::isAbsent);
-            default -> false;
+            case Command.CreateTable create when isAbsent(create.name()) -> Optional.of(command);
+            case Command.CreateView create when isAbsent(create.view().name()) -> Optional.of(command);
+            case Command.DropTable drop -> among(drop.names()).map(names -> new Command.DropTable(names, true, true));
+            case Command.DropView drop -> among(drop.names()).map(names -> new Command.DropView(names, true, true));
+            default -> Optional.empty();
         };
     }
 
@@ -26,7 +28,7 @@ record PassingRelations(CatalogState committed) {
         CatalogState state = from;
         for (TransactionStep step : steps) {
             try {
-                state = include(step) ? state.preview(List.of(step)) : state;
+                state = state.preview(partOf(step, state).stream().toList());
             } catch (Refusal _) {
                 // It rests on a step that was left out, and a repeat does not fail for what it would not save.
             }
@@ -34,12 +36,17 @@ record PassingRelations(CatalogState committed) {
         return state;
     }
 
-    private boolean include(TransactionStep step) {
+    private Optional<TransactionStep> partOf(TransactionStep step, CatalogState state) {
         return switch (step) {
             case TransactionStep.Append append ->
-                committed.table(append.table()).isEmpty();
-            case TransactionStep.Define define -> include(define.command());
+                Optional.of(step).filter(_ -> committed.table(append.table()).isEmpty());
+            case TransactionStep.Define define ->
+                partOf(define.command()).map(part -> TransactionStep.Define.of(part, state, define::id));
         };
+    }
+
+    private Optional<List<String>> among(List<String> names) {
+        return Optional.of(names.stream().filter(this::isAbsent).toList()).filter(absent -> !absent.isEmpty());
     }
 
     private boolean isAbsent(String name) {

@@ -40,7 +40,7 @@ final class RepeatCheck {
     /** The targets that are about a table which was not there when they were looked up. */
     private final Set<String> absent = new HashSet<>();
 
-    /** The creations that an IF NOT EXISTS was spared. A repeat may have them, if their tables are dropped meanwhile. */
+    /** The targets that an IF NOT EXISTS was spared. A repeat may have them, if their tables are dropped meanwhile. */
     private final Set<String> spared = new HashSet<>();
 
     private String loadId;
@@ -87,11 +87,11 @@ final class RepeatCheck {
     }
 
     /** For a table that seems to be there. Returns false if only a repeat could still see it, since it has been dropped. */
-    boolean spareCreationOf(String table) {
-        if (dropped.contains(table)) {
+    boolean spare(String target) {
+        if (LoadScope.written(target).filter(dropped::contains).isPresent()) {
             return false;
         }
-        spared.add(LoadScope.creationOf(table));
+        spared.add(target);
         return true;
     }
 
@@ -191,7 +191,7 @@ final class RepeatCheck {
         if (isRepeat() && mayFillEmptyTable()) {
             throw new SqlException(
                     SqlState.WRONG_STATE,
-                    "Nothing was saved: this load id went to the query that made one of these tables, and left it empty. Send its rows under another id.");
+                    "Nothing was saved: this load id went to the query that made one of these tables, and left it empty. If these are new rows, send them under another id.");
         }
         if (isRepeatInPart()) {
             String left = targets.stream()
@@ -265,9 +265,13 @@ final class RepeatCheck {
         return !isSure && !chain.holds(wording, lookedIn);
     }
 
-    /** A table's first rows are hardly a repeat of the statement that copied its columns. */
+    /** A table's first rows are hardly a repeat of the statement that copied its columns, if nothing else says so. */
     private boolean mayFillEmptyTable() {
-        return saved.keySet().stream().anyMatch(target -> chain.leftEmpty(target, lookedIn))
+        List<String> kept = saved.keySet().stream()
+                .filter(target -> LoadScope.written(target).isPresent() && !absent.contains(target))
+                .toList();
+        return !kept.isEmpty()
+                && kept.stream().allMatch(target -> chain.leftEmpty(target, lookedIn))
                 && !chain.holds(wording, lookedIn);
     }
 

@@ -95,8 +95,8 @@ public final class WriteSet implements AutoCloseable {
     }
 
     /** For a CREATE TABLE IF NOT EXISTS that finds its table. Returns whether it then has no target. */
-    public boolean spareCreationOf(String table) {
-        return load.spareCreationOf(table);
+    public boolean spare(String target) {
+        return load.spare(target);
     }
 
     public boolean hasLoadId() {
@@ -170,10 +170,12 @@ public final class WriteSet implements AutoCloseable {
     /** Adds a CREATE, a DROP or a change of users, or throws what the catalog would refuse it with. Returns false if a repeat has no use for it. */
     public boolean define(Command command, CatalogState committed) {
         CatalogState before = over(committed);
-        if (load.isRepeat() && !new PassingRelations(committed).include(command)) {
+        Optional<Command> needed =
+                load.isRepeat() ? new PassingRelations(committed).partOf(command) : Optional.of(command);
+        if (needed.isEmpty()) {
             return false;
         }
-        Define step = Define.of(command, before, staging::nextObjectId);
+        Define step = Define.of(needed.get(), before, staging::nextObjectId);
         long bytes = definitionBytes + Footprint.of(step);
         Budget.seenFromHere(committed).checkTransaction(definitions + 1, bytes);
         CatalogState after = before.preview(List.of(step));

@@ -11,13 +11,13 @@ final class LoadTargets {
 
     static List<String> of(Statement statement, StatementSnapshot view) {
         return switch (statement) {
-            case Statement.CreateTable create when create.ifNotExists() && isSpared(create.name(), view) -> List.of();
-            case Statement.CreateTableAs create when create.ifNotExists() && isSpared(create.name(), view) -> List.of();
             case Statement.Insert insert -> List.of(LoadScope.table(insert.table()));
             case Statement.CopyFrom copy -> List.of(LoadScope.table(copy.table()));
             case Statement.CopyBatches copy -> List.of(LoadScope.table(copy.table()));
-            case Statement.CreateTable create -> List.of(LoadScope.creationOf(create.name()));
-            case Statement.CreateTableAs create -> List.of(LoadScope.table(create.name()));
+            case Statement.CreateTable create ->
+                unlessSpared(LoadScope.creationOf(create.name()), create.ifNotExists(), view);
+            case Statement.CreateTableAs create ->
+                unlessSpared(LoadScope.table(create.name()), create.ifNotExists(), view);
             case Statement.DropTable drop ->
                 drop.names().stream().map(LoadScope::dropOf).toList();
             case Statement.CreateView create -> List.of("view " + create.name());
@@ -38,8 +38,11 @@ final class LoadTargets {
         };
     }
 
-    private static boolean isSpared(String table, StatementSnapshot view) {
-        return view.table(table).isPresent() && view.changes().spareCreationOf(table);
+    private static List<String> unlessSpared(String target, boolean ifNotExists, StatementSnapshot view) {
+        boolean isSpared = ifNotExists
+                && LoadScope.written(target).flatMap(view::table).isPresent()
+                && view.changes().spare(target);
+        return isSpared ? List.of() : List.of(target);
     }
 
     private static List<String> each(String verb, List<String> names) {

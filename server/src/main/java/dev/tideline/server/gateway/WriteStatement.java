@@ -66,10 +66,29 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
         try {
             return Optional.of(step.get());
         } catch (SqlException e) {
-            if (SqlState.isTrouble(e.state().code()) || e.state() == SqlState.CANCELLED || !isRepeat()) {
-                throw e;
-            }
+            excuseInRepeat(e);
             return Optional.empty();
+        }
+    }
+
+    /** Like {@link #addRows}. A repeat's query reads what the first attempt left, and adds nothing if it fails on that. */
+    long addResult(TableSnapshot table, Source rows) throws IOException {
+        if (!isRepeat() || alone.getAsBoolean()) {
+            return addRows(table, rows);
+        }
+        WriteSet.Mark before = view.changes().mark();
+        try {
+            return addRows(table, rows);
+        } catch (SqlException e) {
+            excuseInRepeat(e);
+            view.changes().rollBackTo(before);
+            return 0;
+        }
+    }
+
+    private void excuseInRepeat(SqlException e) {
+        if (SqlState.isTrouble(e.state().code()) || e.state() == SqlState.CANCELLED || !isRepeat()) {
+            throw e;
         }
     }
 

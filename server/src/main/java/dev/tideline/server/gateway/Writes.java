@@ -322,7 +322,7 @@ final class Writes {
     }
 
     private long addResult(TableSnapshot target, Request request, Plan plan, WriteStatement write) throws IOException {
-        return write.addRows(target, out -> {
+        return write.addResult(target, out -> {
             try (Rows rows = queries.startInto(target.table(), request.text(), plan, write.view(), write.caller())
                     .rows()) {
                 for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {

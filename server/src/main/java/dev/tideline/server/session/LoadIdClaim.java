@@ -126,15 +126,13 @@ final class LoadIdClaim {
     }
 
     /**
-     * A block that fails before its first write has had no chance to show whether it is a repeat.
+     * A block may be given up before any write has shown whether it is a repeat.
      *
      * @param why null unless it had failed
      */
     void rolledBack(SqlState why) {
-        if (claimed != null && transaction.metSavedLoad()) {
-            claimed.repeatWasRolledBack(writes, why);
-        } else if (claimed == null && why != null && inBlock.getAsBoolean()) {
-            settings.loadId().repeatWasRolledBack(writes, why);
+        if (transaction.metSavedLoad() || inBlock.getAsBoolean() && (claimed != null || why != null)) {
+            id().repeatWasRolledBack(writes, why);
         }
     }
 
@@ -160,16 +158,20 @@ final class LoadIdClaim {
         return new Saved(writes, claimed);
     }
 
-    void restore(Saved saved) {
-        if (claimed != null && saved.claimed() == null) {
-            rolledBack(null);
+    void restore(Saved saved, boolean hadFailed) {
+        if (saved.claimed() == null && (claimed != null || hadFailed)) {
+            id().repeatWasRolledBack(writes, null);
         }
         writes = saved.writes();
         claimed = saved.claimed();
     }
 
+    private LoadId id() {
+        return claimed != null ? claimed : settings.loadId();
+    }
+
     private void claim(boolean takesId) {
-        LoadId id = claimed != null ? claimed : settings.loadId();
+        LoadId id = id();
         if (id.serves(writes, inBlock.getAsBoolean(), ranAwaitedQuery)) {
             id.requireRepeat(writes, whole && (takesId || claimed != null));
             if (takesId && claimed == null) {

@@ -152,6 +152,24 @@ class LoadIdDefinitionsTest extends SharedCluster {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE made_stage AS SELECT 1 / (1 - count(*)) AS x FROM made_a; INSERT INTO made_a VALUES (%d); DROP TABLE made_stage",
+                "INSERT INTO made_a VALUES (%d); CREATE TABLE made_b AS SELECT * FROM made_a WHERE false",
+                """
+        INSERT INTO made_a VALUES (%d); CREATE TABLE made_stage (x INTEGER); DROP TABLE made_stage, made_source;
+        CREATE TABLE made_stage (y TEXT); SELECT y FROM made_stage; DROP TABLE made_stage"""
+            })
+    void aRepeatDoesNotFailForWhatItsFirstAttemptLeft(String block) throws IOException, SQLException {
+        session.query("CREATE TABLE made_source (x INTEGER)");
+        for (int attempt = 1; attempt <= 2; attempt++) {
+            assertThat(session.query(set + "BEGIN; " + block.formatted(attempt) + "; COMMIT"))
+                    .endsWith("COMMIT, I");
+        }
+        assertThat(CLUSTER.query(3, "SELECT x FROM made_a")).containsExactly("1");
+    }
+
     @Test
     void aTableThatTheBlockHasDroppedIsNotFoundToExist() throws IOException {
         session.query(set + "BEGIN; DROP TABLE made_a; COMMIT");
@@ -180,6 +198,8 @@ class LoadIdDefinitionsTest extends SharedCluster {
                 "INSERT INTO made_a VALUES (1)",
                 "INSERT INTO made_a VALUES (1); SELECT * FROM made_never",
                 "SAVEPOINT s; INSERT INTO made_a VALUES (1); ROLLBACK TO s",
+                "CREATE TABLE IF NOT EXISTS made_a (x INTEGER); SELECT * FROM made_never",
+                "CREATE TABLE made_stage AS SELECT 1 AS x",
                 "SELECT * FROM made_never"
             })
     void theWriteAfterARepeatThatWasRolledBackIsNotDropped(String givenUp) throws IOException, SQLException {
