@@ -235,6 +235,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A portal saw writes that were made after its Bind](portal-sees-writes-after-its-bind.md)
 - [Invalid messages of the extended protocol were accepted](invalid-messages-were-accepted.md)
 - [Old views listed their old types](old-views-listed-old-types.md)
+- [An old view with `sum(n) & 7` failed after the upgrade](old-view-gives-a-sum-to-an-integer-operator.md)
 - [COPYs that paused in long rows waited for each other](copies-paused-in-long-rows.md): for ever, if one program fed them.
 - [A client for which there was no thread halted the node](no-thread-for-a-client.md): it is now turned away.
 - [A small message from another node could make a node allocate gigabytes](counts-in-messages.md): its counts were believed.

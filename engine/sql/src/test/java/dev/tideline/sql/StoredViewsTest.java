@@ -17,6 +17,9 @@ class StoredViewsTest {
             SELECT TRUE = TRUE = TRUE; 42601
             SELECT 1::nosuch.int4; 42704
             SELECT nosuch.t.a FROM (SELECT 1 AS a) t; 42P01
+            SELECT sum(n) & 7 FROM (SELECT 9::bigint AS n) t; 42883
+            SELECT repeat(s, sum(n)) FROM (SELECT 'ab' AS s, 2::bigint AS n) t GROUP BY s; 42883
+            SELECT max(d) + sum(n) FROM (SELECT date '2020-01-01' AS d, 2::bigint AS n) t; 42883
             """)
     void aMistakeIsRefusedUnlessAnEarlierBuildSavedItInAView(String query, String state) {
         assertThatThrownBy(() -> plan(query, query))
