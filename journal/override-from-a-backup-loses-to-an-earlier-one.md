@@ -14,5 +14,21 @@ say which override came last: the same folders result from either order.
 
 **Test.** `ForkTest.theLatestOverrideWinsThoughItBeganFromOlderDisks`. `ModuleOrderTest` now allows `Canvass` to read the clock.
 
-**Cost.** Terms have sixteen digits after an override. If a clock was ahead at an earlier override, or is behind now, by more than the time between the two, the earlier one still wins, so
-[the instructions](../docs/restarts.md#the-override) say to empty the other voters' catalogs too. Two overrides that knew nothing of each other used to stop the cluster as a fork; now the later wins.
+**Cost.** Terms have sixteen digits after an override. If a clock was ahead at an earlier override, or is behind now, by more than the time between the two, the earlier one has the higher number; see below. Two overrides that knew nothing of each other used to stop the cluster as a fork; now the later wins.
+
+## With a wrong clock (partly open)
+
+**Fix.** An override begins with every node stopped. So if a starting voter finds three serving in an era before its own, theirs came last, whatever the numbers say. It then takes no part, says why, and marks
+its disk as having met a fork, so that it waits after a full restart too. Before, it was elected, and the three set their acknowledged writes aside.
+
+An independent tester of storage found that the instructions named only the voters. Other nodes keep a bookmark of the era that was given up, so they never served, and blamed the network.
+Now they too say what to do, and the instructions name every node.
+
+**Test.** `ForkTest.votersFromALaterEraDoNotOverruleThreeThatAreServing`.
+
+**Cost.** The operator must empty such a voter's `catalog/`. Until then its report raises the floor of any other voter that restarts, which may stop the cluster.
+
+**Still open.** If the other voters first return when those three are not serving, as in a full restart, the higher number wins: the three move their logs to `catalog/raft-damaged/`. So [the instructions](../docs/restarts.md#the-override) say to empty the other nodes' catalogs if a clock may have been wrong.
+`OverrideAndClocksTest` is expected to fail. It sets no clock: it makes the two overrides in the opposite order, which leaves the same folders, and that is why no rule can choose rightly.
+A rule could refuse to choose, and stop whenever a history has been through an era that the winning one has not. That was not built. It would stop every honest restore across an override as well,
+and each place that compares two histories would need all their eras, where it now has only the last.

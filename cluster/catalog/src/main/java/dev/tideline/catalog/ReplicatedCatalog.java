@@ -54,6 +54,9 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private static final Duration WRITE_PATIENCE_AMONG_MANY = Duration.ofSeconds(45);
     private static final Duration FORK_LINGER = Duration.ofSeconds(3);
     private static final long UPKEEP_MILLIS = 400;
+    private static final String OF_ANOTHER_OVERRIDE =
+            "This node is catching up with its cluster. If that lasts, it has seen"
+                    + " another override than the voters have. To keep their history, stop it and empty its catalog/.";
 
     private final CatalogSettings settings;
     private final Transport transport;
@@ -184,6 +187,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     /** For an operator, while {@link #awaitReady} blocks: for whom this node is waiting, and what can be done. */
     public String whyNotReady() {
         return voter.waiting()
+                .or(() -> copy.hasSeenALaterEra() ? Optional.of(OF_ANOTHER_OVERRIDE) : Optional.empty())
                 .orElseGet(() ->
                         "This node is catching up with its cluster. If that lasts, %s; those that are running say whom they are waiting for."
                                 .formatted(fresh.unreachable()));

@@ -8,6 +8,8 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
 import dev.tideline.transport.Channel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -128,6 +130,70 @@ class ForkTest {
             for (int voter = 0; voter < 5; voter++) {
                 assertThat(cluster.tables(voter)).containsExactlyInAnyOrder("before", "acknowledged");
             }
+        }
+    }
+
+    /** Two voters' disks come from a later second than the override that is serving, as they would from a fast clock. */
+    @Test
+    void votersFromALaterEraDoNotOverruleThreeThatAreServing() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
+            cluster.stopAll();
+            IntStream.range(0, 5).forEach(voter -> keep(cluster, voter, "first"));
+            overrideWithThreeVoters(cluster);
+            cluster.create(0, "acknowledged");
+            cluster.stopAll();
+            IntStream.range(0, 3).forEach(voter -> keep(cluster, voter, "serving"));
+
+            IntStream.range(0, 3).forEach(voter -> putBack(cluster, voter, "first"));
+            overrideWithThreeVoters(cluster);
+            cluster.start(3, 4, 5);
+            cluster.awaitReady(3, 4, 5);
+            cluster.create(4, "lost");
+            cluster.stopAll();
+            IntStream.of(3, 4).forEach(voter -> keep(cluster, voter, "fast"));
+
+            IntStream.range(0, 3).forEach(voter -> putBack(cluster, voter, "serving"));
+            IntStream.of(3, 4).forEach(voter -> putBack(cluster, voter, "first"));
+            cluster.start(0, 1, 2, 3, 4);
+            cluster.awaitReady(0, 1, 2, 3, 4);
+            cluster.stop(3, 4);
+            IntStream.of(3, 4).forEach(voter -> putBack(cluster, voter, "fast"));
+            for (int voter : new int[] {3, 4}) {
+                cluster.start(voter);
+                await(() -> cluster.node(voter).whyNotReady().contains("another override")
+                        || cluster.node(0).whyNotReady().contains("given up")
+                        || Files.exists(cluster.disk(0).resolve("raft-damaged")));
+            }
+            cluster.start(5);
+            await(() -> cluster.node(5).whyNotReady().contains("another override"));
+            cluster.create(0, "after");
+            assertThat(cluster.tables(0)).containsExactlyInAnyOrder("acknowledged", "after");
+
+            cluster.stopAll();
+            cluster.start(0, 1, 2, 3, 4);
+            await(() -> IntStream.of(3, 4)
+                    .allMatch(voter -> cluster.node(voter).whyNotReady().contains("waiting for an operator")));
+            cluster.stopAll();
+            cluster.wipe(3);
+            cluster.wipe(4);
+            cluster.wipe(5);
+            assertThat(cluster.startAll().tables(4)).containsExactlyInAnyOrder("acknowledged", "after");
+        }
+    }
+
+    private void keep(CatalogCluster cluster, int voter, String name) {
+        copy(cluster.disk(voter), directory.resolve(name + voter));
+    }
+
+    private void putBack(CatalogCluster cluster, int voter, String name) {
+        copy(directory.resolve(name + voter), cluster.disk(voter));
+    }
+
+    private static void copy(Path from, Path to) {
+        try {
+            CatalogCluster.copyTree(from, to);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -139,6 +139,14 @@ public final class LocalCatalog {
         return now.version() > 0 && isBehindBookmark(now, now.version());
     }
 
+    /** Whether this node has seen a later era than that of the catalog which it is now given. */
+    public boolean hasSeenALaterEra() {
+        History now = history;
+        return now.version() > 0
+                && now.state().identity() == bookmarkAtStart.catalog()
+                && now.tip().position().era() < bookmarkAtStart.tip().position().era();
+    }
+
     /** Call once the copy holds an entry proposed since this node started, which comes after all that it ever saw. */
     public void requireBookmark() {
         History now = history;

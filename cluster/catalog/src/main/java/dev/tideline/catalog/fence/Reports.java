@@ -112,6 +112,18 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
                 Math.max(floor().term(), Position.firstTermOf(era)), freshest().last());
     }
 
+    /**
+     * Whether three voters serve in an era before that of this log. An override stops them all, so theirs came last,
+     * and only a wrong clock gave the other the higher number.
+     */
+    public boolean anEarlierEraIsServing() {
+        return others.values().stream()
+                        .filter(report -> report.standing() == Standing.CURRENT
+                                && report.last().era() < own.last().era())
+                        .count()
+                >= MAJORITY;
+    }
+
     /** Whether no log has more in it than the entry with which a first leader begins. */
     public boolean logsAreEmpty() {
         return freshest().last().index() <= 0;

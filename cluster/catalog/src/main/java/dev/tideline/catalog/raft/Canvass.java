@@ -124,6 +124,11 @@ final class Canvass {
             return waitBecause("will not found a new catalog: no voter has a log, but a seed remembers a cluster"
                     + " or holds its segments.");
         }
+        if (heard.anEarlierEraIsServing()) {
+            run.markForked();
+            return waitBecause("holds the history of another override than the voters that are serving, and would"
+                    + " replace theirs. To keep theirs, stop every node that says this, and then empty its catalog/.");
+        }
         if (evidence == Reports.Evidence.THREE_CURRENT) {
             return heard.floor();
         }

@@ -202,6 +202,12 @@ final class RaftRun implements AutoCloseable {
                 catalog);
     }
 
+    void markForked() throws IOException {
+        if (!disk.hasMetFork()) {
+            disk.markForked();
+        }
+    }
+
     boolean hasMetFork() {
         return disk.hasMetFork();
     }
