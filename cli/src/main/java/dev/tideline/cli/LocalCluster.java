@@ -1,9 +1,12 @@
 package dev.tideline.cli;
 
 import static java.util.function.Predicate.not;
+import static java.util.stream.Collectors.toSet;
 
+import dev.tideline.catalog.fence.Committed;
 import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.server.NodeOptions;
+import dev.tideline.server.system.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -17,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
@@ -103,7 +107,10 @@ public final class LocalCluster {
 
     /** The cluster that was created in this folder, if one was. */
     public static Optional<LocalCluster> open(Path directory) {
-        return ClusterFile.read(directory).map(file -> new LocalCluster(directory, file));
+        Optional<LocalCluster> found = ClusterFile.read(directory).map(file -> new LocalCluster(directory, file));
+        found.ifPresent(
+                cluster -> cluster.nodes().forEach(node -> cluster.local(node).findLostProcess()));
+        return found;
     }
 
     static LocalCluster existing(Path directory) {
@@ -137,7 +144,7 @@ public final class LocalCluster {
         return settings.nodes() - 1;
     }
 
-    /** Stops a node that has been drained. From now on it starts only when it is asked for by number. */
+    /** Stops a node that has been drained. From now on it starts only when it is asked for by number, or has been resumed. */
     public void retire(int node) {
         roster.setRetired(node, true);
         stop(node);
@@ -316,9 +323,23 @@ public final class LocalCluster {
         if (running.containsAll(inService()) || running.stream().anyMatch(node -> answers(node, "ready"))) {
             return false;
         }
-        long founders = running.stream().filter(node -> node < VOTERS).count();
-        return founders <= VOTERS / 2
+        return votersAmong(running) <= VOTERS / 2
                 || (!trustDisk && waits().values().stream().anyMatch(why -> namesAnother(why, running)));
+    }
+
+    /** By the latest of their bookmarks. If none has one, the first five vote. */
+    private long votersAmong(List<Integer> running) {
+        Set<Integer> ports = running.stream()
+                .map(node -> local(node).bookmark().committed())
+                .reduce(Committed.NOTHING, Committed::orLater)
+                .voters()
+                .values()
+                .stream()
+                .map(address -> address.port() - Ports.TRANSPORT_OFFSET)
+                .collect(toSet());
+        return running.stream()
+                .filter(node -> ports.isEmpty() ? node < VOTERS : ports.contains(sqlPort(node)))
+                .count();
     }
 
     private static boolean namesAnother(String wait, List<Integer> running) {

@@ -3,6 +3,8 @@ package dev.tideline.cli;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tideline.catalog.copy.Bookmark;
+import dev.tideline.catalog.raft.BookmarkFile;
 import dev.tideline.cli.client.ClientSockets;
 import dev.tideline.server.access.Protection;
 import dev.tideline.server.system.Ports;
@@ -72,15 +74,37 @@ record LocalNode(Path cluster, int number, int sqlPort) {
 
     /** Process ids are reused, so the command line must name this node's folder too. */
     Optional<ProcessHandle> process() {
-        String marker = NodeResources.marker(dataDirectory()) + " ";
         try {
             return ProcessHandle.of(Long.parseLong(Files.readString(pidFile()).strip()))
-                    .filter(process -> commandLine(process).contains(marker));
+                    .filter(process -> commandLine(process).contains(marker()));
         } catch (NoSuchFileException | NumberFormatException e) {
             return Optional.empty();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Writes the pid file again if the node runs without one. Nothing would stop it otherwise. */
+    void findLostProcess() {
+        if (process().isPresent() || !Files.exists(log())) {
+            return;
+        }
+        for (ProcessHandle process : ProcessHandle.allProcesses().toList()) {
+            ProcessHandle.Info info = process.info();
+            if (info.command().orElse("").endsWith("/java")
+                    && info.commandLine().orElse("").contains(marker())) {
+                try {
+                    Files.writeString(pidFile(), process.pid() + "\n");
+                    return;
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+        }
+    }
+
+    private String marker() {
+        return NodeResources.marker(dataDirectory()) + " ";
     }
 
     /** A process has a program and no command line while it changes from one program to the next. One that is ending has neither. */
@@ -94,6 +118,11 @@ record LocalNode(Path cluster, int number, int sqlPort) {
             }
             LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
         }
+    }
+
+    /** What it last saved of the catalog. */
+    Bookmark bookmark() {
+        return new BookmarkFile(dataDirectory().resolve("catalog")).load();
     }
 
     boolean wasLaunched() {

@@ -4,12 +4,18 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tideline.cli.LocalCluster.Settings;
 import dev.tideline.cli.client.Connections;
+import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.server.system.Ports;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -17,7 +23,9 @@ import picocli.CommandLine.Option;
         name = "up",
         sortOptions = false,
         description = "Starts a cluster on this machine, or those of its nodes that are not running.")
-final class UpCommand implements Runnable {
+final class UpCommand implements Callable<Integer> {
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(30);
+
     @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Holds the data, logs and process ids.")
     private Path directory;
 
@@ -72,7 +80,7 @@ final class UpCommand implements Runnable {
     private boolean trustDisk;
 
     @Override
-    public void run() {
+    public Integer call() throws SQLException {
         LocalCluster cluster = LocalCluster.create(directory, settings());
         if (racks != null) {
             cluster.inRacks(racks);
@@ -96,7 +104,28 @@ final class UpCommand implements Runnable {
                     "Started, but waiting for more of the voters before it answers. For which, see: ./tideline status --dir "
                             + directory);
         } else if (checkAnswers(cluster, found)) {
+            if (only == null && !chosen.equals(cluster.nodes())) {
+                startResumed(cluster, chosen.getFirst());
+            }
             announce(cluster, chosen.getFirst());
+        }
+        return 0;
+    }
+
+    /** The folder says that they were drained, and only the catalog knows of an ALTER NODE RESUME since. */
+    private static void startResumed(LocalCluster cluster, int gateway) throws SQLException {
+        Set<Integer> active = new HashSet<>();
+        try (StreamingClient client = new StreamingClient(cluster.url(gateway), LONGEST_SILENCE)) {
+            client.limitSilence(LONGEST_SILENCE);
+            client.run(
+                    "SELECT port FROM system.nodes WHERE duty = 'active' AND host = '" + LocalNode.HOST + "'",
+                    row -> active.add(Integer.valueOf(row[0])));
+        }
+        List<Integer> resumed = cluster.nodes().stream()
+                .filter(node -> !cluster.inService().contains(node) && active.contains(cluster.sqlPort(node)))
+                .toList();
+        if (!resumed.isEmpty()) {
+            cluster.start(resumed);
         }
     }
 

@@ -110,6 +110,35 @@ class ClusterCommandsTest {
     }
 
     @Test
+    void upStartsADrainedNodeOnceItHasBeenResumed() throws Exception {
+        try (TestCluster cluster = TestCluster.start(6, "512m")) {
+            String folder = cluster.directory().toString();
+            succeeds(tideline("drain", "5", "--dir", folder));
+            succeeds(tideline("up", "--dir", folder));
+            assertThat(cluster.local().process(5)).isEmpty();
+
+            cluster.execute(0, "ALTER NODE 5 RESUME");
+            succeeds(tideline("up", "--dir", folder));
+            assertThat(cluster.local().process(5)).isPresent();
+        }
+    }
+
+    @Test
+    void downStopsANodeWhosePidFileIsMissing() throws Exception {
+        try (TestCluster cluster = TestCluster.create(5, "512m")) {
+            cluster.local().start(List.of(0));
+            ProcessHandle node = cluster.local().process(0).orElseThrow();
+            try {
+                Files.delete(cluster.directory().resolve("node-0.pid"));
+                succeeds(tideline("down", "--dir", cluster.directory().toString()));
+                assertThat(LocalCluster.isFree(cluster.local().sqlPort(0))).isTrue();
+            } finally {
+                node.destroyForcibly();
+            }
+        }
+    }
+
+    @Test
     void startsAtTheSameMomentLaunchEachNodeOnce() throws Exception {
         try (TestCluster cluster = TestCluster.create(5, "768m");
                 var threads = Executors.newVirtualThreadPerTaskExecutor()) {

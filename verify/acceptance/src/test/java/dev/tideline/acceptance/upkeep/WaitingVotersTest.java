@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What an operator sees when a voter is missing after a full stop, and the way out. docs/restarts.md tells it too. */
@@ -80,6 +81,34 @@ class WaitingVotersTest {
             Thread.sleep(Duration.ofSeconds(3));
             cluster.kill(2);
             assertThat(serving.get()).isFalse();
+        }
+    }
+
+    @Test
+    void upWaitsForASlowOverrideByVotersThatAreNotTheFirstFive() throws Exception {
+        try (TestCluster cluster = TestCluster.start(6, "512m")) {
+            assertThat(tideline("drain", "0", "--dir", cluster.directory().toString())
+                            .exitCode())
+                    .isZero();
+            // A node saves who votes before it serves.
+            cluster.kill(5);
+            cluster.restart(5);
+            cluster.kill(1, 2, 3, 4, 5);
+
+            Future<Boolean> serving = CompletableFuture.supplyAsync(
+                    () -> cluster.local().start(List.of(3, 4, 5), true), Thread::startVirtualThread);
+            while (!serving.isDone()
+                    && !Stream.of(3, 4, 5)
+                            .allMatch(
+                                    node -> httpStatus(cluster, node, "health").equals("200"))) {
+                Thread.sleep(100);
+            }
+            Thread.sleep(Duration.ofSeconds(1));
+            cluster.pause(5);
+            // Longer than the grace and the first round of questions together.
+            Thread.sleep(Duration.ofSeconds(25));
+            cluster.resume(5);
+            assertThat(serving.get()).isTrue();
         }
     }
 
