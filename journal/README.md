@@ -225,6 +225,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [The console saved bytes that are not UTF-8 as U+FFFD](console-saves-bad-bytes.md): only a script could send them.
 - [The shell hung on a frozen node](shell-hangs-on-a-frozen-first-node.md): though it had been given others.
 - [`status` hung while a node was frozen](status-hangs-while-a-node-is-frozen.md): it logged in to each with no limit.
+- [`status` hid voters that could not vote](status-hides-voters-that-cannot-vote.md): and `restart` then stopped all writes.
+- [`up` and `down` believed the folder over the cluster](up-and-down-trust-the-folder.md): a lost pid file, a resumed node, and who votes.
 - [`drain --dir` stopped another node](drain-stops-another-node.md): and said that the live node's folder could be deleted.
 - [`load` could not read Parquet with long rows](load-fails-on-wide-parquet.md): not even `export`'s own.
 - [A header with one of two names misspelt was loaded as a row](header-with-one-of-two-names-misspelt.md)

@@ -1,21 +1,31 @@
 package dev.tideline.cli;
 
+import dev.tideline.cli.client.StreamingClient;
 import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "restart",
         description = "Restarts a local cluster's nodes with this build, one at a time, while the others serve.")
-final class RestartCommand implements Runnable {
+final class RestartCommand implements Callable<Integer> {
+    /** A voter that has just been thawed, or given room, takes a moment to be counted again. */
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    private static final Duration POLL = Duration.ofMillis(500);
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(30);
+
     @Option(names = "--dir", required = true, paramLabel = "DIR", description = "The folder that was given to up.")
     private Path directory;
 
     @Override
-    public void run() {
+    public Integer call() throws SQLException, InterruptedException {
         LocalCluster cluster = LocalCluster.existing(directory);
         cluster.start();
         // A frozen node is already down to the others. With two, stopping a third would stop the cluster.
@@ -24,11 +34,39 @@ final class RestartCommand implements Runnable {
                 .sorted(Comparator.comparing(node -> !notServing.contains(node)))
                 .toList();
         for (int node : order) {
+            if (!notServing.contains(node)) {
+                requireSpare(cluster, node);
+            }
             cluster.stop(node);
             if (!cluster.start(List.of(node))) {
                 throw new IllegalStateException("Node " + node + " is not serving yet, so no other is stopped.");
             }
             System.out.println("Node " + node + " is back.");
+        }
+        return 0;
+    }
+
+    private static void requireSpare(LocalCluster cluster, int node) throws SQLException, InterruptedException {
+        try (StreamingClient client = new StreamingClient(cluster.url(node), LONGEST_SILENCE)) {
+            client.limitSilence(LONGEST_SILENCE);
+            long began = System.nanoTime();
+            for (Votes votes = Votes.ask(client); !votes.canSpare(cluster.sqlPort(node)); votes = Votes.ask(client)) {
+                if (System.nanoTime() - began > PATIENCE.toNanos()) {
+                    throw new IllegalStateException(
+                            "Node %d is not stopped, since that would stop all writes: voters %s cannot vote. See their logs."
+                                    .formatted(
+                                            node,
+                                            votes.unable().stream()
+                                                    .map(Votes.Voter::number)
+                                                    .toList()));
+                }
+                Thread.sleep(POLL);
+            }
+        } catch (SQLException e) {
+            throw Votes.isOfAnEarlierBuild(e)
+                    ? new SQLException(
+                            "These nodes cannot talk to this build's. Use down, and then up.", e.getSQLState())
+                    : e;
         }
     }
 }

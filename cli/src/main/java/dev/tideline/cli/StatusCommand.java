@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         description = {
             "Shows a cluster's nodes, data and queries.",
-            "The exit code is 0 only if every node in service is up and all data has three copies."
+            "The exit code is 0 only if every node in service is up, every voter can vote, and all data has three copies."
         })
 final class StatusCommand implements Callable<Integer> {
     /** In a larger cluster, only the nodes that vote or need attention are listed. */
@@ -76,6 +76,7 @@ final class StatusCommand implements Callable<Integer> {
             showNodes(client);
             showData(client);
             showQueries(client);
+            checkVotes(client);
         } catch (SQLException e) {
             if (!SqlState.STARTING_UP.code().equals(e.getSQLState())) {
                 throw e;
@@ -147,6 +148,23 @@ final class StatusCommand implements Callable<Integer> {
                     row -> System.out.printf("queries  %s running, %s queued%n", (Object[]) row));
         } catch (SQLException e) {
             troubles.add("the nodes do not all list their queries (" + e.getSQLState() + ")");
+        }
+    }
+
+    /** Voters that are down have been named already. */
+    private void checkVotes(StreamingClient client) {
+        try {
+            String unable = Votes.ask(client).unable().stream()
+                    .filter(Votes.Voter::answered)
+                    .map(voter -> String.valueOf(voter.number()))
+                    .collect(joining(", "));
+            if (!unable.isEmpty()) {
+                troubles.add("voters that cannot vote: " + unable + " (is a disk full? see their logs)");
+            }
+        } catch (SQLException e) {
+            if (!Votes.isOfAnEarlierBuild(e)) {
+                troubles.add("the voters do not all say whether they can vote (" + e.getSQLState() + ")");
+            }
         }
     }
 }

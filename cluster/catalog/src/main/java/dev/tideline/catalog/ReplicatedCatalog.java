@@ -193,6 +193,11 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                                 .formatted(fresh.unreachable()));
     }
 
+    /** Whether others may count on this node's vote. A voter with a full disk answers queries all the same. */
+    public boolean canVote() {
+        return voter.canVote();
+    }
+
     /** A node that meets a fork in the catalog's history answers nothing more. This runs once it has had time to tell others. */
     public void onFork(Runnable listener) {
         copy.forked()

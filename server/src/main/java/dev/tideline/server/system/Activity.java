@@ -1,10 +1,11 @@
 package dev.tideline.server.system;
 
 import com.sun.management.OperatingSystemMXBean;
-import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.wire.Codec;
+import dev.tideline.columns.wire.Ignorable;
 import dev.tideline.dataflow.host.ComputeThreads;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
@@ -42,15 +43,16 @@ public final class Activity {
             long processMillis,
             long collectorMillis,
             long diskReadBytes,
-            long queryBytes) {}
+            long queryBytes,
+            @Ignorable boolean canVote) {}
 
-    private final Catalog catalog;
+    private final ReplicatedCatalog catalog;
     private final Calls calls;
     private final MemoryBudget budget;
     private final LongAdder messages = new LongAdder();
     private final LongAdder messageBytes = new LongAdder();
 
-    public Activity(Catalog catalog, Transport transport, MemoryBudget budget) {
+    public Activity(ReplicatedCatalog catalog, Transport transport, MemoryBudget budget) {
         this.budget = budget;
         this.catalog = catalog;
         this.calls =
@@ -88,7 +90,8 @@ public final class Activity {
                         .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                         .sum(),
                 diskReadBytes(),
-                budget.occupiedOnNode());
+                budget.occupiedOnNode(),
+                catalog.canVote());
     }
 
     /** Only Linux says; elsewhere it stays 0. */

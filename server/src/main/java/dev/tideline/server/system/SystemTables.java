@@ -121,6 +121,7 @@ public final class SystemTables {
                             .column("collector_ms", BIGINT, Activity.Usage::collectorMillis)
                             .column("disk_read_bytes", BIGINT, Activity.Usage::diskReadBytes)
                             .column("query_bytes", BIGINT, Activity.Usage::queryBytes)
+                            .column("can_vote", BOOLEAN, Activity.Usage::canVote)
                             .evenWithoutCatalog(),
                     new SystemTable<Replica>("system.replicas", (_, state) -> replicas(state.get()))
                             .column(

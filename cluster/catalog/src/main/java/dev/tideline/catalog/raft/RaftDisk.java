@@ -140,6 +140,11 @@ final class RaftDisk {
         }
     }
 
+    /** A guess at what {@link #probe} would find, which writes nothing. */
+    boolean hasRoom() {
+        return directory.toFile().getUsableSpace() >= PROBE_BYTES;
+    }
+
     /** Keeps damaged files for an operator, and starts again with none. Gives where they went. */
     Path setAside() throws IOException {
         Path target = nextIn(damaged());

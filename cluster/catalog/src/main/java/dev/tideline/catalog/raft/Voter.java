@@ -85,6 +85,11 @@ public final class Voter implements AutoCloseable {
         return run instanceof RaftRun running && running.fence.hasCaughtUp();
     }
 
+    /** On a full disk Ratis goes on for as long as its log has room, but would fail at the next election. */
+    public boolean canVote() {
+        return hasCaughtUp() && disk.hasRoom();
+    }
+
     /** Call once the node has accepted a catalog as its own. A log of any other is then set aside. */
     public void accept(long catalog) {
         accepted = catalog;
