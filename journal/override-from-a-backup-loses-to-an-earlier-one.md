@@ -28,7 +28,8 @@ Now they too say what to do, and the instructions name every node.
 
 **Cost.** The operator must empty such a voter's `catalog/`. Until then its report raises the floor of any other voter that restarts, which may stop the cluster.
 
-**Still open.** If the other voters first return when those three are not serving, as in a full restart, the higher number wins: the three move their logs to `catalog/raft-damaged/`. So [the instructions](../docs/restarts.md#the-override) say to empty the other nodes' catalogs if a clock may have been wrong.
+**Still open.** If the other voters first return when those three are not serving, as in a full restart, the higher number wins: the three move their logs to `catalog/raft-damaged/`. So [the instructions](../docs/restarts.md#the-override) say to empty the other nodes' catalogs whenever backups are restored.
+An independent tester showed the loss with real nodes whose clocks were an hour off, and that this step prevents it.
 `OverrideAndClocksTest` is expected to fail. It sets no clock: it makes the two overrides in the opposite order, which leaves the same folders, and that is why no rule can choose rightly.
 A rule could refuse to choose, and stop whenever a history has been through an era that the winning one has not. That was not built. It would stop every honest restore across an override as well,
 and each place that compares two histories would need all their eras, where it now has only the last.
