@@ -45,6 +45,18 @@ Having the full sort stop its input was the other way. It would not reach throug
 
 **Test.** `BranchesInTurnTest.roundsDoNotWaitForASparedBranch`. The fix costs nothing.
 
+## A careful plan ran every branch
+
+2027-01-06
+
+**How it showed.** Found while looking for twins of that hang. `SELECT rank() OVER (ORDER BY x + (a UNION ALL b LIMIT 1))` raised an error of `b`, though `a` had a row.
+
+**Cause.** The [careful plan](subquery-fails-on-rows-nobody-asks-for.md) puts a semi join between a branch's number and the union, and `RankedUnions` did not look through it.
+
+**Fix.** It does now, at no cost.
+
+**Test.** `BranchesInTurnTest.aCarefulPlanSparesTheSameBranches`.
+
 ## What stays open
 
 All branches still run at once in two forms, so one that PostgreSQL would not start can fail the query, or keep it from ending. No fix has been tried for either.
@@ -52,3 +64,4 @@ All branches still run at once in two forms, so one that PostgreSQL would not st
 - If a branch holds a recursion, the union keeps its plain `LIMIT`, which may be all that ends it, and takes the first row to come. A recursion is started by its wiring, and so cannot wait for its turn.
 
 `FirstBranchTest` shows both, in tests that are expected to fail.
+Only a union on the gateway takes turns. One with a row from each branch was seen elsewhere only when `tideline.sizes`, a setting for tests, left the gateway no room at all.

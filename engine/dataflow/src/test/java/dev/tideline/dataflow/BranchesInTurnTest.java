@@ -1,5 +1,6 @@
 package dev.tideline.dataflow;
 
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,10 @@ import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.Dataset;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.certify.Certifier;
+import dev.tideline.plan.rewrite.CarefulSubqueries;
+import dev.tideline.sql.bind.Repeatable;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -66,6 +71,23 @@ class BranchesInTurnTest {
             assertThat(client.rows()).as(body).containsExactly(List.of(10L));
             assertThat(client.tactics()).as(body).contains(Tactic.ROUNDS);
         }
+    }
+
+    /** That plan restricts each branch by a semi join, so that it runs only if an outer row asks for it. */
+    @Test
+    void aCarefulPlanSparesTheSameBranches() {
+        Trial trial = tables(1).on(Sizes.USUAL);
+        Plan plan = trial.bind("SELECT x + (" + firstOf(WANTED, FAILING.getFirst()) + ") FROM t");
+        Plan careful = CarefulSubqueries.of(plan, trial.snapshot(), Repeatable::of)
+                .flatMap(CarefulSubqueries::plan)
+                .orElseThrow();
+
+        Client client = new Client(
+                trial.cluster, 0, Certifier.certify(careful, trial.snapshot(), false), QueryOptions.DEFAULT, MILLISECOND);
+
+        assertThat(trial.cluster.runUntil(client::isOver, 60 * SECOND)).isTrue();
+        assertThat(client.error()).isNull();
+        assertThat(client.rows()).hasSize(200).contains(List.of(7L), List.of(206L));
     }
 
     @Test

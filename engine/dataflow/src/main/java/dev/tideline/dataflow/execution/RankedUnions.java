@@ -2,6 +2,7 @@ package dev.tideline.dataflow.execution;
 
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
@@ -59,6 +60,7 @@ final class RankedUnions {
                 ranks(node.input(), column);
             case Operation.Filter _, Operation.Barrier _, Operation.Limit _, Operation.Sort _ ->
                 ranks(node.input(), column);
+            case Operation.Join join when join.step().kind() == JoinKind.SEMI -> ranks(node.input(), column);
             case Operation.Union _ -> ofBranches(node.inputs(), column);
             default -> Optional.empty();
         };
