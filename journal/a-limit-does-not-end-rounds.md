@@ -13,4 +13,20 @@ if the steps between can pass them on (`LimitPlacement`).
 
 **Tests.** `RoundsTest.aLimitEndsEndlessRoundsThroughOtherSteps`, and the long `LimitOverRoundsTest` on real nodes.
 
-**Cost.** Such a `LIMIT` runs on the gateway, however large it is. A shuffle between it and the rounds passes rows on only after 2 s, and then at ever longer intervals, so the recursion may run that much longer than it need.
+**Cost.** Such a `LIMIT` runs on the gateway, however large it is. The shuffles between it and the rounds pass rows on only after 2 s, and then at ever longer intervals, so the recursion may run that much longer than it need.
+
+## It ended late
+
+2027-01-06
+
+**How it showed.** Found by an independent tester of that fix. `SELECT DISTINCT n, h FROM r LEFT JOIN a … LEFT JOIN b … LIMIT 100` had its rows after 2 s, and was final after 40. A count of such rows through one join took 11 s, on shrunken sizes.
+
+**Causes.** There were two.
+- A stage takes an unfinished input after 2 s, and then waits four times as long. It did so even if it had no rows to take. So the first rows passed the first shuffle after 2 s, the second after 8 and the third after 32.
+- The groups outgrew the gateway just after they had filled the `LIMIT`, so the query started over. The new run's `LIMIT` wanted no more rows, but said so only when it was given one.
+
+**Fix.** In a query with rounds, a stage keeps its patience until its inputs have rows (`Stage.isEarlyPassDue`). A `LIMIT` that earlier runs have filled stops its input at once.
+
+**Tests.** `PromptLimitTest` has one for each.
+
+**Cost.** Above rounds that last over 2 s, a stage may make its first early pass sooner. Other queries' passes are timed as before.

@@ -83,7 +83,11 @@ class BranchesInTurnTest {
                 .orElseThrow();
 
         Client client = new Client(
-                trial.cluster, 0, Certifier.certify(careful, trial.snapshot(), false), QueryOptions.DEFAULT, MILLISECOND);
+                trial.cluster,
+                0,
+                Certifier.certify(careful, trial.snapshot(), false),
+                QueryOptions.DEFAULT,
+                MILLISECOND);
 
         assertThat(trial.cluster.runUntil(client::isOver, 60 * SECOND)).isTrue();
         assertThat(client.error()).isNull();

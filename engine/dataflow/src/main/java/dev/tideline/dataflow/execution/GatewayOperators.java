@@ -152,8 +152,13 @@ public final class GatewayOperators {
             }
             case Operation.Limit(var limit) -> {
                 List<Runnable> stoppers = new ArrayList<>(List.of(() -> recursions.stopBeneath(node)));
-                Sink limiter =
-                        new Limiter(replanning.rest(node, limit), () -> stoppers.forEach(Runnable::run), out.sink());
+                Runnable stop = () -> stoppers.forEach(Runnable::run);
+                Plan.Limit rest = replanning.rest(node, limit);
+                if (rest.count() == 0 && limit.count() > 0) {
+                    // Earlier runs have filled it, and its next row may be long in coming.
+                    query.later(stop);
+                }
+                Sink limiter = new Limiter(rest, stop, out.sink());
                 source.reads(
                         connect(node.input(), new Downstream(replanning.choosingAsBefore(node, limiter), stoppers)));
             }

@@ -29,10 +29,14 @@ public final class Patience {
         return !query.isCongested() && query.stillNanos() > LONG_STANDSTILL + query.ageNanos() / 4;
     }
 
+    boolean isStandstill() {
+        return !query.isCongested()
+                && query.stillNanos() > Math.min(STANDSTILL + query.ageNanos() / 4, LONGEST_STANDSTILL);
+    }
+
     /** After a yes, the input gets a longer head start. */
     public boolean hasRunOut() {
-        boolean standstill = query.stillNanos() > Math.min(STANDSTILL + query.ageNanos() / 4, LONGEST_STANDSTILL);
-        boolean due = !query.isCongested() && (standstill || query.ageNanos() > headStart);
+        boolean due = isStandstill() || !query.isCongested() && query.ageNanos() > headStart;
         if (due) {
             headStart = Math.max(headStart, 4 * query.ageNanos());
         }

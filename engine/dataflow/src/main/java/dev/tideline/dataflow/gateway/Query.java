@@ -85,7 +85,7 @@ public final class Query {
     private Consumer<RuntimeException> recovery = _ -> {};
     private Runnable lastRows = () -> {};
     private ReducerPlacement homes;
-    private volatile boolean postponesUnreachable;
+    private volatile boolean hasRounds;
     private boolean over;
     private volatile boolean superseded;
 
@@ -350,9 +350,13 @@ public final class Query {
         return homes;
     }
 
-    /** Call while wiring, if rows that the reachable partitions prove may take longer to find than the deadline. */
-    void postponeUnreachable() {
-        postponesUnreachable = true;
+    /** Call while wiring. Rows that the reachable partitions prove may then take longer to find than the deadline. */
+    void noteRounds() {
+        hasRounds = true;
+    }
+
+    boolean hasRounds() {
+        return hasRounds;
     }
 
     JobRegistry jobs() {
@@ -540,7 +544,7 @@ public final class Query {
     }
 
     private void fail(SqlException error, long latest) {
-        if (postponesUnreachable && error.state() == SqlState.UNREACHABLE) {
+        if (hasRounds && error.state() == SqlState.UNREACHABLE) {
             if (isCongested()) {
                 progressed();
             }

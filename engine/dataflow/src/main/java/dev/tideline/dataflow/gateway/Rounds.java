@@ -41,7 +41,7 @@ public final class Rounds {
         this.patience = new Patience(query);
         withinCircle.add(found);
         found.whenUnwanted(this::stop);
-        query.postponeUnreachable();
+        query.noteRounds();
         query.budget().diskShare().recursionRuns(this);
     }
 

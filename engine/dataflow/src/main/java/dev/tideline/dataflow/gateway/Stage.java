@@ -177,7 +177,7 @@ public final class Stage {
         if (allLaunched || query.isOver()) {
             return;
         }
-        if (canStartEarly() && (passesOnlyAtStandstill ? Patience.isLongStandstill(query) : patience.hasRunOut())) {
+        if (canStartEarly() && isEarlyPassDue()) {
             pipeline.inputs().getFirst().side().catchUp(() -> {
                 if (!allLaunched) {
                     launch();
@@ -185,6 +185,24 @@ public final class Stage {
             });
         }
         query.host().controlAfter(Patience.WATCH_INTERVAL, () -> query.decide(this::watch));
+    }
+
+    /**
+     * Rounds never stand still, and may end only when their first rows reach a LIMIT. So a stage does not use up its
+     * patience while it has no rows, which would multiply the wait at each shuffle on their way.
+     */
+    private boolean isEarlyPassDue() {
+        if (passesOnlyAtStandstill) {
+            return Patience.isLongStandstill(query);
+        }
+        return query.hasRounds() && sides().anyMatch(Stage::awaitsFirstRows)
+                ? patience.isStandstill()
+                : patience.hasRunOut();
+    }
+
+    /** A sealed shuffle makes no entry until it is asked to. */
+    private static boolean awaitsFirstRows(Side side) {
+        return !side.isComplete() && side.entries() == 0 && !(side instanceof Shuffle shuffle && shuffle.isSealed());
     }
 
     private void launchIfIdle() {
