@@ -8,6 +8,8 @@
 
 **Fix.** `Respelling` puts parentheses round a first argument that begins with a word.
 
+At first it did so also to the columns of an alias or a `WITH` query that is named `generate_series`, which became a syntax error. Two independent testers found that. A name that stands alone is now left as it is.
+
 **Test.** `SeriesBoundsTest`.
 
 **Cost.** None.

@@ -20,4 +20,16 @@ class SeriesBoundsTest extends SharedCluster {
     void aSeriesMayStartWithACall(String from) throws SQLException {
         assertThat(CLUSTER.query(0, "SELECT count(*) FROM " + from)).containsExactly("3");
     }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sum(n) FROM generate_series(1, 3) generate_series (n)",
+                "SELECT a * b FROM (VALUES (2, 3)) generate_series (a, b)",
+                "WITH generate_series (n) AS (SELECT 6) SELECT n FROM generate_series",
+                "SELECT sum(n) FROM (VALUES (1)) v (k), LATERAL generate_series(k, 3) g (n)"
+            })
+    void aListOfColumnsMayFollowThatName(String query) throws SQLException {
+        assertThat(CLUSTER.query(0, query)).containsExactly("6");
+    }
 }

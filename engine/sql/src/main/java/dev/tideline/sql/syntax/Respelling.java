@@ -95,7 +95,10 @@ public final class Respelling {
         if (function.equals("extract") && tokens.peek(1).is("from")) {
             write(quote('\'', tokens.next().text()));
         }
-        if (function.equals("generate_series") && tokens.peek().kind() == Kind.WORD && !startsQuery(tokens.peek())) {
+        if (function.equals("generate_series")
+                && tokens.peek().kind() == Kind.WORD
+                && !startsQuery(tokens.peek())
+                && !mayBeAColumnList()) {
             spellArgumentInParentheses();
         }
         spellUntilClosed(function);
@@ -105,6 +108,13 @@ public final class Respelling {
         lacksFrom = lackedFrom;
         operandHasSign = hadSign;
         afterComparison = wasAfterComparison;
+    }
+
+    /** As after an alias or a WITH query that has a function's name. */
+    private boolean mayBeAColumnList() {
+        return (tokens.peek(1).is(",") || tokens.peek(1).is(")"))
+                && Stream.of("current_date", "current_timestamp", "localtimestamp", "null")
+                        .noneMatch(tokens.peek()::is);
     }
 
     private void spellArgumentInParentheses() {
