@@ -34,6 +34,9 @@ Each is now a line of `sql/fuzzed.sql`. It also met a refusal that the documents
 One mismatch was PostgreSQL 15's. `SELECT DISTINCT k FROM (VALUES (0), (0), (1)) v (k) WHERE k = 0 GROUP BY ROLLUP (k) ORDER BY 1` loses its total row there.
 It is now given `coalesce(k)` for such keys. Another was the generator's: a chain of joins on booleans that really was too large, so it now guesses sizes more warily.
 
+Seed 701263 (2027-01-06) was PostgreSQL 15's too. On 15.18 alone, with 1, 2 and 3 in `z`, `SELECT * FROM (SELECT id AS c1, id AS c2, count(*) FROM z GROUP BY ROLLUP (1, 2)) whole ORDER BY 2`
+gives `c2` as 1, NULL, 2, NULL, 3, NULL, NULL. Its plan sorts only beneath the grouping, as if the two keys were still equal. The `OFFSET 0` that the generator puts there does not prevent that, so this mismatch can come again.
+
 ## Can it fail?
 
 We expected the bugs to be in the newest streaming rules and rewrites. None was, which could also have meant that the fuzzer was blind there.
