@@ -81,19 +81,31 @@ A recursion whose subquery could fail and is compared with a constant, or holds 
   Now they count their reads as they go, and give up at the same limit as before (`UnaskedRowsTest.aCarefulPlanThatGrowsTooLargeIsGivenUp`).
 - A running total over a `generate_series` of days failed on a row that no day asks for. Such a series is a recursion, which was never copied to ask beneath a join.
   Now it is, if the outer rows run it to its end anyway (`aRunningTotalOverACalendarMeetsOnlyItsDays`). That costs another run of it.
-- The last two forms below.
+- A column that nothing reads, or a subquery that `CASE` guards, failed beneath a `LIMIT` or a window that is read twice. So that both copies take the same rows, ties were broken by all columns, which worked each out for every row.
+  Now a value that may fail, or that a subquery looks up, gives its place among the tie breakers to the columns that it is worked out from (`TieBreakers`). Rows that agree in those agree in the value, so the copies still agree.
+  A value that can tell the two zeros of a double apart keeps its place. The cost is that such a sort carries those columns too, and that such a window no longer counts as having one answer, so its query may start on the careful plan
+  (`aColumnThatNothingReadsDoesNotFailWhereAWindowIsReadTwice`, `caseGuardsASubqueryBeneathALimitThatIsReadTwice`, `copiesThatReadDifferentColumnsTakeTheSameRows`).
+- A subquery in a view failed if another above the view was correlated by more than equalities. That one's outer values ask in their turn, and their copy was excused before its own subquery had been restricted.
+  Now it is restricted first, one level deep, if the plan has room (`aViewsSubqueryIsSparedInTheCopyThatAnInequalityReads`). That costs more reads of the view's tables.
+
+**Two regressions, 2027-01-06.** Another independent tester found that the fixes in the table above had broken queries that worked.
+
+- A subquery that is correlated by a cast of the *outer* column failed on an unasked row if its value was then joined. `SimplifyOuterJoins.carefully` had made its left join an inner one, so the subquery was copied, unrestricted,
+  to ask for the outer rows. A left join now stays one there, and a lateral subquery of which only the value is asked for is not copied (`aSubqueryWhoseValueIsJoinedIsSparedThoughItsOuterKeyCouldFail`).
+- A join on a cast, beside a subquery with a `LIMIT`, compared all pairs: 0.15 s became a timeout. `Repeatable` rebuilt a copy that was settled already, which so lost its excuse and was restricted by a condition that has no key.
+  What is settled now stays the same object (`aJoinOnAKeyThatCouldFailIsStillHashedBesideASubqueryWithALimit`).
 
 **What stays open.** These can still fail for a row that nobody asks for. Each gives an error, never a wrong row, and has a test in `UnaskedRowsTest` that is expected to fail.
 
 - In a recursion or late in a long chain, a total that overflows, or an aggregate of one's own that fails. No aggregate can say that it failed without raising the error, and `SUCCEEDS` sees only one row.
-  Every accumulator would have to learn that, which was not tried.
+  Two rewrites into totals that cannot overflow were tried by hand, and both fail. Summing doubles that are scaled by 2^-64 gives a wrong answer: 9.99977e-301 for 1e308, -1e308 and 1e-300.
+  Picking the groups to skip by `avg(x) * count(x)` fails a sum that fits, that of the largest double and two zeros. Neither serves `NUMERIC`. Every accumulator would have to learn to report its failure, which was not tried.
 - There too, a subquery that holds a recursion under a `LIMIT`, or one whose own subqueries could fail; late in a chain, any recursion. A second copy might never end, or would not be spared in its turn.
 - Under `USING KEY`, a subquery whose only guard reads the best value, and is a branch of `OR` or `CASE`. Obeying it would let a worse value ask where the best does not, and so let timing decide.
   It was tried, in the hope that `DeferStepErrors` would excuse the worse value. The checker rightly refuses that plan, whose outer and anti joins read the best value, and the rule that it lacks would need a proof.
 - Anywhere, a subquery with a full join that stays one. `IS NOT DISTINCT FROM` accepts its padded rows, and an inequality is carried by such a test. A row that is dropped beneath a full join would make another be padded.
 - Anywhere, a subquery with a join or a nested subquery, whose correlation can fail on both sides, as in `i.code::int = o.code::int`. An outer row whose key fails would have to ask for all rows, which no hash join can do.
-- Where a `LIMIT` or a `row_number` is read twice, as under two `count(DISTINCT)`, a column beneath it that nothing reads, or that a `CASE` guards. `Repeatable` breaks ties by all columns, before any is pruned.
-  Leaving out the computed ones may cure it, but a mistake there would let two copies differ, and give a wrong answer. It was not tried.
-- A subquery inside a view, if another above the view is correlated by more than equalities. The second reads a copy of the view, whose own subquery seems not to be restricted. No fix was tried.
+- Where a `LIMIT` or a window is read twice, a column that nothing reads, if it comes through a `UNION ALL` or the padded side of an outer join. Its sources would not tell which branch a row is from, or whether it is padded.
+- A subquery with a `LIMIT`, correlated by an inequality on an outer value that can fail, whose result is joined to a key that can fail. These three of a tester's 280 joined subqueries failed before too. The cause was not traced.
 
 A view under a join with a recursion is worked out in full if it has a window or a condition that can fail, and a later `NOT IN` does not guard its outputs. PostgreSQL leaves those to its plan.

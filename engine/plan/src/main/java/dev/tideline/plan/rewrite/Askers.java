@@ -25,8 +25,16 @@ final class Askers {
     /** In nested queries that each compute, a key's formula can double at every level. */
     private static final long LARGE_KEY_BYTES = 128 << 10;
 
+    /**
+     * How to ready the rows inside a subquery that ask in their turn, and so are copied.
+     *
+     * @param repeatable settles their choices among rows
+     * @param spared restricts the copy's own subqueries, since nothing will once it is excused
+     */
+    record Copying(UnaryOperator<Plan> repeatable, UnaryOperator<Plan> spared) {}
+
     private final FailingSteps failures;
-    private final UnaryOperator<Plan> repeatable;
+    private final Copying copying;
     private final Plan rows;
     private final int width;
     private final Correlations correlations;
@@ -34,9 +42,9 @@ final class Askers {
     /** Shared with the askers that these ask in their turn. Their copies hold copies, so they can double at each join. */
     private final AtomicLong readsLeft;
 
-    private Askers(FailingSteps failures, UnaryOperator<Plan> repeatable, Plan rows, AtomicLong readsLeft) {
+    private Askers(FailingSteps failures, Copying copying, Plan rows, AtomicLong readsLeft) {
         this.readsLeft = readsLeft;
-        this.repeatable = repeatable;
+        this.copying = copying;
         this.failures = failures;
         this.rows = failures.excuse(rows);
         this.width = Plans.width(rows);
@@ -47,18 +55,16 @@ final class Askers {
      * A right input with which the join gives the same rows. The left input is then read again, perhaps several times.
      * Empty if that would add more than so many reads of tables.
      */
-    static Optional<Plan> restrictRight(
-            Plan.Join join, FailingSteps failures, UnaryOperator<Plan> repeatable, long mostReads) {
+    static Optional<Plan> restrictRight(Plan.Join join, FailingSteps failures, Copying copying, long mostReads) {
         AtomicLong readsLeft = new AtomicLong(mostReads);
-        return Optional.of(restrictRight(join, failures, repeatable, readsLeft)).filter(_ -> readsLeft.get() >= 0);
+        return Optional.of(restrictRight(join, failures, copying, readsLeft)).filter(_ -> readsLeft.get() >= 0);
     }
 
     static long reads(Plan plan) {
         return Math.max(1, plan.inputs().stream().mapToLong(Askers::reads).sum());
     }
 
-    private static Plan restrictRight(
-            Plan.Join join, FailingSteps failures, UnaryOperator<Plan> repeatable, AtomicLong readsLeft) {
+    private static Plan restrictRight(Plan.Join join, FailingSteps failures, Copying copying, AtomicLong readsLeft) {
         int width = Plans.width(join.left());
         List<Expression> own = new ArrayList<>();
         List<Expression> conditions = new ArrayList<>();
@@ -69,7 +75,7 @@ final class Askers {
         Plan rows = withoutUnusedJoins(Plans.filter(join.left(), own), used);
         // A step of its own, since the join's own input is not excused.
         Plan copy = new Plan.Project(rows, Expressions.references(rows.columns()), rows.columns());
-        return new Askers(failures, repeatable, copy, readsLeft).restrict(join.right(), conditions, false);
+        return new Askers(failures, copying, copy, readsLeft).restrict(join.right(), conditions, false);
     }
 
     static boolean isLimit(Plan step) {
@@ -214,15 +220,44 @@ final class Askers {
                 it -> Expressions.remap(it, column -> column < width ? column : column - leftWidth));
         if (join.kind() == JoinKind.INNER && !onRight.isEmpty()) {
             // This is how a correlation that is no equality reaches a table: through a join with the outer values.
-            boolean leftIsAsked = failures.within(left) && mayBeCopied(right) && !Plans.readsFound(join);
-            right = restrict(leftIsAsked ? repeatable.apply(right) : right, onRight, risky || leftIsAsked);
+            boolean leftIsAsked = failures.within(left)
+                    && mayBeCopied(right)
+                    && !Plans.readsFound(join)
+                    && !mayFailInAnyGroup(right, onRight);
+            right = restrict(leftIsAsked ? copying.repeatable.apply(right) : right, onRight, risky || leftIsAsked);
             if (leftIsAsked) {
-                Plan.Join both = (Plan.Join) Plans.withInputs(join, List.of(left, right));
-                left = restrictRight(Plans.turnedRound(JoinKind.INNER, both), failures, repeatable, readsLeft);
+                Plan.Join both = (Plan.Join) Plans.withInputs(join, List.of(left, copying.spared.apply(right)));
+                left = restrictRight(Plans.turnedRound(JoinKind.INNER, both), failures, copying, readsLeft);
             }
         }
         Plan restricted = Plans.withInputs(join, List.of(left, right));
         return exactly && !allOnLeft ? asked(restricted, conditions) : restricted;
+    }
+
+    /** As a lateral subquery may, if only its value is asked for. It is for the join's left rows to narrow that one. */
+    private boolean mayFailInAnyGroup(Plan step, List<Expression> conditions) {
+        return failures.within(step)
+                && switch (step) {
+                    case Plan.Filter filter -> mayFailInAnyGroup(filter.input(), conditions);
+                    case Plan.Project project ->
+                        mayFailInAnyGroup(project.input(), correlations.over(conditions, project.expressions()));
+                    case Plan.Grouped groups ->
+                        correlations
+                                .reading(
+                                        conditions,
+                                        column -> column < groups.keys().size())
+                                .isEmpty();
+                    case Plan.Window window ->
+                        correlations
+                                .reading(conditions, window.partition()::contains)
+                                .isEmpty();
+                    case Plan.Join join ->
+                        join.kind() == JoinKind.LEFT
+                                && correlations
+                                        .reading(conditions, column -> column < Plans.width(join.left()))
+                                        .isEmpty();
+                    default -> false;
+                };
     }
 
     /** A recursion may be, if the askers run it to its end anyway, as they do a series of days. */

@@ -31,6 +31,7 @@ public final class CarefulSubqueries {
     private final UnaryOperator<Plan> repeatable;
     private final FailingSteps failures;
     private long readsAdded;
+    private boolean isInACopy;
 
     private CarefulSubqueries(Plan original, Snapshot snapshot, UnaryOperator<Plan> repeatable) {
         this.original = original;
@@ -196,10 +197,26 @@ public final class CarefulSubqueries {
 
     /** The join's right input, restricted, if the plan has room for that. */
     private Optional<Plan> asked(Plan.Join join) {
+        return isInACopy || !isNeededIn(join.right())
+                ? asked(join, UnaryOperator.identity())
+                : asked(join, this::restrictedCopy).or(() -> asked(join, UnaryOperator.identity()));
+    }
+
+    private Optional<Plan> asked(Plan.Join join, UnaryOperator<Plan> spared) {
         return readsAdded < MOST_READS
-                ? Askers.restrictRight(join, failures, repeatable, MOST_READS_COPIED)
+                ? Askers.restrictRight(join, failures, new Askers.Copying(repeatable, spared), MOST_READS_COPIED)
                         .filter(asked -> takeRoom(asked, join.right(), MOST_READS_COPIED))
                 : Optional.empty();
+    }
+
+    /** Copies within the copy are left as they are, which bounds the work. Its reads count once it is put to use. */
+    private Plan restrictedCopy(Plan copy) {
+        long readsBefore = readsAdded;
+        isInACopy = true;
+        Plan restricted = restricted(copy, false, ImprovingValue.NONE);
+        isInACopy = false;
+        readsAdded = readsBefore;
+        return restricted;
     }
 
     /** This reads only the right input again, so a chain of them does not double the plan. */

@@ -39,6 +39,7 @@ final class SimplifyOuterJoins {
     /**
      * For {@link CarefulSubqueries}, which can guard nothing beneath a full join. This also sees through the grouping or
      * window that a correlation has become a key of, and swaps the inputs of a full join that need keep only its right rows.
+     * A left join stays one: it may be a subquery's, whose right input must not come to ask for the outer rows.
      */
     static Plan carefully(Plan plan) {
         return new SimplifyOuterJoins(true).simplify(plan, Above.KEEPS_ALL);
@@ -54,7 +55,10 @@ final class SimplifyOuterJoins {
                         Lists.join(Plans.positions(rightWidth, rightWidth + leftWidth), Plans.positions(0, rightWidth));
                 return simplify(Plans.select(Plans.turnedRound(JoinKind.LEFT, join), asWritten), above);
             }
-            return simplifyInputs(join, above);
+            Plan simplified = simplifyInputs(join, above);
+            return isCareful && written.kind() == JoinKind.LEFT
+                    ? Plans.withInputs(written, simplified.inputs())
+                    : simplified;
         }
         Above aboveInput = switch (plan) {
             case Plan.Filter filter ->

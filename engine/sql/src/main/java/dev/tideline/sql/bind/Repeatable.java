@@ -3,13 +3,12 @@ package dev.tideline.sql.bind;
 import dev.tideline.plan.ListedOrder;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
-import dev.tideline.plan.SortKey;
-import java.util.ArrayList;
+import dev.tideline.plan.rewrite.TieBreakers;
 import java.util.List;
 
 /**
  * A LIMIT may choose different rows each time it runs, and a window may number ties differently. Before a plan is used in two places, every
- * such choice is settled by sorting on all columns, so that both places see the same rows.
+ * such choice is settled by {@link TieBreakers}, so that both places see the same rows.
  */
 public final class Repeatable {
     private Repeatable() {}
@@ -20,17 +19,25 @@ public final class Repeatable {
         return of(plan);
     }
 
+    /** What is settled already stays the very same object, since a careful plan knows its copies by identity. */
     public static Plan of(Plan plan) {
-        return Plans.transformUp(plan, step -> switch (step) {
+        return Plans.transformUp(plan, step -> {
+            Plan settled = settled(step);
+            return settled.equals(step) ? step : settled;
+        });
+    }
+
+    private static Plan settled(Plan step) {
+        return switch (step) {
             case Plan.Sort sort when sort.limit() != Plan.Sort.ALL -> ordered(sort, sort.limit());
-            case Plan.Window window -> window.withoutTies();
+            case Plan.Window window -> TieBreakers.settle(window);
             case Plan.Limit limit ->
                 new Plan.Limit(
                         ordered(limit.input(), Ordering.rowsNeeded(limit.offset(), limit.count())),
                         limit.offset(),
                         limit.count());
             default -> step;
-        });
+        };
     }
 
     /** Keeps any order that the rows have, and breaks its ties. */
@@ -42,15 +49,8 @@ public final class Repeatable {
                 Plans.mapInputs(plan, input -> ordered(input, Plan.Sort.ALL));
             case Plan.Limit _ -> plan;
             case Plan.Rows listed when ListedOrder.holdsFor(listed) -> ordered(ListedOrder.asSort(listed), rowsNeeded);
-            case Plan.Sort sort -> {
-                List<SortKey> keys = new ArrayList<>(sort.keys());
-                for (int column : Plans.positions(0, Plans.width(plan))) {
-                    if (keys.stream().noneMatch(key -> key.column() == column)) {
-                        keys.add(new SortKey(column, false, false));
-                    }
-                }
-                yield new Plan.Sort(sort.input(), keys, Math.min(sort.limit(), rowsNeeded));
-            }
+            case Plan.Sort sort ->
+                TieBreakers.settle(new Plan.Sort(sort.input(), sort.keys(), Math.min(sort.limit(), rowsNeeded)));
             default -> Plans.width(plan) == 0 ? plan : ordered(new Plan.Sort(plan, List.of(), rowsNeeded), rowsNeeded);
         };
     }

@@ -277,7 +277,6 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void aColumnThatNothingReadsDoesNotFailWhereAWindowIsReadTwice() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 SELECT count(DISTINCT k), count(*) FROM (
@@ -288,6 +287,80 @@ class UnaskedRowsTest extends SharedCluster {
 
     @Test
     @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void norDoesOneThatComesThroughAUnion() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                SELECT count(DISTINCT k), count(*) FROM (
+                  SELECT k, 10 / x AS share FROM (VALUES (1, 5), (2, 0)) t (k, x) UNION ALL SELECT 3, 1
+                  ORDER BY k LIMIT 5) few""")).containsExactly("3|3");
+    }
+
+    @Test
+    void caseGuardsASubqueryBeneathALimitThatIsReadTwice() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                WITH few AS (
+                  SELECT k, CASE WHEN k <> 2 THEN (
+                    SELECT max(10 / x) FROM (VALUES (1, 5), (2, 0), (3, 1)) i (k, x) WHERE i.k = o.k) END AS share
+                  FROM (VALUES (1), (2), (3)) o (k) ORDER BY k LIMIT 10)
+                SELECT * FROM few WHERE share = (SELECT max(share) FROM few)""")).containsExactly("3|10");
+    }
+
+    /** Nearly all rows tie. One copy reads a value that could fail, and the other does not. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM v ORDER BY g LIMIT 50",
+                "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY g) AS n FROM v) numbered WHERE n <= 25",
+                "SELECT DISTINCT ON (g) * FROM (SELECT * FROM v LIMIT 50) few",
+                "SELECT g, h, (SELECT max(k / x) FROM asked WHERE k = v.w) AS w FROM v ORDER BY g LIMIT 50"
+            })
+    void copiesThatReadDifferentColumnsTakeTheSameRows(String rows) throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                WITH v AS (
+                  SELECT k %% 2 AS g, (k * 7 %% 1000)::text::int AS w, (k * 13 %% 997)::text::int AS h, 10 / (k - 9) AS unread
+                  FROM asking WHERE k < 5000),
+                chosen AS (%s)
+                SELECT h FROM chosen WHERE w IS NULL OR w >= 0 EXCEPT ALL SELECT h FROM chosen""".formatted(rows))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(SELECT (SELECT max(10 / x) FROM i WHERE i.k = o.k) AS share FROM o) v",
+                "o LEFT JOIN LATERAL (SELECT 10 / x AS share FROM i WHERE i.k = o.k) v ON true",
+                "o CROSS JOIN LATERAL (SELECT 10 / x AS share FROM i WHERE i.k = o.k ORDER BY 1 LIMIT 1) v",
+                "o CROSS JOIN LATERAL (SELECT max(10 / x) AS share FROM i WHERE i.k <= o.k) v"
+            })
+    void aSubqueryWhoseValueIsJoinedIsSparedThoughItsOuterKeyCouldFail(String rows) throws SQLException {
+        assertThat(joinedShares(rows + " JOIN (VALUES (3), (4)) z (n) ON n = share + 1"))
+                .containsExactly("2");
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void soIsOneWithAnInequalityAndALimitThatIsJoinedToAKeyThatCouldFail() throws SQLException {
+        assertThat(joinedShares("""
+                o CROSS JOIN LATERAL (SELECT 10 / x AS share FROM i WHERE i.k <= o.k ORDER BY 1 LIMIT 1) v
+                JOIN (VALUES ('2'), ('4')) z (code) ON code::int = share""")).containsExactly("2");
+    }
+
+    /** With its LIMIT, this starts on the careful plan. A join that has a key prints no SUCCEEDS of an equality. */
+    @Test
+    void aJoinOnAKeyThatCouldFailIsStillHashedBesideASubqueryWithALimit() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                EXPLAIN SELECT o.k
+                FROM (SELECT k FROM asked WHERE x::text::int > (SELECT x FROM asked ORDER BY k LIMIT 1)) i
+                JOIN asking o ON o.note::int = i.k"""))
+                .anyMatch(line -> line.contains("Semi join"))
+                .noneMatch(line -> line.contains("Semi join on (case(succeeds("));
+    }
+
+    private static List<String> joinedShares(String from) throws SQLException {
+        return CLUSTER.query(0, """
+                WITH o AS (SELECT code::int AS k FROM (VALUES ('1'), ('0')) t (code)), i (k, x) AS (VALUES (1, 5), (9, 0))
+                SELECT share FROM\s""" + from);
+    }
+
+    @Test
     void aViewsSubqueryIsSparedInTheCopyThatAnInequalityReads() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 WITH o (k, g) AS (VALUES (1, 1), (2, 1), (3, 2)), i (k, x, g) AS (VALUES (1, 1, 1), (2, 1, 2), (3, 0, 3))

@@ -1,0 +1,161 @@
+package dev.tideline.plan.rewrite;
+
+import dev.tideline.columns.Column;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.SortKey;
+import dev.tideline.plan.estimate.Range;
+import dev.tideline.plan.estimate.Ranges;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Settles the ties of a sort or a window, so that only rows that are alike in every column still tie. To sort by a column
+ * is to work it out for every row, though nothing else may read it. So a value that may fail, or that a subquery looks up,
+ * is left out, and what it is worked out from takes its place: rows that agree in that agree in the value.
+ */
+public final class TieBreakers {
+    /**
+     * @param rows a plan's columns, followed by any that it had dropped and that are needed again
+     * @param columns of those rows, which determine the columns that were asked about
+     */
+    private record Determinants(Plan rows, BitSet columns) {
+        List<SortKey> after(List<SortKey> keys) {
+            List<SortKey> all = new ArrayList<>(keys);
+            for (int column : Lists.of(columns)) {
+                if (keys.stream().noneMatch(key -> key.column() == column)) {
+                    all.add(new SortKey(column, false, false));
+                }
+            }
+            return all;
+        }
+    }
+
+    private TieBreakers() {}
+
+    /** Here and for a window, every choice beneath the step must have been settled first. */
+    public static Plan settle(Plan.Sort sort) {
+        Determinants rest = ofAllBut(sort.keys(), sort.input());
+        return Plans.select(
+                new Plan.Sort(rest.rows, rest.after(sort.keys()), sort.limit()), Plans.positions(0, Plans.width(sort)));
+    }
+
+    public static Plan settle(Plan.Window window) {
+        Determinants rest = ofAllBut(window.sortKeys(), window.input());
+        window.sortKeys().forEach(key -> rest.columns.set(key.column()));
+        Plan settled = new Plan.Window(
+                rest.rows, window.partition(), window.order(), rest.after(window.tieBreakers()), window.calls());
+        return Plans.select(
+                settled,
+                Lists.join(
+                        Plans.positions(0, Plans.width(window.input())),
+                        Plans.positions(Plans.width(rest.rows), Plans.width(settled))));
+    }
+
+    private static Determinants ofAllBut(List<SortKey> keys, Plan rows) {
+        BitSet others = new BitSet();
+        others.set(0, Plans.width(rows));
+        keys.forEach(key -> others.clear(key.column()));
+        return of(rows, others);
+    }
+
+    private static Determinants of(Plan plan, BitSet columns) {
+        return switch (plan) {
+            case Plan.Project project -> project(project, columns);
+            // A LIMIT has been given a sort already, and what is beneath that stays as it is.
+            case Plan.Filter _, Plan.Limit _ -> {
+                Determinants beneath = of(plan.inputs().getFirst(), columns);
+                yield new Determinants(Plans.mapInputs(plan, _ -> beneath.rows), beneath.columns);
+            }
+            case Plan.Join join when join.kind() != JoinKind.FULL -> join(join, columns);
+            case Plan.Sort _, Plan.Window _ -> amongOwnColumns((Plan.Unary) plan, columns);
+            default -> new Determinants(plan, columns);
+        };
+    }
+
+    private static Determinants project(Plan.Project project, BitSet columns) {
+        List<Expression> values = new ArrayList<>(project.expressions());
+        BitSet read = new BitSet();
+        columns.stream().forEach(column -> Expressions.addColumnsUsed(values.get(column), read));
+        Determinants beneath = of(project.input(), read);
+        BitSet replaced = (BitSet) read.clone();
+        replaced.andNot(beneath.columns);
+
+        BitSet found = new BitSet();
+        BitSet sources = new BitSet();
+        for (int column : Lists.of(columns)) {
+            Expression value = values.get(column);
+            BitSet used = Expressions.columnsUsed(value);
+            boolean mayFail = used.intersects(replaced)
+                    || Ranges.of(value, _ -> Range.ANY).mayFail();
+            if (mayFail && !Regrouping.splitsGroups(value)) {
+                sources.or(used);
+            } else {
+                found.set(column);
+            }
+        }
+        if (found.equals(columns)) {
+            return new Determinants(project, columns);
+        }
+        List<Column> available = beneath.rows.columns();
+        List<Column> outputs = new ArrayList<>(project.columns());
+        for (int source : Lists.of(sources.intersects(replaced) ? beneath.columns : sources)) {
+            Expression copy = new Reference(source, available.get(source).type());
+            if (!values.contains(copy)) {
+                values.add(copy);
+                outputs.add(available.get(source));
+            }
+            found.set(values.indexOf(copy));
+        }
+        return new Determinants(new Plan.Project(beneath.rows, values, outputs), found);
+    }
+
+    private static Determinants join(Plan.Join join, BitSet columns) {
+        int leftWidth = Plans.width(join.left());
+        int width = Plans.width(join);
+        BitSet onLeft = columns.get(0, leftWidth);
+        BitSet onRight = columns.get(leftWidth, width);
+        if (!onRight.isEmpty() && GuardLookups.isLookup(join) && !Regrouping.splitsGroups(join.residual())) {
+            onLeft.or(Expressions.columnsUsed(join.residual()).get(0, leftWidth));
+            join.keys().forEach(key -> onLeft.set(key.left()));
+            onRight.clear();
+        }
+        Determinants left = of(join.left(), onLeft);
+        // A padded row looks like one whose sources are NULL, yet coalesce(10 / x, 1) differs between the two.
+        Determinants right =
+                join.kind() == JoinKind.INNER ? of(join.right(), onRight) : new Determinants(join.right(), onRight);
+        int added = Plans.width(left.rows) - leftWidth;
+        Plan wider = new Plan.Join(
+                join.kind(),
+                left.rows,
+                right.rows,
+                join.keys(),
+                Expressions.remap(join.residual(), column -> column < leftWidth ? column : column + added));
+        List<Integer> order = Plans.positions(0, leftWidth);
+        order.addAll(Plans.positions(leftWidth + added, Plans.width(wider)));
+        order.addAll(Plans.positions(leftWidth, leftWidth + added));
+        BitSet found = new BitSet();
+        left.columns.stream().forEach(column -> found.set(order.indexOf(column)));
+        right.columns.stream().forEach(column -> found.set(leftWidth + column));
+        return new Determinants(order.size() == width ? join : Plans.select(wider, order), found);
+    }
+
+    /** The step has been settled for the columns that it has. One more might differ between its copies. */
+    private static Determinants amongOwnColumns(Plan.Unary step, BitSet columns) {
+        int width = Plans.width(step.input());
+        BitSet own = (BitSet) columns.clone();
+        own.clear(0, width);
+        List<SortKey> keys = step instanceof Plan.Sort sort ? sort.keys() : ((Plan.Window) step).sortKeys();
+        keys.stream().map(SortKey::column).filter(columns::get).forEach(own::set);
+        BitSet others = (BitSet) columns.clone();
+        others.andNot(own);
+        Determinants beneath = of(step.input(), others);
+        own.or(beneath.columns);
+        return new Determinants(step, Plans.width(beneath.rows) == width ? own : columns);
+    }
+}
