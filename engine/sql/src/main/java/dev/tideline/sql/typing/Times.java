@@ -43,6 +43,7 @@ final class Times {
     private final Literal statementStart;
     private final SessionZone zone;
     private final ZonedTimes zonedTimes;
+    private final ClockChanges clockChanges;
     private final UnaryOperator<Expression> folder;
     private boolean hasZonedDate;
     private boolean hasEpochOfColumn;
@@ -53,8 +54,10 @@ final class Times {
             Instant statementStart,
             SessionZone zone,
             ZonedTimes zonedTimes,
+            ClockChanges clockChanges,
             UnaryOperator<Expression> folder) {
         this.zonedTimes = zonedTimes;
+        this.clockChanges = clockChanges;
         this.zone = zone;
         this.now = timestamp(now);
         this.statementStart = timestamp(statementStart);
@@ -122,12 +125,12 @@ final class Times {
     }
 
     /** @param bounds the start and the stop of a series of times, as they were written */
-    void checkSeries(List<TypedExpression> bounds, Expression start, Expression stop, Interval step) {
+    void checkSeries(List<TypedExpression> bounds, Interval step) {
         if (areZoned(bounds)) {
             addZonedDate();
             zonedTimes.addZonedColumn();
-            if (step.micros() != 0) {
-                requireOneOffset("A series of dates in steps of hours or less", start, stop);
+            if (step.micros() != 0 && !zone.hasOneOffset() && !clockChanges.areKnown()) {
+                zone.requireUtc("A series of dates in steps of hours or less");
             }
         }
         for (TypedExpression bound : bounds) {
@@ -146,19 +149,6 @@ final class Times {
     private void addZonedDate() {
         hasZonedDate = true;
         checkEpochsOfColumns();
-    }
-
-    /** For what counts the hours between two times, which are not those on the clock if that was changed meanwhile. */
-    private void requireOneOffset(String feature, Expression one, Expression other) {
-        if (zone.hasOneOffset()) {
-            return;
-        }
-        boolean isKnownToKeepIt = folder.apply(one) instanceof Literal(Long from, Type _)
-                && folder.apply(other) instanceof Literal(Long to, Type _)
-                && zone.keepsItsOffset(from, to);
-        if (!isKnownToKeepIt) {
-            zone.requireUtc(feature);
-        }
     }
 
     /** PostgreSQL gives a date a zone wherever a function takes either kind of timestamp. */
@@ -221,10 +211,16 @@ final class Times {
         if (step.months() != 0 || step.span() <= 0) {
             throw SqlException.notSupported("A stride that has months, or is not positive,");
         }
-        Expression remainder =
-                Intervals.whole(Function.MODULO, Intervals.whole(Function.SUBTRACT, time, origin), step.span());
+        boolean isZoned = clockChanges.isZoned(time) || clockChanges.isZoned(origin);
+        Expression sinceOrigin =
+                isZoned ? clockChanges.microsBetween(origin, time) : Intervals.whole(Function.SUBTRACT, time, origin);
+        Expression remainder = Intervals.whole(Function.MODULO, sinceOrigin, step.span());
         Expression excess =
                 Intervals.whole(Function.MODULO, Intervals.whole(Function.ADD, remainder, step.span()), step.span());
+        if (isZoned) {
+            Expression hours = Intervals.fromParts(List.of(Literals.bigint(0), Literals.bigint(0), excess));
+            return TypedExpression.of(clockChanges.shift(time, Intervals.negate(hours)));
+        }
         return TypedExpression.of(new Call(Function.SUBTRACT, List.of(time, excess), Type.TIMESTAMP));
     }
 
@@ -238,7 +234,7 @@ final class Times {
         if (truncatesDate(truncated)) {
             addZonedDate();
         }
-        return TypedExpression.of(truncated);
+        return TypedExpression.of(clockChanges.startOfDay(truncated));
     }
 
     private TypedExpression extract(TypedExpression field, TypedExpression source) {
