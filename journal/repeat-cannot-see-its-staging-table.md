@@ -13,8 +13,11 @@ After a repeat is rolled back, for whatever reason, only the very same writes ar
 **A second tester broke the first version.** It left the staging table empty, so a client that skips empty input committed another load with nothing saved. Its `55000` came only once, since the refused write
 counted as the repeat. And it missed a `ROLLBACK TO`, and a repeat that failed before its first write.
 
-**A third broke the second.** A repeat can also fail after `IF NOT EXISTS`, or in a staging table of another name, so now any block that is given up counts. And a staging query could fail on what the first attempt
+**A third broke the second.** A repeat can also fail after `IF NOT EXISTS`, or in a staging table of another name, so now any block counts that is given up after a write or a failure. And a staging query could fail on what the first attempt
 had changed. It now adds nothing then.
+
+**A fourth** found that the guard was lost if the block had set the same id again, which is mended. It also saw a write taken for a repeat after a block that only read, or after a message that failed outside any block.
+That is the first write under the id, to a table that has it, which is what a repeat is.
 
 **Test.** The later tests of `LoadIdDefinitionsTest`.
 

@@ -2,6 +2,7 @@ package dev.tideline.cli.files;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.server.copy.RecordBatches;
 import dev.tideline.server.copy.RecordReader;
 import dev.tideline.sql.Statement.CopyFormat;
@@ -42,7 +43,8 @@ final class CsvFiles {
         List<String> names =
                 line.stream().filter(name -> columns.find(name).isPresent()).toList();
         if (!names.isEmpty() && 2 * names.size() < line.size()) {
-            throw new IllegalArgumentException(
+            throw new SqlException(
+                    SqlState.BAD_COPY_FORMAT,
                     "%s: line 1 names some columns, such as \"%s\", but not most. Give --header or --no-header."
                             .formatted(file, names.getFirst()));
         }

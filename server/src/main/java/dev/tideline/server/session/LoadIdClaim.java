@@ -132,7 +132,7 @@ final class LoadIdClaim {
      */
     void rolledBack(SqlState why) {
         if (transaction.metSavedLoad() || inBlock.getAsBoolean() && (claimed != null || why != null)) {
-            id().repeatWasRolledBack(writes, why);
+            giveUp(why);
         }
     }
 
@@ -160,10 +160,18 @@ final class LoadIdClaim {
 
     void restore(Saved saved, boolean hadFailed) {
         if (saved.claimed() == null && (claimed != null || hadFailed)) {
-            id().repeatWasRolledBack(writes, null);
+            giveUp(null);
         }
         writes = saved.writes();
         claimed = saved.claimed();
+    }
+
+    /** The session may have had the same id before the block set it again. The rollback has brought that one back. */
+    private void giveUp(SqlState why) {
+        id().repeatWasRolledBack(writes, why);
+        if (settings.loadId().text().equals(id().text())) {
+            settings.loadId().repeatWasRolledBack(writes, why);
+        }
     }
 
     private LoadId id() {

@@ -200,13 +200,14 @@ class LoadIdDefinitionsTest extends SharedCluster {
                 "SAVEPOINT s; INSERT INTO made_a VALUES (1); ROLLBACK TO s",
                 "CREATE TABLE IF NOT EXISTS made_a (x INTEGER); SELECT * FROM made_never",
                 "CREATE TABLE made_stage AS SELECT 1 AS x",
+                "%sINSERT INTO made_a VALUES (1)",
                 "SELECT * FROM made_never"
             })
     void theWriteAfterARepeatThatWasRolledBackIsNotDropped(String givenUp) throws IOException, SQLException {
         String block = "BEGIN; INSERT INTO made_a VALUES (1); INSERT INTO made_a VALUES (2); COMMIT";
         session.query(set + block);
         session.query(set);
-        session.query("BEGIN; " + givenUp);
+        session.query("BEGIN; " + givenUp.formatted(set));
         session.query("ROLLBACK");
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(session.query("INSERT INTO made_a VALUES (100)")).endsWith("error 55000, I");
