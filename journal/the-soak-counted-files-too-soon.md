@@ -14,7 +14,7 @@ To show this, we dropped tables on five nodes beside a long query, six times. Th
 **Fix.** If a reading had to wait over a second for a statement, the files and their size are read again five seconds later, and the clients get those seconds back. The other gauges, all other readings,
 the slack, the traffic and the seed are as they were. A file that has leaked is still there after five seconds, and a sweeper that needs longer still shows.
 
-**Test.** Two short runs of the soak, not a whole hour. Twenty readings, beside three such joins, were all 45 to 51. With `planted/no-deletion.patch` the count was 142 to 216 at the first reading, and rose at each.
+**Test.** A whole hour passed at 364a70c0, on six cores of its own. Before that there were two short runs. Twenty readings, beside three such joins, were all 45 to 51. With `planted/no-deletion.patch` the count was 142 to 216 at the first reading, and rose at each.
 
 **Cost.** The hour takes up to five minutes longer.
 

@@ -41,6 +41,17 @@ CREATE TABLE n AS SELECT i % 300000 AS k, (i / 100.0)::numeric(12,2) AS d FROM g
 The last three divide decimals, which is now done row by row, [so that no digits are lost](tiny-and-huge-decimals.md).
 A sort of 300 MB on a gateway took about 10 s against 7, on a busy machine, since what it spills [has a second copy](gateway-needs-its-own-disk.md).
 
+## With the testers' fixes
+The same again, at 524f22f2. The gap is wider than before, and we did not look for the cause.
+
+| ms | 82c65289 | 524f22f2 | medians |
+|---|---|---|--:|
+| freight mix, healthy: typical query | 17.4, 16.8, 17.7 | 21.2, 20.8, 21.2 | 1.22 |
+| its tail | 42.3, 37.0, 37.7 | 46.3, 44.0, 46.5 | 1.23 |
+| with a slow node and failing tasks: typical query | 15.2, 15.7, 16.1 | 20.4, 18.5, 18.3 | 1.18 |
+| its tail | 33.1, 31.5, 34.4 | 42.6, 40.9, 39.6 | 1.24 |
+| an `INSERT` of one row | 11.1, 11.4, 11.7 | 12.8, 11.7, 12.4 | 1.09 |
+
 These were not measured: a query of over 128 stages runs 16 at a time, nodes that work on queries together keep a third connection,
 [several `string_agg` calls](lists-do-not-line-up.md) keep about 35 more bytes for each row, and [a union under `LIMIT 1`](default-wins-under-limit-one.md) runs its branches one after another.
 
