@@ -11,3 +11,9 @@
 **Test.** `StoredViewsTest`.
 
 **Cost.** Such a view cannot be made again from its text, so [its listed types](old-views-listed-old-types.md) stay the old ones until someone adds the cast.
+
+## What stays open
+
+An independent tester of operations found three forms that still fail after the upgrade: `gcd(sum(n), 4)` (`0A000`), `bit_or(sum(n)) OVER ()` and `(sum(n) / 4) & 7` (both `42883`).
+The first two are refused elsewhere than the calls that are tried again. The quotient now has a fraction, and to round it would change the answer. Make such a view again with `sum(n)::bigint`.
+`StoredViewsTest.anOldViewOfASumStillOpens` is reported as skipped while they fail.

@@ -8,6 +8,7 @@ import dev.tideline.plan.Plan;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,6 +28,22 @@ class StoredViewsTest {
                         SqlException.class,
                         error -> assertThat(error.state().code()).isEqualTo(state));
         assertThat(plan("SELECT * FROM saved", query).columns()).hasSize(1);
+    }
+
+    /** A known issue, and expected to fail. Take a form out of the README when it passes. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            gcd(sum(n), 4); 0A000
+            bit_or(sum(n)) OVER (); 42883
+            (sum(n) / 4) & 7; 42883
+            """)
+    void anOldViewOfASumStillOpens(String expression, String failsWith) {
+        String view = "SELECT " + expression + " FROM (SELECT 10::bigint AS n) t";
+        assertThatThrownBy(() -> plan("SELECT * FROM saved", view))
+                .isInstanceOfSatisfying(
+                        SqlException.class,
+                        error -> assertThat(error.state().code()).isEqualTo(failsWith));
+        Assumptions.abort("Known issue old-view-gives-a-sum-to-an-integer-operator: " + expression);
     }
 
     private static Plan plan(String query, String view) {
