@@ -19,17 +19,38 @@ say which override came last: the same folders result from either order.
 ## With a wrong clock (partly open)
 
 **Fix.** An override begins with every node stopped. So if a starting voter finds three serving in an era before its own, theirs came last, whatever the numbers say. It then takes no part, says why, and marks
-its disk as having met a fork, so that it waits after a full restart too. Before, it was elected, and the three set their acknowledged writes aside.
+its disk, so that it waits after a full restart too. Before, it was elected, and the three set their acknowledged writes aside.
 
 An independent tester of storage found that the instructions named only the voters. Other nodes keep a bookmark of the era that was given up, so they never served, and blamed the network.
 Now they too say what to do, and the instructions name every node.
 
 **Test.** `ForkTest.votersFromALaterEraDoNotOverruleThreeThatAreServing`.
 
-**Cost.** The operator must empty such a voter's `catalog/`. Until then its report raises the floor of any other voter that restarts, which may stop the cluster.
+**Cost.** The operator must move such a voter's `catalog/` aside. Until then its report raises the floor of any other voter that restarts, which may stop the cluster.
 
-**Still open.** If the other voters first return when those three are not serving, as in a full restart, the higher number wins: the three move their logs to `catalog/raft-damaged/`. So [the instructions](../docs/restarts.md#the-override) say to empty the other nodes' catalogs whenever backups are restored.
+**Still open.** If the other voters first return when those three are not serving, as in a full restart, the higher number wins: the three move their logs to `catalog/raft-damaged/`. So [the instructions](../docs/restarts.md#the-override) say to move the other nodes' catalogs aside, if the aim is to give up every write since the backups.
 An independent tester showed the loss with real nodes whose clocks were an hour off, and that this step prevents it.
 `OverrideAndClocksTest` is expected to fail. It sets no clock: it makes the two overrides in the opposite order, which leaves the same folders, and that is why no rule can choose rightly.
 A rule could refuse to choose, and stop whenever a history has been through an era that the winning one has not. That was not built. It would stop every honest restore across an override as well,
 and each place that compares two histories would need all their eras, where it now has only the last.
+
+## The advice itself lost writes
+
+Both were found by an independent tester of operations, with real nodes.
+
+**How it showed.**
+1. For a while the instructions said to empty the other nodes' catalogs *whenever* backups were restored. With two voters restored and three whole, that destroyed the only current logs, and four of five acknowledged rows.
+2. After a restart, a voter that was waiting as above advised `--trust-disk`. Given to all five, that brought back the history that had been given up, without two acknowledged rows.
+
+**Cause.** The first was written with only a deliberate return to the backups in mind. In the second, the voter shared its mark, and so its advice, with voters that have met a fork.
+
+**Fix.** The instructions and the messages say "move aside", and the instructions ask for it only of an operator who means to give up every write since the backups.
+The voter has a mark of its own, `catalog/is-superseded`. While that is there it keeps its first advice and ignores the flag. The mark goes if it catches up with three voters that serve in its era or a later one.
+
+**Test.** `ForkTest.votersFromALaterEraDoNotOverruleThreeThatAreServing` restarts such voters with the others, alone, and with the flag.
+
+**Cost.** An operator who wants that voter's history after all must delete the mark.
+
+**Still open.** Another voter that restarts takes its floor from the waiting voter's report, and never reaches it. The cluster then stops, and stays so though the waiting voter's catalog is moved aside,
+probably because the others pass the floor's term on to each other. A restart of every node cures it and loses nothing, so the message asks for that. To leave such reports out would change the argument
+for the fence, and was not tried. `ForkTest.aVoterRestartsBesideOneOfAnotherOverride` is reported as skipped while this lasts.

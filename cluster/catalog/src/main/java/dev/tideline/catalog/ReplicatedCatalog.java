@@ -56,7 +56,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private static final long UPKEEP_MILLIS = 400;
     private static final String OF_ANOTHER_OVERRIDE =
             "This node is catching up with its cluster. If that lasts, it has seen"
-                    + " another override than the voters have. To keep their history, stop it and empty its catalog/.";
+                    + " another override than the voters have. To keep their history, stop it and move its catalog/ aside.";
 
     private final CatalogSettings settings;
     private final Transport transport;

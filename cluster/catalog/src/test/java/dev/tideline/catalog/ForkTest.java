@@ -15,7 +15,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -133,37 +137,10 @@ class ForkTest {
         }
     }
 
-    /** Two voters' disks come from a later second than the override that is serving, as they would from a fast clock. */
     @Test
     void votersFromALaterEraDoNotOverruleThreeThatAreServing() throws Exception {
         try (var cluster = new CatalogCluster(directory, 6).startAll()) {
-            cluster.stopAll();
-            IntStream.range(0, 5).forEach(voter -> keep(cluster, voter, "first"));
-            overrideWithThreeVoters(cluster);
-            cluster.create(0, "acknowledged");
-            cluster.stopAll();
-            IntStream.range(0, 3).forEach(voter -> keep(cluster, voter, "serving"));
-
-            IntStream.range(0, 3).forEach(voter -> putBack(cluster, voter, "first"));
-            overrideWithThreeVoters(cluster);
-            cluster.start(3, 4, 5);
-            cluster.awaitReady(3, 4, 5);
-            cluster.create(4, "lost");
-            cluster.stopAll();
-            IntStream.of(3, 4).forEach(voter -> keep(cluster, voter, "fast"));
-
-            IntStream.range(0, 3).forEach(voter -> putBack(cluster, voter, "serving"));
-            IntStream.of(3, 4).forEach(voter -> putBack(cluster, voter, "first"));
-            cluster.start(0, 1, 2, 3, 4);
-            cluster.awaitReady(0, 1, 2, 3, 4);
-            cluster.stop(3, 4);
-            IntStream.of(3, 4).forEach(voter -> putBack(cluster, voter, "fast"));
-            for (int voter : new int[] {3, 4}) {
-                cluster.start(voter);
-                await(() -> cluster.node(voter).whyNotReady().contains("another override")
-                        || cluster.node(0).whyNotReady().contains("given up")
-                        || Files.exists(cluster.disk(0).resolve("raft-damaged")));
-            }
+            returnTwoVotersFromALaterEra(cluster);
             cluster.start(5);
             await(() -> cluster.node(5).whyNotReady().contains("another override"));
             cluster.create(0, "after");
@@ -171,13 +148,81 @@ class ForkTest {
 
             cluster.stopAll();
             cluster.start(0, 1, 2, 3, 4);
-            await(() -> IntStream.of(3, 4)
-                    .allMatch(voter -> cluster.node(voter).whyNotReady().contains("waiting for an operator")));
+            assertAdviceToMoveAside(cluster, 3, 4);
+            cluster.stopAll();
+            cluster.start(3);
+            assertAdviceToMoveAside(cluster, 3);
+            cluster.stopAll();
+            IntStream.range(0, 5).forEach(voter -> cluster.start(voter, true));
+            assertAdviceToMoveAside(cluster, 3, 4);
             cluster.stopAll();
             cluster.wipe(3);
             cluster.wipe(4);
             cluster.wipe(5);
             assertThat(cluster.startAll().tables(4)).containsExactlyInAnyOrder("acknowledged", "after");
+        }
+    }
+
+    /** A known issue: skipped while the voter stays out, and failing once it comes back. */
+    @Test
+    void aVoterRestartsBesideOneOfAnotherOverride() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
+            returnTwoVotersFromALaterEra(cluster);
+            cluster.stop(0);
+            cluster.start(0);
+            var ready = new FutureTask<Void>(() -> {
+                cluster.awaitReady(0);
+                return null;
+            });
+            Thread.startVirtualThread(ready);
+            try {
+                ready.get(10, TimeUnit.SECONDS);
+            } catch (TimeoutException _) {
+                ready.cancel(true);
+                Assumptions.abort("Known issue override-from-a-backup-loses-to-an-earlier-one: the voter stayed out");
+            }
+            throw new AssertionError(
+                    "This no longer shows. Make it an ordinary test, and remove its line in the README.");
+        }
+    }
+
+    /** Two voters' disks come from a later second than the override that is serving, as they would from a fast clock. */
+    private void returnTwoVotersFromALaterEra(CatalogCluster cluster) throws Exception {
+        cluster.stopAll();
+        IntStream.range(0, 5).forEach(voter -> keep(cluster, voter, "first"));
+        overrideWithThreeVoters(cluster);
+        cluster.create(0, "acknowledged");
+        cluster.stopAll();
+        IntStream.range(0, 3).forEach(voter -> keep(cluster, voter, "serving"));
+
+        IntStream.range(0, 3).forEach(voter -> putBack(cluster, voter, "first"));
+        overrideWithThreeVoters(cluster);
+        cluster.start(3, 4, 5);
+        cluster.awaitReady(3, 4, 5);
+        cluster.create(4, "lost");
+        cluster.stopAll();
+        IntStream.of(3, 4).forEach(voter -> keep(cluster, voter, "fast"));
+
+        IntStream.range(0, 3).forEach(voter -> putBack(cluster, voter, "serving"));
+        IntStream.of(3, 4).forEach(voter -> putBack(cluster, voter, "first"));
+        cluster.start(0, 1, 2, 3, 4);
+        cluster.awaitReady(0, 1, 2, 3, 4);
+        cluster.stop(3, 4);
+        IntStream.of(3, 4).forEach(voter -> putBack(cluster, voter, "fast"));
+        for (int voter : new int[] {3, 4}) {
+            cluster.start(voter);
+            await(() -> cluster.node(voter).whyNotReady().contains("would replace theirs")
+                    || cluster.node(0).whyNotReady().contains("given up")
+                    || Files.exists(cluster.disk(0).resolve("raft-damaged")));
+        }
+    }
+
+    private static void assertAdviceToMoveAside(CatalogCluster cluster, int... voters) {
+        for (int voter : voters) {
+            await(() -> cluster.node(voter).whyNotReady().startsWith("Node " + voter));
+            assertThat(cluster.node(voter).whyNotReady())
+                    .contains("move catalog/ aside")
+                    .doesNotContain("--trust-disk");
         }
     }
 

@@ -33,6 +33,9 @@ final class Canvass {
 
     private static final String OVERRIDE = "To override, stop all nodes and start the voters that are left with"
             + " --trust-disk, which gives up any saved write that they lack.";
+    private static final String SUPERSEDED = "holds the history of another override than the voters that it found"
+            + " serving, and would replace theirs. To keep theirs, stop ALL nodes, move catalog/ aside on each that says"
+            + " this, and start them all as usual.";
 
     private final RaftRun run;
     private final Transport transport;
@@ -118,19 +121,21 @@ final class Canvass {
         boolean overriding = override && !heard.selfWasReplaced();
         if (evidence == Reports.Evidence.TOO_LITTLE && !overriding) {
             insufficientNanos = System.nanoTime();
-            return waitBecause(shortfall(heard));
+            return waitBecause(run.isSuperseded() ? SUPERSEDED : shortfall(heard));
         }
         if (heard.logsAreEmpty() && oldClusters.anySeedKnowsOne()) {
             return waitBecause("will not found a new catalog: no voter has a log, but a seed remembers a cluster"
                     + " or holds its segments.");
         }
         if (heard.anEarlierEraIsServing()) {
-            run.markForked();
-            return waitBecause("holds the history of another override than the voters that are serving, and would"
-                    + " replace theirs. To keep theirs, stop every node that says this, and then empty its catalog/.");
+            run.markSuperseded();
+            return waitBecause(SUPERSEDED);
         }
         if (evidence == Reports.Evidence.THREE_CURRENT) {
             return heard.floor();
+        }
+        if (run.isSuperseded()) {
+            return waitBecause(SUPERSEDED);
         }
         if (overriding) {
             return passed(beganNanos, WAIT_BEFORE_OVERRIDE) ? takeTheOperatorsWord(heard) : null;

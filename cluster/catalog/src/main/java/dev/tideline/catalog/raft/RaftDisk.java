@@ -79,6 +79,20 @@ final class RaftDisk {
         return Files.exists(forkMarker());
     }
 
+    private Path supersededMarker() {
+        return directory.resolve("is-superseded");
+    }
+
+    /** Outlasts the process, since only voters that are serving can show which of two overrides came last. */
+    void markSuperseded() throws IOException {
+        Files.createDirectories(directory);
+        replace(supersededMarker());
+    }
+
+    boolean isSuperseded() {
+        return Files.exists(supersededMarker());
+    }
+
     boolean exists() {
         return Files.exists(storage());
     }
@@ -92,6 +106,7 @@ final class RaftDisk {
 
     void markWhole() throws IOException {
         Files.deleteIfExists(forkMarker());
+        Files.deleteIfExists(supersededMarker());
         if (!Files.exists(wholeMarker())) {
             Files.createFile(wholeMarker());
             for (Path made :

@@ -202,10 +202,14 @@ final class RaftRun implements AutoCloseable {
                 catalog);
     }
 
-    void markForked() throws IOException {
-        if (!disk.hasMetFork()) {
-            disk.markForked();
+    void markSuperseded() throws IOException {
+        if (!disk.isSuperseded()) {
+            disk.markSuperseded();
         }
+    }
+
+    boolean isSuperseded() {
+        return disk.isSuperseded();
     }
 
     boolean hasMetFork() {
