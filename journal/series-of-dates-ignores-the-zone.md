@@ -7,24 +7,24 @@ epochs of a daily series were those of UTC.
 
 **Cause.** PostgreSQL takes a date as midnight in the session's zone wherever a function accepts either kind of timestamp. We knew that only of `date_trunc`.
 
-**First fix.** A series of dates or quoted times now counts as a truncated date does: its epoch needs UTC, and an offset [that may meet it](offset-in-a-time-literal-is-ignored.md) is refused,
-in a series' bounds too. `date_bin` of dates needs UTC. Steps of hours were refused too, but an independent tester showed that bounds which are columns escaped that.
-And all arithmetic still read the clock: in London, 30 March 2020 less 29 March was `1 day` here and 23 hours in PostgreSQL.
+**Fix.** A series of dates or quoted times now counts as a truncated date does: its epoch needs UTC, and an offset [that may meet it](offset-in-a-time-literal-is-ignored.md) is refused,
+in a series' bounds too. A step of hours or less is refused unless the zone is known to keep its offset between the bounds. `date_bin` of dates needs UTC.
+An independent tester showed that bounds which are columns escaped this, so after a truncated date or a series of dates, a bound that is made from any timestamp column counts too.
 
-**Second fix.** `ClockChanges` knows which of the binder's variables would have a zone, through subqueries, groups, windows, set operations, `VALUES`, `USING` and recursion. A cast takes the zone away.
-A difference, a sum with hours, `date_bin`, a `RANGE` frame and the step of a series then go through UTC by the region's rules, with the new functions `TO_UTC` and `SHIFT_IN_ZONE`. Plain timestamps beside them are left alone.
-In a region that has skipped a midnight since 2000, so do truncation and whole days. As in PostgreSQL, a daily series there stays at one o'clock after such a night.
+**Tried and undone.** The binder followed which variables would have a zone, and sent their differences, sums, frames and steps through UTC, while each value stayed the clock's reading.
+An independent tester found that this broke queries that had been right, which was worse than the bug:
+- A skipped midnight moved to one o'clock on only one side of a comparison. In `America/Asuncion`, `date_trunc('month', d) = '2023-10-01'` silently lost the whole month, and joins in `America/Santiago` lost a day a year.
+- So did any sum that jumped a skipped hour: in London, an hourly series joined to `date_trunc('hour', t)` lost that hour's rows. A table that was filled from a truncated date stored the moved midnight.
+- A reading cannot tell the two passes of a repeated hour apart, so a result in the first was refused. One row of that Sunday failed `t > date_trunc('day', d) + INTERVAL '1 hour'` in London. So did a `RANGE` frame, and an hourly series that ended before that hour.
 
-The value is still the clock's reading, which cannot tell the two passes of a repeated hour apart. PostgreSQL reads it as the second, so a result in the first fails with `0A000` when it is computed.
+Keeping a part was rejected, since errors that cancel today would cease to. With differences alone, `g + (t - g)` is no longer `t`. With sums that take the reading in a repeated hour,
+`g + INTERVAL '1 hour' - g` is two hours on that day, and a recursion that steps back by hours never leaves it.
 
-**Rejected.** Refusing all arithmetic in a query that truncates a date would refuse what analysts commonly write. A pass over the finished plan comes too late: by then constants are folded, and sums are additions of microseconds.
+**Test.** `SessionZoneTest`, which holds the tester's cases too.
 
-**Test.** `SessionZoneTest`, whose answers are PostgreSQL 15's. Four hourly series that it expected to be refused are now expected to be answered.
+**Cost.** In such a zone, a query with a series of dates is refused the epoch of any timestamp column, and an hourly series needs constant bounds with no change of the clocks between them, even where the old answer was right, as for the count of a whole year's hours or a join to hourly totals.
+That includes a series between plain timestamp columns, if the query has truncated a date before it. `SET TIME ZONE 'UTC'` avoids all of these, and so do bounds such as `d::date::timestamp`.
 
-**Cost.** Outside UTC, a query with a series of dates is refused the epoch of any timestamp column. The new functions work row by row, and hide their operand from pruning and seals;
-in a region such as `America/Santiago` that includes every `date_trunc` of a date. An hourly series over the night when the clocks go back is refused, perhaps after its first rows.
-So is that night's `g + INTERVAL '1 hour'` in New York, which used to print correctly. A cast to `TIMESTAMP` avoids all of these. Plans in UTC are unchanged.
-
-**Still open.** Whole days that lead into a skipped hour stay there, unless the region skips midnights: in London, 01:30 on 28 March 2020 plus a day should be 02:30. Nor is a midnight moved in a region that last skipped one before 2000.
-Sending every sum through the zone would cure both, but would make the commonest calendar joins work row by row. A zone that is given as a POSIX rule has no rules here: an hourly series is refused, but other arithmetic reads the clock.
-`SessionZoneTest.daysThatEndInASkippedHourShouldMoveOn` is expected to fail.
+**Still open.** Later arithmetic on such a value reads the clock, and so misses a change of it: in London, 30 March 2020 less 29 March is `1 day` here and 23 hours in PostgreSQL, and 29 March plus 12 hours is noon here and 13:00 there.
+Nor is a midnight that a zone skips moved to one o'clock. The cure is a type that holds a moment, to which the other operand of every comparison is converted. Refusing all arithmetic on timestamps in a query that truncates a date
+would refuse what analysts commonly write. Three tests in `SessionZoneTest` are expected to fail.

@@ -153,9 +153,4 @@ public enum Function {
     REGEXP_REPLACE,
     /** A text, a pattern and flags. The first group of the first match, or the match if there is no group, or NULL. */
     REGEXP_EXTRACT,
-
-    /** A timestamp, then the literal name of the region whose clocks showed it. */
-    TO_UTC,
-    /** The operands of a SHIFT, then such a region. It counts the hours that passed, which the clocks may not have. */
-    SHIFT_IN_ZONE,
 }

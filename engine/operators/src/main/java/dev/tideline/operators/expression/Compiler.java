@@ -83,7 +83,6 @@ final class Compiler {
                     INTERVAL_MULTIPLY,
                     INTERVAL_DIVIDE,
                     INTERVAL_FIELD -> new RowByRow(call.type(), arguments, IntervalFunctions.of(call.function()));
-            case TO_UTC, SHIFT_IN_ZONE -> new RowByRow(call.type(), arguments, ZoneFunctions.of(call));
             case RANDOM -> new Chance(arguments);
             case PARTITION_OF -> new PartitionOf(call, arguments);
             case SORT_KEY -> new SortKeyText(call, arguments.getFirst());

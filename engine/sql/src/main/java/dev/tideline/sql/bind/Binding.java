@@ -6,7 +6,6 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Reference;
-import dev.tideline.sql.typing.ClockChanges;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayDeque;
@@ -88,10 +87,6 @@ public final class Binding {
 
     Library library() {
         return library;
-    }
-
-    ClockChanges clockChanges() {
-        return library.clockChanges();
     }
 
     Expression fold(Expression expression) {

@@ -88,8 +88,7 @@ final class FrameBinder {
         for (SqlNode edge : offsets) {
             boolean down = (form(edge) == Form.PRECEDING) != key.descending();
             TypedExpression offset = rangeOffset(edge, key.value().type());
-            TypedExpression moved = Arithmetic.apply(down ? Function.SUBTRACT : Function.ADD, widened, offset)
-                    .map(scope.binding().clockChanges()::count);
+            TypedExpression moved = Arithmetic.apply(down ? Function.SUBTRACT : Function.ADD, widened, offset);
             if (isInfinite(offset)) {
                 // Infinity less infinity is NaN. As in PostgreSQL, such an edge shuts no number out.
                 Expression cancels = Conditions.compare(Function.EQUAL, widened, infinity(down));

@@ -15,7 +15,6 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.source.SeriesSource;
 import dev.tideline.sql.typing.Arithmetic;
-import dev.tideline.sql.typing.ClockChanges;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.FixedLengths;
@@ -58,25 +57,17 @@ final class Series {
         if (step.value() != null && Expressions.isTrue(binding.fold(compareWithZero(Function.EQUAL, step)))) {
             throw new SqlException(SqlState.INVALID_PARAMETER, "step size cannot equal zero");
         }
-        boolean ofTimes = step.type().equals(Type.INTERVAL) && step.value() != null;
-        if (ofTimes) {
-            binding.library().checkSeries(terms.subList(0, 2), Interval.unpack(step.value()));
+        if (step.type().equals(Type.INTERVAL) && step.value() != null) {
+            binding.library()
+                    .checkSeries(
+                            terms.subList(0, 2), arguments.get(0), arguments.get(1), Interval.unpack(step.value()));
         }
-        ClockChanges clockChanges = binding.clockChanges();
-        boolean isZoned = ofTimes && clockChanges.giveZone(terms.subList(0, 2));
-        boolean needsZone = isZoned && clockChanges.mayMeetAChange(step);
-        List<Expression> ends = arguments.subList(0, 2).stream()
-                .map(end -> needsZone ? clockChanges.asShown(end) : end)
-                .toList();
         Relation.With series = step.type().isInteger()
                         && arguments.get(0) instanceof Literal(Long start, Type type)
                         && arguments.get(1) instanceof Literal(Long stop, Type _)
                         && step.value() instanceof Long stride
                 ? counted(binding, start, stop, stride, type)
-                : stepped(bounds.relation().compute(ends), step, needsZone);
-        if (isZoned) {
-            clockChanges.addZoned(series.values().getFirst());
-        }
+                : stepped(bounds.relation().compute(arguments.subList(0, 2)), step);
         Result plain =
                 Result.of(series.relation(), List.of(NAME), series.values()).computed();
         if (series.relation().plan() instanceof Plan.Scan scan
@@ -157,7 +148,7 @@ final class Series {
     }
 
     /** Each row of bounds keeps its columns, and so its ties to any enclosing query, and gains a value that advances. */
-    private static Relation.With stepped(Relation.With bounds, Literal step, boolean needsZone) {
+    private static Relation.With stepped(Relation.With bounds, Literal step) {
         Relation input = bounds.relation();
         Binding binding = input.binding();
         List<Column> columns = new ArrayList<>(input.plan().columns());
@@ -169,14 +160,14 @@ final class Series {
         List<Expression> next = Expressions.references(columns);
         Expression value = next.removeLast();
         Expression stop = next.get(input.position(bounds.values().getLast()));
-        Expression advanced = needsZone ? binding.clockChanges().shift(value, step) : advanced(value, step);
+        Expression advanced = advanced(value, step);
         next.add(Coercions.cast(advanced, type));
         Function within = Expressions.isTrue(binding.fold(compareWithZero(Function.LESS, step)))
                 ? Function.GREATER_OR_EQUAL
                 : Function.LESS_OR_EQUAL;
         Expression starts = step.value() == null ? Literals.FALSE : Expressions.test(within, value, stop);
         // The value after the last need not fit the type.
-        Expression beyond = needsZone ? advanced : advanced(FrameBinder.widened(value), step);
+        Expression beyond = advanced(FrameBinder.widened(value), step);
         Expression goesOn = Conditions.compare(within, TypedExpression.of(beyond), TypedExpression.of(stop));
 
         int id = binding.freshNumber();

@@ -28,10 +28,6 @@ public final class FixedLengths {
         Expression first = arguments.getFirst();
         Expression last = arguments.getLast();
         Optional<Expression> lowered = switch (original.function()) {
-            case CAST ->
-                Optional.of(first)
-                        .filter(time -> time.type().equals(Type.TIMESTAMP)
-                                && original.type().equals(Type.TIMESTAMP));
             case SHIFT -> micros(last).map(micros -> new Call(Function.ADD, List.of(first, micros), Type.TIMESTAMP));
             case INTERVAL_FIELD ->
                 switch ((String) ((Literal) first).value()) {

@@ -1,18 +1,20 @@
 package dev.tideline.sql.typing;
 
+import static java.time.temporal.ChronoUnit.MICROS;
+
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** The session's time zone. Under any but UTC, whatever it would change is refused, unless {@link ClockChanges} works it out. */
+/** The session's time zone. Only UTC exists here, so under any other, whatever the zone would change is refused. */
 record SessionZone(String name) {
     private static final Pattern UTC =
             Pattern.compile("(?i)(etc/)?(utc|uct|gmt|z|zulu|universal|greenwich)?([+-]?0{1,2}(:?00){0,2})?");
@@ -34,30 +36,30 @@ record SessionZone(String name) {
                 || rules().anyMatch(ZoneRules::isFixedOffset);
     }
 
-    /** The region's name as Java spells it, if its clocks have ever changed. */
-    Optional<String> changingRegion() {
-        return hasOneOffset() ? Optional.empty() : region().findFirst();
+    /** Whether no clock was put forward or back between two of its readings, which are timestamps' microseconds. */
+    boolean keepsItsOffset(long one, long other) {
+        return rules().anyMatch(
+                        rules -> keepsItsOffset(rules, clock(Math.min(one, other)), clock(Math.max(one, other))));
     }
 
-    /** Whether a day of this century begins after midnight. Many zones had one before that, and would all be slowed. */
-    boolean skipsMidnights() {
-        return rules().flatMap(rules -> rules.getTransitions().stream())
-                .filter(change -> change.isGap() && change.getDateTimeAfter().getYear() >= 2000)
-                .anyMatch(SessionZone::skipsMidnight);
+    /** A reading that was skipped or repeated counts as a change. */
+    private static boolean keepsItsOffset(ZoneRules rules, LocalDateTime from, LocalDateTime to) {
+        if (rules.getTransition(from) != null || rules.getTransition(to) != null) {
+            return false;
+        }
+        ZoneOffsetTransition next = rules.nextTransition(from.toInstant(rules.getOffset(from)));
+        return next == null || next.getInstant().isAfter(to.toInstant(rules.getOffset(to)));
     }
 
-    private static boolean skipsMidnight(ZoneOffsetTransition gap) {
-        LocalDateTime lastSkipped = gap.getDateTimeAfter().minusSeconds(1);
-        return !lastSkipped.toLocalDate().atStartOfDay().isBefore(gap.getDateTimeBefore());
-    }
-
-    private Stream<ZoneRules> rules() {
-        return region().map(id -> ZoneId.of(id).getRules());
+    private static LocalDateTime clock(long reading) {
+        return LocalDate.EPOCH.atStartOfDay().plus(reading, MICROS);
     }
 
     /** None if the name is not a region's. */
-    private Stream<String> region() {
-        return ZoneId.getAvailableZoneIds().stream().filter(name::equalsIgnoreCase);
+    private Stream<ZoneRules> rules() {
+        return ZoneId.getAvailableZoneIds().stream()
+                .filter(name::equalsIgnoreCase)
+                .map(id -> ZoneId.of(id).getRules());
     }
 
     void requireUtc(String feature) {

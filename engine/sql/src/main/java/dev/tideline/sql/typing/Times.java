@@ -8,6 +8,7 @@ import dev.tideline.columns.text.Units;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Function;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -43,7 +44,6 @@ final class Times {
     private final Literal statementStart;
     private final SessionZone zone;
     private final ZonedTimes zonedTimes;
-    private final ClockChanges clockChanges;
     private final UnaryOperator<Expression> folder;
     private boolean hasZonedDate;
     private boolean hasEpochOfColumn;
@@ -54,10 +54,8 @@ final class Times {
             Instant statementStart,
             SessionZone zone,
             ZonedTimes zonedTimes,
-            ClockChanges clockChanges,
             UnaryOperator<Expression> folder) {
         this.zonedTimes = zonedTimes;
-        this.clockChanges = clockChanges;
         this.zone = zone;
         this.now = timestamp(now);
         this.statementStart = timestamp(statementStart);
@@ -125,12 +123,12 @@ final class Times {
     }
 
     /** @param bounds the start and the stop of a series of times, as they were written */
-    void checkSeries(List<TypedExpression> bounds, Interval step) {
-        if (areZoned(bounds)) {
+    void checkSeries(List<TypedExpression> bounds, Expression start, Expression stop, Interval step) {
+        if (areZoned(bounds) || hasZonedDate && Stream.of(start, stop).anyMatch(Times::carriesColumn)) {
             addZonedDate();
             zonedTimes.addZonedColumn();
-            if (step.micros() != 0 && !zone.hasOneOffset() && !clockChanges.areKnown()) {
-                zone.requireUtc("A series of dates in steps of hours or less");
+            if (step.micros() != 0) {
+                requireOneOffset("A series of dates in steps of hours or less", start, stop);
             }
         }
         for (TypedExpression bound : bounds) {
@@ -146,9 +144,32 @@ final class Times {
         return timestamps.isEmpty() || timestamps.stream().anyMatch(time -> truncatesDate(time.value()));
     }
 
+    /** Whether a time is made from a timestamp column, and would keep its zone if a subquery had made that of a date. */
+    private static boolean carriesColumn(Expression time) {
+        return time.type().equals(Type.TIMESTAMP)
+                && (time instanceof Reference
+                        || time instanceof Call call
+                                && call.arguments().stream().anyMatch(Times::carriesColumn));
+    }
+
     private void addZonedDate() {
         hasZonedDate = true;
         checkEpochsOfColumns();
+    }
+
+    /** For what counts the hours between two times, which are not those on the clock if that was changed meanwhile. */
+    private void requireOneOffset(String feature, Expression one, Expression other) {
+        boolean lacksAnEnd = Stream.of(one, other)
+                .anyMatch(time -> folder.apply(time) instanceof Literal literal && literal.value() == null);
+        if (zone.hasOneOffset() || lacksAnEnd) {
+            return;
+        }
+        boolean isKnownToKeepIt = folder.apply(one) instanceof Literal(Long from, Type _)
+                && folder.apply(other) instanceof Literal(Long to, Type _)
+                && zone.keepsItsOffset(from, to);
+        if (!isKnownToKeepIt) {
+            zone.requireUtc(feature);
+        }
     }
 
     /** PostgreSQL gives a date a zone wherever a function takes either kind of timestamp. */
@@ -211,16 +232,10 @@ final class Times {
         if (step.months() != 0 || step.span() <= 0) {
             throw SqlException.notSupported("A stride that has months, or is not positive,");
         }
-        boolean isZoned = clockChanges.isZoned(time) || clockChanges.isZoned(origin);
-        Expression sinceOrigin =
-                isZoned ? clockChanges.microsBetween(origin, time) : Intervals.whole(Function.SUBTRACT, time, origin);
-        Expression remainder = Intervals.whole(Function.MODULO, sinceOrigin, step.span());
+        Expression remainder =
+                Intervals.whole(Function.MODULO, Intervals.whole(Function.SUBTRACT, time, origin), step.span());
         Expression excess =
                 Intervals.whole(Function.MODULO, Intervals.whole(Function.ADD, remainder, step.span()), step.span());
-        if (isZoned) {
-            Expression hours = Intervals.fromParts(List.of(Literals.bigint(0), Literals.bigint(0), excess));
-            return TypedExpression.of(clockChanges.shift(time, Intervals.negate(hours)));
-        }
         return TypedExpression.of(new Call(Function.SUBTRACT, List.of(time, excess), Type.TIMESTAMP));
     }
 
@@ -234,7 +249,7 @@ final class Times {
         if (truncatesDate(truncated)) {
             addZonedDate();
         }
-        return TypedExpression.of(clockChanges.startOfDay(truncated));
+        return TypedExpression.of(truncated);
     }
 
     private TypedExpression extract(TypedExpression field, TypedExpression source) {
