@@ -255,23 +255,24 @@ class UnaskedRowsTest extends SharedCluster {
     @Test
     void aCarefulPlanThatGrowsTooLargeIsGivenUp() throws SQLException {
         CLUSTER.execute(
-                0, "CREATE TABLE pairs AS SELECT * FROM (VALUES (1, 1), (1, 2), (2, NULL), (3, 0), (90, 9)) v (a, b)");
+                0,
+                "CREATE TABLE couples AS SELECT * FROM (VALUES (1, 1), (1, 2), (2, NULL), (3, 0), (90, 9)) v (a, b)");
         assertThat(CLUSTER.query(0, """
                 EXPLAIN SELECT o.a, count(o.b) FROM (
                   WITH few AS (
                     SELECT DISTINCT f.b AS a, p.a AS b FROM (
-                      SELECT DISTINCT ON (1) 2 AS a, (y.a = y.b)::int AS b FROM pairs x LEFT JOIN pairs y ON x.b = y.a
+                      SELECT DISTINCT ON (1) 2 AS a, (y.a = y.b)::int AS b FROM couples x LEFT JOIN couples y ON x.b = y.a
                       ORDER BY 1, 2 LIMIT 1 OFFSET 1) f
-                    FULL JOIN pairs p ON f.b = p.a WHERE p.a = NULL::int ORDER BY 1, 2 LIMIT 2)
+                    FULL JOIN couples p ON f.b = p.a WHERE p.a = NULL::int ORDER BY 1, 2 LIMIT 2)
                   SELECT x.a, y.b FROM few x JOIN few y ON x.b = y.a) o
-                WHERE (SELECT CASE WHEN count(DISTINCT i.a + o.a)::int IS NULL THEN 7 ELSE 8 END FROM pairs i
+                WHERE (SELECT CASE WHEN count(DISTINCT i.a + o.a)::int IS NULL THEN 7 ELSE 8 END FROM couples i
                   WHERE i.a = o.b AND i.b + 0 * (1 / (i.b - 9)) <> i.a) IS NULL
                 GROUP BY ROLLUP (o.a) HAVING NOT EXISTS (
                   SELECT s.b, count(s.a) FILTER (WHERE s.a = o.a AND s.b IS NOT NULL)::int
-                  FROM (SELECT (o.a <= o.a)::int AS a, i.b FROM pairs i WHERE i.a = o.a AND NOT i.a = o.a) s
-                  CROSS JOIN pairs t CROSS JOIN LATERAL (SELECT s.b AS a, o.a AS b) l
+                  FROM (SELECT (o.a <= o.a)::int AS a, i.b FROM couples i WHERE i.a = o.a AND NOT i.a = o.a) s
+                  CROSS JOIN couples t CROSS JOIN LATERAL (SELECT s.b AS a, o.a AS b) l
                   WHERE t.a = o.a AND EXISTS (
-                    SELECT DISTINCT ON (1) greatest(y.a, y.b), x.a FROM pairs x JOIN pairs y ON x.b = y.b
+                    SELECT DISTINCT ON (1) greatest(y.a, y.b), x.a FROM couples x JOIN couples y ON x.b = y.b
                     WHERE x.b + 0 * (1 / (x.b - 9)) >= y.b ORDER BY 1, 2 LIMIT 2)
                   GROUP BY s.b, t.a + 0 HAVING length(string_agg((t.a + greatest(l.b, t.a))::text, ',')) < s.b)""")).isNotEmpty();
     }
