@@ -16,6 +16,7 @@ An independent tester found that this broke queries that had been right, which w
 - A skipped midnight moved to one o'clock on only one side of a comparison. In `America/Asuncion`, `date_trunc('month', d) = '2023-10-01'` silently lost the whole month, and joins in `America/Santiago` lost a day a year.
 - So did any sum that jumped a skipped hour: in London, an hourly series joined to `date_trunc('hour', t)` lost that hour's rows. A table that was filled from a truncated date stored the moved midnight.
 - A reading cannot tell the two passes of a repeated hour apart, so a result in the first was refused. One row of that Sunday failed `t > date_trunc('day', d) + INTERVAL '1 hour'` in London. So did a `RANGE` frame, and an hourly series that ended before that hour.
+- The new functions worked row by row, so a range join to a calendar went from 1.3 s to more than 45 s.
 
 Keeping a part was rejected, since errors that cancel today would cease to. With differences alone, `g + (t - g)` is no longer `t`. With sums that take the reading in a repeated hour,
 `g + INTERVAL '1 hour' - g` is two hours on that day, and a recursion that steps back by hours never leaves it.
