@@ -81,10 +81,10 @@ A recursion whose subquery could fail and is compared with a constant, or holds 
   Now they count their reads as they go, and give up at the same limit as before (`UnaskedRowsTest.aCarefulPlanThatGrowsTooLargeIsGivenUp`).
 - A running total over a `generate_series` of days failed on a row that no day asks for. Such a series is a recursion, which was never copied to ask beneath a join.
   Now it is, if the outer rows run it to its end anyway (`aRunningTotalOverACalendarMeetsOnlyItsDays`). That costs another run of it.
-- A column that nothing reads, or a subquery that `CASE` guards, failed beneath a `LIMIT` or a window that is read twice. So that both copies take the same rows, ties were broken by all columns, which worked each out for every row.
+- A column that nothing reads, or a subquery that `CASE` guards, failed beneath a `LIMIT` that is read twice. So that both copies take the same rows, ties were broken by all columns, which worked each out for every row.
   Now a value that may fail, or that a subquery looks up, gives its place among the tie breakers to the columns that it is worked out from (`TieBreakers`). Rows that agree in those agree in the value, so the copies still agree.
-  A value that can tell the two zeros of a double apart keeps its place. The cost is that such a sort carries those columns too, and that such a window no longer counts as having one answer, so its query may start on the careful plan
-  (`aColumnThatNothingReadsDoesNotFailWhereAWindowIsReadTwice`, `caseGuardsASubqueryBeneathALimitThatIsReadTwice`, `copiesThatReadDifferentColumnsTakeTheSameRows`).
+  A value that can tell the two zeros of a double apart keeps its place. The cost is that such a sort carries those columns too
+  (`caseGuardsASubqueryBeneathALimitThatIsReadTwice`, `copiesThatReadDifferentColumnsTakeTheSameRows`).
 - A subquery in a view failed if another above the view was correlated by more than equalities. That one's outer values ask in their turn, and their copy was excused before its own subquery had been restricted.
   Now it is restricted first, one level deep, if the plan has room (`aViewsSubqueryIsSparedInTheCopyThatAnInequalityReads`). That costs more reads of the view's tables.
 
@@ -94,6 +94,15 @@ A recursion whose subquery could fail and is compared with a constant, or holds 
   to ask for the outer rows. A left join now stays one there, and a lateral subquery of which only the value is asked for is not copied (`aSubqueryWhoseValueIsJoinedIsSparedThoughItsOuterKeyCouldFail`).
 - A join on a cast, beside a subquery with a `LIMIT`, compared all pairs: 0.15 s became a timeout. `Repeatable` rebuilt a copy that was settled already, which so lost its excuse and was restricted by a condition that has no key.
   What is settled now stays the same object (`aJoinOnAKeyThatCouldFailIsStillHashedBesideASubqueryWithALimit`).
+
+**Three more regressions, 2027-01-06.** An independent tester of SQL found that those last fixes had caused errors in their turn. None gave a wrong row.
+
+- `TieBreakers` at first settled windows too. But a window counts as repeatable only if it sorts by all its columns, so one over `hours * 60` no longer did. `USING KEY` then failed on a value that was not the best,
+  and a subquery beside a recursion on a total that nobody asked for. **That part is undone**, and windows break ties by all columns again, which brings back the rarer bug that is listed below
+  (`aWindowOverAComputedColumnLetsUsingKeyExcuseAValueThatIsNotTheBest`, `aWindowOverAComputedColumnOfARecursionAsksOnlyForItsOwnTotals`). The two window cases of `copiesThatReadDifferentColumnsTakeTheSameRows` now have an unread column that does not fail.
+  Teaching `isRepeatable` which columns determine others was not tried: placement and the checker ask it of a window that is detached from its input.
+- Keeping every left join also kept those inside a subquery, whose padded side no asker reaches. That broke a subquery that is correlated on that side, and the copy of a lateral window that another subquery reads.
+  Inside a subquery, only a lookup now stays a left join (`aLeftJoinThatIsCorrelatedOnItsPaddedSideMeetsOnlyTheRowsThatAreAskedFor`, `aLateralWindowThatAlsoGivesAnOuterColumnMeetsOnlyTheRowsThatAreAskedFor`).
 
 **What stays open.** These can still fail for a row that nobody asks for. Each gives an error, never a wrong row, and has a test in `UnaskedRowsTest` that is expected to fail.
 
@@ -105,7 +114,10 @@ A recursion whose subquery could fail and is compared with a constant, or holds 
   It was tried, in the hope that `DeferStepErrors` would excuse the worse value. The checker rightly refuses that plan, whose outer and anti joins read the best value, and the rule that it lacks would need a proof.
 - Anywhere, a subquery with a full join that stays one. `IS NOT DISTINCT FROM` accepts its padded rows, and an inequality is carried by such a test. A row that is dropped beneath a full join would make another be padded.
 - Anywhere, a subquery with a join or a nested subquery, whose correlation can fail on both sides, as in `i.code::int = o.code::int`. An outer row whose key fails would have to ask for all rows, which no hash join can do.
-- Where a `LIMIT` or a window is read twice, a column that nothing reads, if it comes through a `UNION ALL` or the padded side of an outer join. Its sources would not tell which branch a row is from, or whether it is padded.
+- Where a window is read twice, a column that nothing reads, or a subquery that `CASE` guards. The fix was undone, as told above.
+- Where a `LIMIT` is read twice, a column that nothing reads, if it comes through a `UNION ALL` or the padded side of an outer join. Its sources would not tell which branch a row is from, or whether it is padded.
 - A subquery with a `LIMIT`, correlated by an inequality on an outer value that can fail, whose result is joined to a key that can fail. These three of a tester's 280 joined subqueries failed before too. The cause was not traced.
+- A lateral subquery with an outer key that can fail, whose result is joined inside another subquery. With a `LIMIT`, this is a regression: 364a70c0 answers it. So are three of a tester's 2,200 fuzzed queries,
+  with several nested subqueries and joins each, which were not reduced and have no test of their own. The causes were not traced.
 
 A view under a join with a recursion is worked out in full if it has a window or a condition that can fail, and a later `NOT IN` does not guard its outputs. PostgreSQL leaves those to its plan.

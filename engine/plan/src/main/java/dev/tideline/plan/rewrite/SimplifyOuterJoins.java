@@ -27,22 +27,23 @@ final class SimplifyOuterJoins {
     }
 
     private final boolean isCareful;
+    private final boolean isInASubquery;
 
-    private SimplifyOuterJoins(boolean isCareful) {
+    private SimplifyOuterJoins(boolean isCareful, boolean isInASubquery) {
         this.isCareful = isCareful;
+        this.isInASubquery = isInASubquery;
     }
 
     static Plan apply(Plan plan) {
-        return new SimplifyOuterJoins(false).simplify(plan, Above.KEEPS_ALL);
+        return new SimplifyOuterJoins(false, false).simplify(plan, Above.KEEPS_ALL);
     }
 
     /**
      * For {@link CarefulSubqueries}, which can guard nothing beneath a full join. This also sees through the grouping or
      * window that a correlation has become a key of, and swaps the inputs of a full join that need keep only its right rows.
-     * A left join stays one: it may be a subquery's, whose right input must not come to ask for the outer rows.
      */
     static Plan carefully(Plan plan) {
-        return new SimplifyOuterJoins(true).simplify(plan, Above.KEEPS_ALL);
+        return new SimplifyOuterJoins(true, false).simplify(plan, Above.KEEPS_ALL);
     }
 
     private Plan simplify(Plan plan, Above above) {
@@ -56,9 +57,7 @@ final class SimplifyOuterJoins {
                 return simplify(Plans.select(Plans.turnedRound(JoinKind.LEFT, join), asWritten), above);
             }
             Plan simplified = simplifyInputs(join, above);
-            return isCareful && written.kind() == JoinKind.LEFT
-                    ? Plans.withInputs(written, simplified.inputs())
-                    : simplified;
+            return isCareful && staysLeft(written) ? Plans.withInputs(written, simplified.inputs()) : simplified;
         }
         Above aboveInput = switch (plan) {
             case Plan.Filter filter ->
@@ -74,6 +73,14 @@ final class SimplifyOuterJoins {
             default -> Above.KEEPS_ALL;
         };
         return Plans.mapInputs(plan, input -> simplify(input, aboveInput));
+    }
+
+    /**
+     * A left join may be a subquery's, whose right input must not come to ask for the outer rows. But one that is written
+     * inside a subquery must become inner if it can, since no asker reaches a padded side.
+     */
+    private boolean staysLeft(Plan.Join join) {
+        return join.kind() == JoinKind.LEFT && (!isInASubquery || GuardLookups.isLookup(join));
     }
 
     private static Plan.Join withoutDroppedPadding(Plan.Join join, Above above) {
@@ -104,7 +111,8 @@ final class SimplifyOuterJoins {
         };
         int leftWidth = Plans.width(join.left());
         Plan left = simplify(join.left(), isNull -> onLeft.drops(column -> column < leftWidth && isNull.test(column)));
-        Plan right = simplify(
+        SimplifyOuterJoins inRight = new SimplifyOuterJoins(isCareful, isInASubquery || join.kind() != JoinKind.INNER);
+        Plan right = inRight.simplify(
                 join.right(),
                 isNull -> onRight.drops(column -> column >= leftWidth && isNull.test(column - leftWidth)));
         return left == join.left() && right == join.right() ? join : Plans.withInputs(join, List.of(left, right));

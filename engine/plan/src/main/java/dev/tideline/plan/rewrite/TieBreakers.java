@@ -15,7 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Settles the ties of a sort or a window, so that only rows that are alike in every column still tie. To sort by a column
+ * Settles the ties of a sort, so that only rows that are alike in every column still tie. To sort by a column
  * is to work it out for every row, though nothing else may read it. So a value that may fail, or that a subquery looks up,
  * is left out, and what it is worked out from takes its place: rows that agree in that agree in the value.
  */
@@ -38,23 +38,11 @@ public final class TieBreakers {
 
     private TieBreakers() {}
 
-    /** Here and for a window, every choice beneath the step must have been settled first. */
+    /** Every choice beneath the sort must have been settled first. */
     public static Plan settle(Plan.Sort sort) {
         Determinants rest = ofAllBut(sort.keys(), sort.input());
         return Plans.select(
                 new Plan.Sort(rest.rows, rest.after(sort.keys()), sort.limit()), Plans.positions(0, Plans.width(sort)));
-    }
-
-    public static Plan settle(Plan.Window window) {
-        Determinants rest = ofAllBut(window.sortKeys(), window.input());
-        window.sortKeys().forEach(key -> rest.columns.set(key.column()));
-        Plan settled = new Plan.Window(
-                rest.rows, window.partition(), window.order(), rest.after(window.tieBreakers()), window.calls());
-        return Plans.select(
-                settled,
-                Lists.join(
-                        Plans.positions(0, Plans.width(window.input())),
-                        Plans.positions(Plans.width(rest.rows), Plans.width(settled))));
     }
 
     private static Determinants ofAllBut(List<SortKey> keys, Plan rows) {

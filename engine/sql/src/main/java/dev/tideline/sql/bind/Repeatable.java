@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * A LIMIT may choose different rows each time it runs, and a window may number ties differently. Before a plan is used in two places, every
- * such choice is settled by {@link TieBreakers}, so that both places see the same rows.
+ * such choice is settled by breaking all ties, so that both places see the same rows.
  */
 public final class Repeatable {
     private Repeatable() {}
@@ -30,7 +30,8 @@ public final class Repeatable {
     private static Plan settled(Plan step) {
         return switch (step) {
             case Plan.Sort sort when sort.limit() != Plan.Sort.ALL -> ordered(sort, sort.limit());
-            case Plan.Window window -> TieBreakers.settle(window);
+            // Only a window that sorts by all its columns is known to be repeatable.
+            case Plan.Window window -> window.withoutTies();
             case Plan.Limit limit ->
                 new Plan.Limit(
                         ordered(limit.input(), Ordering.rowsNeeded(limit.offset(), limit.count())),

@@ -278,6 +278,7 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void aColumnThatNothingReadsDoesNotFailWhereAWindowIsReadTwice() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 SELECT count(DISTINCT k), count(*) FROM (
@@ -295,6 +296,44 @@ class UnaskedRowsTest extends SharedCluster {
                   ORDER BY k LIMIT 5) few""")).containsExactly("3|3");
     }
 
+    /** Depot 2 is first reached by a way so long that going on from it overflows. */
+    @Test
+    void aWindowOverAComputedColumnLetsUsingKeyExcuseAValueThatIsNotTheBest() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE timed_legs (src INT, dst INT, hours INT)");
+        CLUSTER.execute(
+                0, "INSERT INTO timed_legs VALUES (1, 2, 35000000), (1, 3, 1), (3, 5, 1), (5, 2, 1), (2, 4, 1000000)");
+        assertThat(CLUSTER.query(0, """
+                WITH RECURSIVE l AS (
+                  SELECT *, row_number() OVER (PARTITION BY src, dst ORDER BY hours) AS n
+                  FROM (SELECT src, dst, hours, hours * 60 AS minutes FROM timed_legs) t),
+                best (depot, minutes) USING KEY (depot, min(minutes)) AS (
+                  SELECT 1, 0 UNION SELECT l.dst, b.minutes + l.minutes FROM best b JOIN l ON l.src = b.depot AND l.n = 1)
+                SELECT * FROM best""")).containsExactlyInAnyOrder("1|0", "2|180", "3|60", "4|60000180", "5|120");
+    }
+
+    @Test
+    void aWindowOverAComputedColumnOfARecursionAsksOnlyForItsOwnTotals() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE vast_totals (k INT, v FLOAT8)");
+        CLUSTER.execute(0, "INSERT INTO vast_totals VALUES (1, 1), (2, 2), (9, 1e308), (9, 1e308)");
+        assertThat(CLUSTER.query(0, """
+                WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 2),
+                l AS (SELECT n, lag(n * 2, 1, 0) OVER (ORDER BY n) AS p FROM r)
+                SELECT a.n, a.p, (SELECT sum(v) FROM vast_totals WHERE k = a.n)::int
+                FROM l a JOIN l b USING (n)""")).containsExactlyInAnyOrder("1|0|1", "2|2|2");
+    }
+
+    @Test
+    void aLateralWindowThatAlsoGivesAnOuterColumnMeetsOnlyTheRowsThatAreAskedFor() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE ranking (a INT NOT NULL, b INT NOT NULL)");
+        CLUSTER.execute(0, "INSERT INTO ranking VALUES (0, 0), (1, 2)");
+        CLUSTER.execute(0, "CREATE TABLE ranked (a INT, b INT)");
+        CLUSTER.execute(0, "INSERT INTO ranked VALUES (0, 2), (1, 1), (90, 9)");
+        assertThat(CLUSTER.query(0, """
+                SELECT coalesce((SELECT count(*) FROM ranked x WHERE x.a = l.r HAVING min(x.a) > o.b), 0)
+                FROM ranking o LEFT JOIN LATERAL (
+                  SELECT o.a, dense_rank() OVER (ORDER BY 1 / (i.b - 9)) AS r FROM ranked i WHERE i.a = o.a) l ON true""")).containsExactlyInAnyOrder("1", "0");
+    }
+
     @Test
     void caseGuardsASubqueryBeneathALimitThatIsReadTwice() throws SQLException {
         assertThat(CLUSTER.query(0, """
@@ -305,22 +344,29 @@ class UnaskedRowsTest extends SharedCluster {
                 SELECT * FROM few WHERE share = (SELECT max(share) FROM few)""")).containsExactly("3|10");
     }
 
-    /** Nearly all rows tie. One copy reads a value that could fail, and the other does not. */
+    /** Nearly all rows tie. One copy reads a value that could fail, and the other does not. Only a window works out the unread one. */
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "SELECT * FROM v ORDER BY g LIMIT 50",
-                "SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY g) AS n FROM v) numbered WHERE n <= 25",
-                "SELECT DISTINCT ON (g) * FROM (SELECT * FROM v LIMIT 50) few",
-                "SELECT g, h, (SELECT max(k / x) FROM asked WHERE k = v.w) AS w FROM v ORDER BY g LIMIT 50"
-            })
-    void copiesThatReadDifferentColumnsTakeTheSameRows(String rows) throws SQLException {
+    @CsvSource(delimiter = ';', textBlock = """
+            10 / (k - 9); SELECT * FROM v ORDER BY g LIMIT 50
+            10 / k; SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY g) AS n FROM v) numbered WHERE n <= 25
+            10 / k; SELECT DISTINCT ON (g) * FROM (SELECT * FROM v LIMIT 50) few
+            10 / (k - 9); SELECT g, h, (SELECT max(k / x) FROM asked WHERE k = v.w) AS w FROM v ORDER BY g LIMIT 50
+            """)
+    void copiesThatReadDifferentColumnsTakeTheSameRows(String unread, String rows) throws SQLException {
         assertThat(CLUSTER.query(0, """
                 WITH v AS (
-                  SELECT k %% 2 AS g, (k * 7 %% 1000)::text::int AS w, (k * 13 %% 997)::text::int AS h, 10 / (k - 9) AS unread
+                  SELECT k %% 2 AS g, (k * 7 %% 1000)::text::int AS w, (k * 13 %% 997)::text::int AS h, %s AS unread
                   FROM asking WHERE k < 5000),
                 chosen AS (%s)
-                SELECT h FROM chosen WHERE w IS NULL OR w >= 0 EXCEPT ALL SELECT h FROM chosen""".formatted(rows))).isEmpty();
+                SELECT h FROM chosen WHERE w IS NULL OR w >= 0 EXCEPT ALL SELECT h FROM chosen""".formatted(unread, rows))).isEmpty();
+    }
+
+    @Test
+    void aLeftJoinThatIsCorrelatedOnItsPaddedSideMeetsOnlyTheRowsThatAreAskedFor() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                WITH loads (kg) AS (VALUES (150), (300)), caps (lane, cap) AS (VALUES (1, '200'), (2, '400'), (9, 'n/a'))
+                SELECT lane, (SELECT count(*) FROM loads LEFT JOIN caps ON kg <= cap::int WHERE caps.lane = o.lane)
+                FROM (VALUES (1), (2)) o (lane)""")).containsExactlyInAnyOrder("1|1", "2|2");
     }
 
     @ParameterizedTest
@@ -342,6 +388,15 @@ class UnaskedRowsTest extends SharedCluster {
         assertThat(joinedShares("""
                 o CROSS JOIN LATERAL (SELECT 10 / x AS share FROM i WHERE i.k <= o.k ORDER BY 1 LIMIT 1) v
                 JOIN (VALUES ('2'), ('4')) z (code) ON code::int = share""")).containsExactly("2");
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void soIsALateralOneThatIsJoinedInsideAnotherSubquery() throws SQLException {
+        assertThat(joinedShares("""
+                (VALUES (3), (4)) z (share) WHERE EXISTS (
+                  SELECT 1 FROM o CROSS JOIN LATERAL (SELECT 10 / x AS part FROM i WHERE i.k = o.k ORDER BY 1 LIMIT 1) v
+                  JOIN (VALUES (3), (4)) y (m) ON m = part + 1 WHERE m = share)""")).containsExactly("3");
     }
 
     /** With its LIMIT, this starts on the careful plan. A join that has a key prints no SUCCEEDS of an equality. */
