@@ -15,7 +15,8 @@ Letting all branches in was the simpler way. But a stage that waits keeps its sc
 
 **Tests.** `LateBranchesTest`, in the simulation, and the long `AbsurdStatementsTest.everyBranchGivesItsRowsThoughAPartitionIsLost` on real nodes.
 The second had a deadline of 2 s while it was expected to fail. That measures the machine: five cold nodes on three busy cores ran 85 of its 200 branches in that time, with the fix.
-So `LateBranchesTest` replaces it, with the same 200 branches and 2 s on the simulation's clock. The test on real nodes stays as an extra, with 30 s.
+We raised it to 30 s, and an independent review objected that it passes at 2 s on more cores. So it has its 2 s again, after one run to warm the nodes, as that review advised.
+It is among the long tests, since a busy machine can fail it. `LateBranchesTest` has the same 200 branches and 2 s on the simulation's clock.
 
 **Cost.** A pass that steps aside counts its own deadline from when its turn comes again. The branches still run two at a time, so a union whose reachable rows take longer than the deadline to read fails before
 it has given them all, as a single scan would.

@@ -130,7 +130,7 @@ class AbsurdStatementsTest {
         assertThat(cluster.query(4, doubled + " SELECT count(*) FROM a6")).containsExactly("512000");
     }
 
-    /** If only standstills let more branches in, five in a second, they would not all have run by the deadline. */
+    /** It needs cores to spare, so the usual run has {@code LateBranchesTest} instead. */
     @Test
     @Tag("long")
     void everyBranchGivesItsRowsThoughAPartitionIsLost() throws Exception {
@@ -152,8 +152,10 @@ class AbsurdStatementsTest {
             damaged.restart();
             Set<String> branches = new HashSet<>();
             try (StreamingClient client = new StreamingClient(damaged.url(0))) {
-                client.run("SET tideline.partition_deadline = '30s'");
+                client.run("SET tideline.partition_deadline = '2s'");
                 String union = list(200, " UNION ALL ", n -> "SELECT " + n + ", x FROM holed");
+                // Nodes that have just started take about that long to compile their code.
+                assertFails("58000", () -> client.run(union));
                 assertFails("58000", () -> client.run(union, row -> branches.add(row[0])));
             }
             assertThat(branches.size()).as("branches that gave rows").isEqualTo(200);
