@@ -20,3 +20,11 @@ have waited 5 s for such pieces now asks the gateway. No work was being redone t
 
 ## Cost
 Each query finds this out for itself, in 3 s or more. A node that is blamed only for being overloaded does little more for that query.
+
+## Still open
+2027-01-06. An independent check of the promises failed its part `heavy-shrunken`. With two workers cut off, a recursion in rounds that took 94 s unharmed had 194,111 of its 312,500 rows after 400 s, on a very busy machine.
+On a quieter one it ends rightly, but mostly stands still for 40 to 75 s, at 364a70c0 too.
+
+It depends on the query's age. In the simulation, a recursion ends 5 to 12 s after such a cut if it is young, and 54 to 187 s after if it is a minute old. By our reading, a cut is learnt only when a fetch gives up, one reader at a
+time, and that takes half the query's age, up to 30 s (`Fetcher`). That patience keeps an overloaded holder from being given ever more to make again, so we did not shorten it without the time to test that under load.
+No fix has been tried. `CutLinksTest.norAnOldOne` is expected to fail.

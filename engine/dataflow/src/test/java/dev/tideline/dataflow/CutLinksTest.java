@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +44,42 @@ class CutLinksTest {
 
             assertThat(client.rows()).as("seed %d", seed).containsExactly(List.of(4000L, 4000L));
         }
+    }
+
+    @Test
+    void norAYoungRecursion() {
+        assertThat(endsSoonAfterACut(0)).isTrue();
+    }
+
+    /** A known issue: skipped while the recursion is held up, and failing once it is not. */
+    @Test
+    void norAnOldOne() {
+        assertThat(endsSoonAfterACut(60 * SECOND))
+                .as("This no longer shows. Make it an ordinary test, and remove its line in the README.")
+                .isFalse();
+        Assumptions.abort("Known issue cut-links-hang-shuffle: the recursion took over 30 s after the cut");
+    }
+
+    /** @param pauseNanos for which the workers stand still before the cut, which makes the query that much older */
+    private static boolean endsSoonAfterACut(long pauseNanos) {
+        Sizes inRounds = new Sizes(20, 1000, 10, 0, 0, 0, 20, 1 << 20, new Memory(1 << 20, 1 << 20, 1 << 20, 4096));
+        Trial trial = new Trial(new Dataset(), 1).table("t", 400, 16).onRing(inRounds, 5, 1 << 30);
+        Client client = trial.start("""
+                WITH RECURSIVE r(n, hops) AS (
+                  SELECT x, 0 FROM t UNION SELECT (x + 1) % 400, hops + 1 FROM r JOIN t ON x + 0 = n WHERE hops < 100)
+                SELECT n, hops FROM r""", new QueryOptions(false, true, 0, Duration.ofMinutes(5)));
+        trial.cluster.runUntil(() -> client.rows().size() > 4000, 60 * SECOND);
+        IntStream.rangeClosed(1, 4).forEach(node -> trial.cluster.node(node).pause(pauseNanos));
+        trial.cluster.runUntil(client::isOver, pauseNanos + 100 * MILLISECOND);
+
+        IntStream.of(2, 3, 4).forEach(trial.cluster.node(1)::cutLinkTo);
+        IntStream.of(3, 4).forEach(trial.cluster.node(2)::cutLinkTo);
+        boolean isSoon = trial.cluster.runUntil(client::isOver, 30 * SECOND);
+
+        trial.cluster.runUntil(client::isOver, 600 * SECOND);
+        assertThat(client.isFinal()).isTrue();
+        assertThat(client.rows().size()).isEqualTo(101 * 400);
+        return isSoon;
     }
 
     @Test
