@@ -34,3 +34,7 @@ and while the pool is over half full, a piece that its worker still holds gets n
 
 Tests: `MemoryPoolTest.aCrowdedHeapLeavesStateSomeRoomBesideLargeReservations`, `LargeRunsTest.aFewRowsOfALargeDictionaryAreChargedForAllThatTheyKeepAlive` and `HeapTest.workThatWasStoppedForAFullHeapCanStillCleanUp`.
 The two bounds on lenders have no test of their own. The cost is a copy of a small run's texts, and that a busy gateway which loses both its own copy of a piece and the worker starts over, or gets 58000.
+
+## Still open
+2027-01-06. In a run of all the cases at 08cce9c7, on a very busy machine, 7 of those 24 queries got 53200 for a full heap. The nodes' logs were not kept, and the cause is not known, nor whether a recent fix brought it back.
+The case held at 364a70c0 and at d8173419, once each, which clears nothing. No fix has been tried, and no test shows it.
