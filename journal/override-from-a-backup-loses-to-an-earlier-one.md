@@ -47,6 +47,9 @@ Both were found by an independent tester of operations, with real nodes.
 **Fix.** The instructions and the messages say "move aside", and the instructions ask for it only of an operator who means to give up every write since the backups.
 The voter has a mark of its own, `catalog/is-superseded`. While that is there it keeps its first advice and ignores the flag. The mark goes if it catches up with three voters that serve in its era or a later one.
 
+A further independent tester found that this advice too lost writes, if a second such voter had not returned yet: the full restart let it win. The advice now names every node that has not served since the override.
+That tester followed these words once on real nodes, and lost nothing. No test holds them.
+
 **Test.** `ForkTest.votersFromALaterEraDoNotOverruleThreeThatAreServing` restarts such voters with the others, alone, and with the flag.
 
 **Cost.** An operator who wants that voter's history after all must delete the mark.

@@ -25,3 +25,6 @@ That is the first write under the id, to a table that has it, which is what a re
 
 **What is left.** If a table was dropped between the attempts, an `INSERT` into it cannot be described, since nothing records its columns. Nor can a block read a table that its first attempt dropped,
 or a staging table made from one, other than in a write that is skipped. Either gets `42P01`, and nothing is lost or doubled. Each has a test that is expected to fail.
+
+A fifth tester found the guard still lost if the block both sets the id again and gives up by `ROLLBACK TO`, since the session's own id is not back yet when the guard is set. The next write was then dropped as a repeat.
+The guard is now set again as the block ends (`norAfterOneThatSetTheIdAgainAndWentBackToASavepoint`). Nobody has tried to break that.

@@ -121,3 +121,5 @@ A recursion whose subquery could fail and is compared with a constant, or holds 
   with several nested subqueries and joins each, which were not reduced and have no test of their own. The causes were not traced.
 
 A view under a join with a recursion is worked out in full if it has a window or a condition that can fail, and a later `NOT IN` does not guard its outputs. PostgreSQL leaves those to its plan.
+
+An independent tester's last count, at d8173419: of 6,785 generated queries, most with outer joins, 325 fail on a row that nobody asks for. 364a70c0 answers 24 of those. None gave a wrong row.

@@ -41,6 +41,9 @@ final class LoadIdClaim {
     /** Whether it has run the query in which the block that the id waits for failed. */
     private boolean ranAwaitedQuery;
 
+    /** The id under which it last went back to a savepoint from before its first write, or else null. */
+    private LoadId givenUp;
+
     /** @param inBlock whether a BEGIN is in force */
     LoadIdClaim(Transaction transaction, Caller caller, BooleanSupplier inBlock) {
         this.settings = caller.settings();
@@ -112,6 +115,7 @@ final class LoadIdClaim {
      */
     void committed(boolean repeatsSureLoad) {
         if (claimed == null) {
+            passOnGuard();
             return;
         }
         boolean wasGuessed = claimed.isGuess(ranAwaitedQuery) && !repeatsSureLoad;
@@ -131,6 +135,7 @@ final class LoadIdClaim {
      * @param why null unless it had failed
      */
     void rolledBack(SqlState why) {
+        passOnGuard();
         if (transaction.metSavedLoad() || inBlock.getAsBoolean() && (claimed != null || why != null)) {
             giveUp(why);
         }
@@ -161,6 +166,7 @@ final class LoadIdClaim {
     void restore(Saved saved, boolean hadFailed) {
         if (saved.claimed() == null && (claimed != null || hadFailed)) {
             giveUp(null);
+            givenUp = id();
         }
         writes = saved.writes();
         claimed = saved.claimed();
@@ -171,6 +177,13 @@ final class LoadIdClaim {
         id().repeatWasRolledBack(writes, why);
         if (settings.loadId().text().equals(id().text())) {
             settings.loadId().repeatWasRolledBack(writes, why);
+        }
+    }
+
+    /** At a ROLLBACK TO, the session's own id may still have been hidden. */
+    private void passOnGuard() {
+        if (givenUp != null && settings.loadId().text().equals(givenUp.text())) {
+            settings.loadId().repeatWasRolledBack(WriteDigest.NONE, null);
         }
     }
 

@@ -35,7 +35,7 @@ final class Canvass {
             + " --trust-disk, which gives up any saved write that they lack.";
     private static final String SUPERSEDED = "holds the history of another override than the voters that it found"
             + " serving, and would replace theirs. To keep theirs, stop ALL nodes, move catalog/ aside on each that says"
-            + " this, and start them all as usual.";
+            + " this and on each that has not served since their override, and start them all as usual.";
 
     private final RaftRun run;
     private final Transport transport;

@@ -216,4 +216,14 @@ class LoadIdDefinitionsTest extends SharedCluster {
         assertThat(session.query("INSERT INTO made_a VALUES (100)")).contains("INSERT 0 1");
         assertThat(CLUSTER.query(3, "SELECT x FROM made_a ORDER BY x")).containsExactly("1", "2", "100");
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ROLLBACK", "COMMIT"})
+    void norAfterOneThatSetTheIdAgainAndWentBackToASavepoint(String end) throws IOException {
+        session.query(set + "BEGIN; INSERT INTO made_a VALUES (1); COMMIT");
+        session.query(set);
+        session.query("BEGIN; " + set.replace("SET", "SET LOCAL") + "SAVEPOINT s; SELECT * FROM made_never");
+        session.query("ROLLBACK TO s; " + end);
+        assertThat(session.query("INSERT INTO made_a VALUES (100)")).endsWith("error 55000, I");
+    }
 }
