@@ -2,6 +2,8 @@ package dev.tideline.columns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -20,15 +22,22 @@ class SuspectsTest {
         AtomicBoolean isShort = new AtomicBoolean(true);
         // Nobody is judged until both are there, and the task's end makes room.
         Suspects suspects = new Suspects(GREEDY, () -> arrived.get() < 2 || !isShort.get());
-        CompletableFuture<Boolean> task = pause(suspects, GREEDY, true, arrived, isShort);
-        CompletableFuture<Boolean> gateway = pause(suspects, 3 * GREEDY, false, arrived, isShort);
-        assertThat(CompletableFuture.anyOf(task, gateway).join()).isEqualTo(false);
+        // Noted under its lock, since the two threads may report in either order once they have left it.
+        List<Boolean> verdicts = new ArrayList<>();
+        CompletableFuture<Boolean> task = pause(suspects, GREEDY, true, arrived, isShort, verdicts);
+        CompletableFuture<Boolean> gateway = pause(suspects, 3 * GREEDY, false, arrived, isShort, verdicts);
         assertThat(task.join()).isFalse();
         assertThat(gateway.join()).isTrue();
+        assertThat(verdicts).containsExactly(false, true);
     }
 
     private static CompletableFuture<Boolean> pause(
-            Suspects suspects, long bytes, boolean canBeRedone, AtomicInteger arrived, AtomicBoolean isShort) {
+            Suspects suspects,
+            long bytes,
+            boolean canBeRedone,
+            AtomicInteger arrived,
+            AtomicBoolean isShort,
+            List<Boolean> verdicts) {
         return CompletableFuture.supplyAsync(
                 () -> {
                     AtomicBoolean counted = new AtomicBoolean();
@@ -39,6 +48,7 @@ class SuspectsTest {
                                 canBeRedone,
                                 isShort::get,
                                 () -> arrived.addAndGet(counted.getAndSet(true) ? 0 : 1));
+                        verdicts.add(goesOn);
                         isShort.set(false);
                         return goesOn;
                     }
