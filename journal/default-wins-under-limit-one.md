@@ -9,7 +9,7 @@ PostgreSQL tries the branches in turn, and this is a common way to write "this r
 
 **Fix.** Under `LIMIT 1`, with only filters and projections between, each branch gives one row, and that of the earliest branch is kept (`FirstBranch`).
 An independent review found that a correlated subquery, such as one over a view of overrides and defaults, still took either. It now takes the earliest branch for each outer row.
-A larger `LIMIT` is a look at any rows, and streams as before. So does a union with a recursion, which may have no end.
+A larger `LIMIT` is a look at any rows, and streams as before.
 
 **Test.** "A row, or else a default" in `sql/orders.sql`.
 
@@ -57,11 +57,25 @@ Having the full sort stop its input was the other way. It would not reach throug
 
 **Test.** `BranchesInTurnTest.aCarefulPlanSparesTheSameBranches`.
 
+## With a recursion, the default still won
+
+2027-01-06
+
+**How it showed.** Recorded with the first fix, and left open. `SELECT max(n) FROM hops UNION ALL SELECT 0 LIMIT 1` gave 0 if `hops` was recursive, or a series of dates. A later branch with a recursion could also fail the query, or keep it from ending.
+
+**Cause.** Such a union kept its plain `LIMIT`, since that may be all that ends a recursion, and a recursion was thought unable to wait for its turn.
+
+**Fix.** It is treated like any other. Each branch's own `LIMIT 1` ends a recursion in it. A loop does nothing until its seed has a row, and rounds until their stages start, and both of those do wait their turn.
+The first version hung on `SELECT DISTINCT n FROM endless`, since beneath the sort on the branch's number no step was asked for early rows. A `LIMIT 1` above a recursion now asks for them (`LimitPlacement`).
+
+**Tests.** `BranchesInTurnTest`, on the gateway and in rounds, and `FirstBranchTest` on real nodes.
+
+**Cost.** An earlier branch that never ends and has no row now keeps the query from ending, as in PostgreSQL.
+
 ## What stays open
 
-All branches still run at once in two forms, so one that PostgreSQL would not start can fail the query, or keep it from ending. No fix has been tried for either.
-- In a correlated subquery, each outer row may need another branch. A later one would have to be restricted to the outer rows that the earlier ones left without a row.
-- If a branch holds a recursion, the union keeps its plain `LIMIT`, which may be all that ends it, and takes the first row to come. A recursion is started by its wiring, and so cannot wait for its turn.
+In a correlated subquery all branches still run at once, so one that PostgreSQL would not start can fail the query, or keep it from ending.
+Each outer row may need another branch. A later one would have to be restricted to the outer rows that the earlier ones left without a row.
 
-`FirstBranchTest` shows both, in tests that are expected to fail.
+`FirstBranchTest` shows it, in a test that is expected to fail.
 Only a union on the gateway takes turns. One with a row from each branch was seen elsewhere only when `tideline.sizes`, a setting for tests, left the gateway no room at all.

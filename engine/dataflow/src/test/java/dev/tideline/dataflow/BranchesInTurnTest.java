@@ -28,6 +28,14 @@ class BranchesInTurnTest {
     private static final String WANTED = "SELECT x FROM t WHERE x + 0 = 7";
     private static final String NONE = "SELECT x FROM t WHERE x + 0 = -7";
 
+    private static final Sizes IN_ROUNDS =
+            new Sizes(20, 1000, 1000, 8, 0, 10, 20, 20_000, new Memory(1 << 20, 1 << 20, 1 << 20, 1));
+
+    /** Selects something from the numbers 1 to 9. */
+    private static final String OF_WALK = """
+            (WITH RECURSIVE walk(m) AS (SELECT x FROM u WHERE x = 1 UNION SELECT x + 1 FROM walk JOIN u ON x = m WHERE m < 9)
+             SELECT %s FROM walk)""";
+
     /** Each divides by zero. */
     static final List<String> FAILING = List.of(
             "SELECT 1 / (x - x) FROM u",
@@ -36,6 +44,7 @@ class BranchesInTurnTest {
             "SELECT 1 / (y - y) FROM (VALUES (1), (2)) v(y)",
             "SELECT 1 / (count(*) - 1) FROM u a JOIN u b ON a.x + 1 = b.x GROUP BY a.x",
             "SELECT 1 / (rank() OVER (ORDER BY x) * 0) FROM u",
+            OF_WALK.formatted("max(1 / (m - 5))"),
             "(SELECT x FROM u WHERE x + 0 < 0 UNION ALL SELECT 1 / (x - x) FROM u LIMIT 1)");
 
     @ParameterizedTest
@@ -51,6 +60,33 @@ class BranchesInTurnTest {
         }
     }
 
+    @Test
+    void aRecursionTakesItsTurnOnTheGatewayOrInRounds() {
+        String walk = OF_WALK.formatted("max(m)");
+        for (Sizes sizes : List.of(Sizes.USUAL, Trial.BROADCAST, IN_ROUNDS)) {
+            for (int seed = 0; seed < 5; seed++) {
+                Trial trial = tables(seed).on(sizes);
+                Mishaps.schedule(trial.cluster, new SplittableRandom(seed), 1);
+
+                assertThat(trial.answer(firstOf(walk, "SELECT 0"))).containsExactly(List.of(9L));
+                assertThat(trial.answer(firstOf(NONE, walk, "SELECT 0"))).containsExactly(List.of(9L));
+                assertThat(trial.answer(firstOf(WANTED, OF_WALK.formatted("max(1 / (m - 5))"))))
+                        .containsExactly(List.of(7L));
+            }
+        }
+    }
+
+    @Test
+    void aRowEndsARecursionThatHasNoEndOfItsOwn() {
+        String endless = "WITH RECURSIVE up(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM up) ";
+        Trial trial = tables(1).on(Sizes.USUAL);
+
+        assertThat(trial.answer(endless + firstOf("SELECT DISTINCT n FROM up WHERE n > 50", "SELECT 0")))
+                .containsExactly(List.of(51L));
+        assertThat(trial.answer(endless + firstOf(WANTED, "SELECT DISTINCT n FROM up")))
+                .containsExactly(List.of(7L));
+    }
+
     /** Each finds the ten numbers from 7 to 16, if the union gives 7. */
     static final List<String> RECURSIONS = List.of(
             "(%s) UNION SELECT x + 1 FROM r JOIN t ON x = n WHERE n < 16",
@@ -62,10 +98,9 @@ class BranchesInTurnTest {
     @ParameterizedTest
     @FieldSource("RECURSIONS")
     void roundsDoNotWaitForASparedBranch(String recursion) {
-        Sizes inRounds = new Sizes(20, 1000, 1000, 8, 0, 10, 20, 20_000, new Memory(1 << 20, 1 << 20, 1 << 20, 1));
         for (String failing : FAILING) {
             String body = recursion.formatted(firstOf(NONE, WANTED, failing));
-            Client client = tables(1).on(inRounds).run("WITH RECURSIVE r(n) AS (" + body + ") SELECT count(*) FROM r");
+            Client client = tables(1).on(IN_ROUNDS).run("WITH RECURSIVE r(n) AS (" + body + ") SELECT count(*) FROM r");
 
             assertThat(client.error()).as(body).isNull();
             assertThat(client.rows()).as(body).containsExactly(List.of(10L));

@@ -26,8 +26,7 @@ final class RankedUnions {
         List<Integer> unions = new ArrayList<>();
         if (sort.limit() == 1
                 && !sort.keys().isEmpty()
-                && !sort.keys().getFirst().descending()
-                && node.subtree().stream().noneMatch(RankedUnions::isOfRecursion)) {
+                && !sort.keys().getFirst().descending()) {
             collect(node.input(), sort.keys().getFirst().column(), unions);
         }
         return unions;
@@ -74,12 +73,5 @@ final class RankedUnions {
                     .map(next -> new Ranks(before.least(), next.greatest())));
         }
         return soFar;
-    }
-
-    /** A recursion is started by its wiring, and so cannot wait for its turn. */
-    private static boolean isOfRecursion(PhysicalNode node) {
-        return node.operation() instanceof Operation.Recursion
-                || node.operation() instanceof Operation.Rounds
-                || node.operation() instanceof Operation.WorkTable;
     }
 }

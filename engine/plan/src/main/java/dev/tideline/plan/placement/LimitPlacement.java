@@ -30,7 +30,7 @@ final class LimitPlacement {
     PhysicalNode place() {
         // The limit may be all that ends a recursion, so it must not wait for the last round.
         boolean endsRecursion = planner.large.isRecursion(step.input().plan())
-                || needed < Long.MAX_VALUE && streamsFromRounds(step.input().wanted(true));
+                || needed < Long.MAX_VALUE && streamsFromRecursion(step.input().wanted(true));
         PhysicalNode input = planner.place(endsRecursion ? step.input().wanted(true) : step.input());
         if (input.isOnGateway() || input.operation() instanceof Operation.Sort) {
             return node(limit, input);
@@ -59,13 +59,17 @@ final class LimitPlacement {
                         List.of(planner.nodes.ranges(input, anyOrder.keys(), needed))));
     }
 
-    /** Whether a recursion on the workers gives its rows to steps that can all pass some on before it ends. */
-    private boolean streamsFromRounds(Step rows) {
+    /**
+     * Whether a recursion on the workers gives its rows to steps that can all pass some on before it ends. One on the
+     * gateway counts under LIMIT 1, as in each branch of a union from which a sort takes the first row.
+     */
+    private boolean streamsFromRecursion(Step rows) {
         return planner.large.isRecursion(rows.plan())
+                || needed == 1 && rows.plan() instanceof Plan.Recursion
                 || !(rows.release() instanceof Release.AtEnd)
                         && IntStream.range(0, rows.certificate().inputs().size())
                                 .mapToObj(rows::input)
-                                .anyMatch(input -> input.early() && streamsFromRounds(input));
+                                .anyMatch(input -> input.early() && streamsFromRecursion(input));
     }
 
     private PhysicalNode node(Plan.Limit detached, PhysicalNode input) {

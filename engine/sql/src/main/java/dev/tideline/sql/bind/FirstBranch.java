@@ -20,17 +20,18 @@ import java.util.Optional;
 final class FirstBranch {
     private FirstBranch() {}
 
-    /** Empty if the rows are no union. A recursion is left to the plain LIMIT, which may be all that ends it. */
+    /** Empty if the rows are no union. */
     static Optional<Relation> oneRow(Relation rows) {
         Plan plan = rows.plan();
         List<Plan> branches = branches(plan);
-        if (branches.size() < 2 || Depths.hasRecursion(plan) || Plans.readsFound(plan)) {
+        if (branches.size() < 2 || Plans.readsFound(plan)) {
             return Optional.empty();
         }
         Relation first = rows.isCorrelated() ? forEachOuterRow(rows, branches) : rows.withPlan(once(plan, branches));
         return Optional.of(first.withOrder(ImpliedOrder.NONE));
     }
 
+    /** A branch's own LIMIT ends any recursion in it, and one in a branch that is not needed never starts. */
     private static Plan once(Plan rows, List<Plan> branches) {
         int width = Plans.width(rows);
         List<Plan> firsts = branches.stream()

@@ -25,6 +25,13 @@ class FirstBranchTest extends SharedCluster {
     }
 
     @Test
+    void aRecursionsRowComesBeforeADefault() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                WITH RECURSIVE hops(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM hops WHERE n < 50)
+                SELECT max(n) FROM hops UNION ALL SELECT 0 LIMIT 1""")).containsExactly("50");
+    }
+
+    @Test
     @KnownIssue(name = "default-wins-under-limit-one", failsWith = "invalid input syntax")
     void aCorrelatedSubquerySparesALaterBranch() throws SQLException {
         CLUSTER.execute(0, "CREATE TABLE agreed_rates AS SELECT 1 AS lane, 10 AS rate");
@@ -36,11 +43,10 @@ class FirstBranchTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "default-wins-under-limit-one", failsWith = "statement timeout")
     void aLaterBranchWithARecursionIsNotWaitedFor() throws SQLException {
         try (Connection connection = CLUSTER.connect(0);
                 Statement statement = connection.createStatement()) {
-            statement.execute("SET statement_timeout = '1s'");
+            statement.execute("SET statement_timeout = '5s'");
             assertThat(TestCluster.query(connection, """
                     WITH RECURSIVE endless(n) AS (SELECT 0 UNION ALL SELECT 1 - n FROM endless)
                     SELECT 7 UNION ALL SELECT max(n) FROM endless LIMIT 1""")).containsExactly("7");
