@@ -13,11 +13,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.zip.ZipException;
 
 /** Reads a Parquet or CSV file into batches of a table's columns. */
 public final class DataFiles {
     private static final String PARQUET_MAGIC = "PAR1";
+    private static final Pattern JSON_NAME = Pattern.compile("(?i)\\.(json|jsonl|ndjson)(\\.gz)?$");
 
     private DataFiles() {}
 
@@ -38,6 +40,10 @@ public final class DataFiles {
         if (isParquet(file)) {
             ParquetFiles.read(file, columns, out);
             return;
+        }
+        // A line of JSON is a sound line of CSV too, so it would be saved with its braces and keys.
+        if (JSON_NAME.matcher(file.toString()).find()) {
+            throw new SqlException(SqlState.NOT_SUPPORTED, file + " is JSON, and only Parquet and CSV can be loaded");
         }
         try {
             CsvFiles.read(file, columns, csvHeader, out);

@@ -97,6 +97,14 @@ class LoadCommandTest extends SharedCluster {
         assertThat(CLUSTER.query(1, "SELECT * FROM lanes")).containsExactly("Leeds|carrier|north");
     }
 
+    @Test
+    void jsonIsNotTakenForCsv() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE pairs_of_json (a TEXT, b TEXT)");
+        Finished load = load("pairs_of_json", write("SELECT 'x' AS a, 'y' AS b", "pairs.jsonl", "FORMAT json"));
+        assertThat(load.errors()).contains("pairs.jsonl is JSON");
+        assertThat(CLUSTER.query(1, "SELECT count(*) FROM pairs_of_json")).containsExactly("0");
+    }
+
     /** Arrow writes a duration of 90 seconds as this bare integer. */
     @Test
     void aDurationWithoutItsUnitIsRefused() throws Exception {
