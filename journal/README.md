@@ -205,6 +205,9 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A repeat in another form was saved twice, or refused](repeat-in-another-form.md): reworded after `40003`, or through another staging table.
 - [Making sure of a table took its load id](create-if-not-exists-takes-a-load-id.md): its real load was then dropped.
 - [A repeat could not see its staging table](repeat-cannot-see-its-staging-table.md): it failed, and the next write was dropped.
+- [A savepoint hid a failure from the load id](savepoint-hides-a-failure-from-a-load-id.md): the next write took it.
+- [pandas saved a frame twice under one load id](pandas-commits-before-its-rows.md): it commits the table before the rows.
+- [`load` saved JSON as CSV](load-takes-json-for-csv.md), braces and all.
 - [One writer could use up everybody's load ids](one-user-fills-the-load-ids.md): each user now has a share.
 - [CSV with a value of over 16 MB could not be loaded](csv-with-a-huge-value-cannot-be-loaded.md)
 - [Some writes were refused needlessly, or with the wrong error](refusals-after-the-load-id-fixes.md): after a `DROP`, or after `40003`.

@@ -24,6 +24,11 @@ written = pandas.DataFrame({"n": [1, 2], "Text": ["a", None], "at": pandas.to_da
 written.to_sql("from_pandas", engine, index=False)
 read = pandas.read_sql_table("from_pandas", engine).sort_values("n", ignore_index=True)
 pandas.testing.assert_frame_equal(read, written)
+for attempt in range(2):
+    with engine.begin() as connection:
+        connection.exec_driver_sql("SET tideline.load_id = 'frame'")
+        written.to_sql("from_pandas_once", connection, index=False, if_exists="append")
+assert len(pandas.read_sql_table("from_pandas_once", engine)) == len(written)
 inspector = sqlalchemy.inspect(engine)
 assert "parcels" in inspector.get_table_names() and "labels" in inspector.get_view_names()
 assert str(inspector.get_columns("parcels")[3]["type"]) == "NUMERIC(12, 3)"

@@ -67,6 +67,11 @@ final class LoadId {
         this.text = text;
     }
 
+    /** @param why null for no failure */
+    static boolean mayPass(SqlState why) {
+        return PASSING.contains(why);
+    }
+
     /** What a SET makes of it. The same id then serves any write, but that settles no doubt. */
     LoadId setTo(String newText) {
         LoadId next = new LoadId(newText);
@@ -86,7 +91,7 @@ final class LoadId {
     }
 
     boolean wouldWaitAfter(SqlState why) {
-        return PASSING.contains(why) && !text.isEmpty() && !isWaiting();
+        return mayPass(why) && !text.isEmpty() && !isWaiting();
     }
 
     boolean serves(WriteDigest writes, boolean inBlock, boolean ranAwaitedQuery) {
@@ -134,7 +139,7 @@ final class LoadId {
 
     /** @param why null for a ROLLBACK. After a failure that may pass, the id waits for those writes instead. */
     void repeatWasRolledBack(WriteDigest writes, SqlState why) {
-        if (abandonedRepeat == null && !PASSING.contains(why)) {
+        if (abandonedRepeat == null && !mayPass(why)) {
             abandonedRepeat = writes;
         }
     }
@@ -183,7 +188,7 @@ final class LoadId {
 
     /** Returns whether the id now waits for these writes. */
     boolean failed(WriteDigest writes, boolean whole, boolean ranAwaitedQuery, SqlState why, BooleanSupplier doubt) {
-        if (!PASSING.contains(why)) {
+        if (!mayPass(why)) {
             return false;
         }
         if (owner == null || owner.first() != writes.first()) {

@@ -17,6 +17,9 @@ final class LoadIdClaim {
     /** A moment to roll back to. */
     record Saved(WriteDigest writes, LoadId claimed) {}
 
+    /** How far the transaction had come when it failed. */
+    private record Setback(SqlState why, LoadId claimed, WriteDigest writes, long unprepared, long lastQuery) {}
+
     private final Settings settings;
     private final Transaction transaction;
     private final Caller caller;
@@ -43,6 +46,15 @@ final class LoadIdClaim {
 
     /** The id under which it last went back to a savepoint from before its first write, or else null. */
     private LoadId givenUp;
+
+    /**
+     * A failure that may pass, which a ROLLBACK TO has cleared, or else null. Drivers go back to their savepoints on the
+     * way out of a block, so unless it writes again or commits what it wrote before, it has failed all the same.
+     */
+    private Setback cleared;
+
+    /** The id that the last ROLLBACK TO left in force. */
+    private LoadId restored;
 
     /** @param inBlock whether a BEGIN is in force */
     LoadIdClaim(Transaction transaction, Caller caller, BooleanSupplier inBlock) {
@@ -88,6 +100,7 @@ final class LoadIdClaim {
         if (claimed == null) {
             request.target().ifPresent(settings.loadId()::requireUnrelated);
         }
+        cleared = null;
         if (takesId && claimed == null && !latest.isEmpty() && writes.statements() == 1) {
             caller.client()
                     .warn(
@@ -106,6 +119,9 @@ final class LoadIdClaim {
     void beforeCommit(boolean takesId) {
         whole = true;
         claim(takesId && writes.statements() > 0);
+        if (claimed != null || settings.loadId() != restored) {
+            cleared = null;
+        }
     }
 
     /**
@@ -116,6 +132,7 @@ final class LoadIdClaim {
     void committed(boolean repeatsSureLoad) {
         if (claimed == null) {
             passOnGuard();
+            awaitRepeatOfCleared();
             return;
         }
         boolean wasGuessed = claimed.isGuess(ranAwaitedQuery) && !repeatsSureLoad;
@@ -136,20 +153,15 @@ final class LoadIdClaim {
      */
     void rolledBack(SqlState why) {
         passOnGuard();
+        awaitRepeatOfCleared();
         if (transaction.metSavedLoad() || inBlock.getAsBoolean() && (claimed != null || why != null)) {
             giveUp(why);
         }
     }
 
-    /** Call once the settings are rolled back. An id that was set inside the transaction is kept for its repeat too. */
+    /** Call once the settings are rolled back. */
     void failed(SqlState why) {
-        if (claimed == null) {
-            settings.loadId().failedEarly(unprepared, lastQuery, inBlock.getAsBoolean(), why);
-        } else if (claimed.failed(writes, whole, ranAwaitedQuery, why, transaction.doubt())
-                // The block's repeat will SET LOCAL again, but nothing else would bring back the session's own id.
-                && !(claimedIsLocal && settings.loadId().isWaiting())) {
-            settings.keep(claimed);
-        }
+        awaitRepeat(setback(why), whole);
     }
 
     /** Empty once a write has claimed the id. */
@@ -163,13 +175,42 @@ final class LoadIdClaim {
         return new Saved(writes, claimed);
     }
 
-    void restore(Saved saved, boolean hadFailed) {
-        if (saved.claimed() == null && (claimed != null || hadFailed)) {
+    /** @param why null unless the block had failed */
+    void restore(Saved saved, SqlState why) {
+        if (cleared == null && LoadId.mayPass(why)) {
+            cleared = setback(why);
+        }
+        if (saved.claimed() == null && (claimed != null || why != null)) {
             giveUp(null);
             givenUp = id();
         }
+        passOnGuard();
         writes = saved.writes();
         claimed = saved.claimed();
+        restored = settings.loadId();
+    }
+
+    private Setback setback(SqlState why) {
+        return new Setback(why, claimed, writes, unprepared, lastQuery);
+    }
+
+    private void awaitRepeatOfCleared() {
+        if (cleared != null) {
+            awaitRepeat(cleared, false);
+        }
+    }
+
+    /** An id that was set inside the transaction is kept for its repeat too. */
+    private void awaitRepeat(Setback setback, boolean isWhole) {
+        LoadId id = setback.claimed();
+        SqlState why = setback.why();
+        if (id == null) {
+            settings.loadId().failedEarly(setback.unprepared(), setback.lastQuery(), inBlock.getAsBoolean(), why);
+        } else if (id.failed(setback.writes(), isWhole, ranAwaitedQuery, why, transaction.doubt())
+                // The block's repeat will SET LOCAL again, but nothing else would bring back the session's own id.
+                && !(claimedIsLocal && settings.loadId().isWaiting())) {
+            settings.keep(id);
+        }
     }
 
     /** The session may have had the same id before the block set it again. The rollback has brought that one back. */

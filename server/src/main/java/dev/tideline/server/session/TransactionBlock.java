@@ -165,7 +165,7 @@ final class TransactionBlock {
         Savepoint point = savepoints.get(index);
         savepoints.subList(index, savepoints.size()).clear();
         undo(point);
-        claim.restore(point.claim(), failure != null);
+        claim.restore(point.claim(), failure);
         failure = null;
         scope = new BlockScope(point.outer());
         savepoints.add(new Savepoint(

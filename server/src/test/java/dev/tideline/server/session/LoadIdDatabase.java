@@ -167,7 +167,8 @@ final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
 
         @Override
         public Runnable savepoint() {
-            throw new UnsupportedOperationException();
+            WriteSet.Mark mark = changes.mark();
+            return () -> changes.rollBackTo(mark);
         }
 
         @Override

@@ -18,8 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Random histories of one load under an id, which two connections try again and again through failures and lost
@@ -39,13 +40,31 @@ class LoadIdHistoriesTest {
 
     private static final Map<String, Statement> PARSED = new HashMap<>();
 
-    @Test
-    void nothingAcknowledgedIsDroppedAndNothingIsDoubled(@TempDir Path directory) throws IOException {
+    /** How a client begins a block, and how it leaves one that has failed. */
+    private enum Driver {
+        PLAIN(List.of("BEGIN"), List.of("ROLLBACK")),
+        NESTING(List.of("BEGIN", "SAVEPOINT s"), List.of("ROLLBACK TO s", "RELEASE s", "ROLLBACK")),
+        NESTING_TWICE(
+                List.of("BEGIN", "SAVEPOINT o", "SAVEPOINT s"), List.of("ROLLBACK TO s", "ROLLBACK TO o", "COMMIT")),
+        SAVING_BEFORE_EACH(List.of("BEGIN"), List.of("ROLLBACK TO s", "ROLLBACK"));
+
+        final List<String> begin;
+        final List<String> giveUp;
+
+        Driver(List<String> begin, List<String> giveUp) {
+            this.begin = begin;
+            this.giveUp = giveUp;
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void nothingAcknowledgedIsDroppedAndNothingIsDoubled(Driver driver, @TempDir Path directory) throws IOException {
         int first = Integer.getInteger("firstSeed", 0);
         try (var database = new LoadIdDatabase(directory)) {
             for (int seed = first; seed < first + Integer.getInteger("seeds", 3_000); seed++) {
                 database.reset();
-                new History(database, seed).run();
+                new History(database, driver, seed).run();
             }
         }
     }
@@ -66,6 +85,7 @@ class LoadIdHistoriesTest {
 
     private static final class History {
         private final LoadIdDatabase database;
+        private final Driver driver;
         private final Random random;
         private final StringBuilder story;
         private final Job load;
@@ -74,7 +94,8 @@ class LoadIdHistoriesTest {
         private final List<Connection> connections;
         private int words;
 
-        History(LoadIdDatabase database, int seed) {
+        History(LoadIdDatabase database, Driver driver, int seed) {
+            this.driver = driver;
             this.database = database;
             random = new Random(seed * 0x9E3779B97F4A7C15L);
             story = new StringBuilder("seed " + seed);
@@ -147,11 +168,14 @@ class LoadIdHistoriesTest {
                     plan();
                 }
                 String text = unsent.remove();
+                if (driver == Driver.SAVING_BEFORE_EACH && session.status() != Session.Status.IDLE) {
+                    send("SAVEPOINT s");
+                }
                 database.fault = faultFor(text);
                 story.append("\n%s: %s%s".formatted(name, text, job == load ? "" : " -- unrelated"));
                 story.append(database.fault == Fault.NONE ? "" : " " + database.fault);
                 int saves = database.saves;
-                SqlState error = send(text);
+                SqlState error = text.equals("BEGIN") ? sendAll(driver.begin) : send(text);
                 story.append(error == null ? "" : " => " + error.code());
                 hasWrittenSinceSet = text.startsWith("INSERT") || hasWrittenSinceSet && !text.equals(SET);
                 loadHasWritten = hasWrittenSinceSet && (loadHasWritten || job == load && text.startsWith("INSERT"));
@@ -241,7 +265,7 @@ class LoadIdHistoriesTest {
                 unsent.clear();
                 database.fault = Fault.NONE;
                 if (session.status() != Session.Status.IDLE) {
-                    send("ROLLBACK");
+                    sendAll(driver.giveUp);
                 }
                 hasTriedOtherWrites |=
                         job != load && session.settings().loadId().isWaiting();
@@ -268,6 +292,16 @@ class LoadIdHistoriesTest {
                     setFor = null;
                 }
                 job = null;
+            }
+
+            private SqlState sendAll(List<String> texts) throws IOException {
+                for (String text : texts) {
+                    SqlState error = send(text);
+                    if (error != null) {
+                        return error;
+                    }
+                }
+                return null;
             }
 
             private SqlState send(String text) throws IOException {

@@ -226,4 +226,36 @@ class LoadIdDefinitionsTest extends SharedCluster {
         session.query("ROLLBACK TO s; " + end);
         assertThat(session.query("INSERT INTO made_a VALUES (100)")).endsWith("error 55000, I");
     }
+
+    @Test
+    void norInsideOneThatWentBackTwice() throws IOException {
+        session.query(set + "BEGIN; INSERT INTO made_a VALUES (1); COMMIT");
+        session.query(set);
+        session.query(
+                "BEGIN; SAVEPOINT o; " + set.replace("SET", "SET LOCAL") + "SAVEPOINT s; SELECT * FROM made_never");
+        assertThat(session.query("ROLLBACK TO s; ROLLBACK TO o; INSERT INTO made_a VALUES (100); COMMIT"))
+                .contains("error 55000");
+    }
+
+    /** What pandas sends outside {@code engine.begin()}. */
+    @Test
+    @KnownIssue(name = "pandas-commits-before-its-rows", failsWith = "Expected size: 1 but was: 2")
+    void aFrameIsSavedOnceThoughItsTableIsCommittedFirst() throws IOException, SQLException {
+        session.query(set + "BEGIN; CREATE TABLE made_b (x INTEGER); COMMIT");
+        session.query("BEGIN; INSERT INTO made_b VALUES (1); COMMIT");
+        session.query(set + "BEGIN; INSERT INTO made_b VALUES (1); COMMIT");
+        assertThat(CLUSTER.query(0, "SELECT x FROM made_b")).hasSize(1);
+    }
+
+    @Test
+    @KnownIssue(name = "savepoint-hides-a-failure-from-a-load-id", failsWith = "55000")
+    void aBlockThatSkippedABadWriteIsRepeated() throws IOException {
+        session.query("CREATE TABLE made_b (x INTEGER NOT NULL)");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            String reply = session.query(
+                    set + "BEGIN; INSERT INTO made_a VALUES (1); SAVEPOINT s; INSERT INTO made_b VALUES (NULL)");
+            assertThat(session.query(reply.contains("error") ? "ROLLBACK TO s; COMMIT" : "COMMIT"))
+                    .endsWith("COMMIT, I");
+        }
+    }
 }

@@ -1,0 +1,21 @@
+# A savepoint hid a failure from the load id
+
+2027-01-06
+
+**How it showed.** Found by an independent tester of the clients. A load timed out inside psycopg's nested `transaction()`, which leaves by `ROLLBACK TO` and then `ROLLBACK`.
+The next write took the id. If it went to the same table, the load's repeat was acknowledged and dropped. If not, the load ran without its id, and could be saved twice.
+
+That tester and one of operations also found a rarer loss. A block set the id again between two savepoints and went back to both. Its next write was then taken for a repeat.
+
+**Cause.** `ROLLBACK TO` clears a block's failure, so the block seemed to be given up by choice. And the guard against new rows reached the session's own id only at the block's end.
+
+**Fix.** `LoadIdClaim` remembers a failure that may pass. Unless the block writes again, commits earlier writes or sets another id, the id waits as if the block had ended in that failure.
+The guard is passed on at every `ROLLBACK TO`.
+
+**Test.** `LoadIdHistoriesTest` missed it since it had no savepoints. It now runs each history as three such drivers would, too. `LoadIdDefinitionsTest.norInsideOneThatWentBackTwice`.
+
+**Cost.** After such a block, a write in other words runs without the id, with a warning, as it does where there is no savepoint.
+
+## What stays open
+A block may skip a bad write by `ROLLBACK TO`, and commit the rest. In its repeat that write does nothing, so it does not fail, and is not rolled back. The repeat then seems to write one table more, and gets `55000`.
+No fix was tried. `LoadIdDefinitionsTest.aBlockThatSkippedABadWriteIsRepeated` is expected to fail.
