@@ -1,6 +1,6 @@
 # A series of dates ignored the time zone
 
-2027-01-06
+2027-01-06. [The narrow cure](#the-narrow-cure) has replaced most of the refusals that are described first.
 
 **How it showed.** Found by an independent tester of the clients, under the zone that JDBC sets by itself. In `Europe/London`, an hourly series over 29 March 2020 had 25 rows where PostgreSQL has 24, and the
 epochs of a daily series were those of UTC.
@@ -26,6 +26,31 @@ Keeping a part was rejected, since errors that cancel today would cease to. With
 **Cost.** In such a zone, a query with a series of dates is refused the epoch of any timestamp column, and an hourly series needs constant bounds with no change of the clocks between them, even where the old answer was right, as for the count of a whole year's hours or a join to hourly totals.
 That includes a series between plain timestamp columns, if the query has truncated a date before it. `SET TIME ZONE 'UTC'` avoids all of these, and so do bounds such as `d::date::timestamp`.
 
-**Still open.** Later arithmetic on such a value reads the clock, and so misses a change of it: in London, 30 March 2020 less 29 March is `1 day` here and 23 hours in PostgreSQL, and 29 March plus 12 hours is noon here and 13:00 there.
-Nor is a midnight that a zone skips moved to one o'clock. The cure is a type that holds a moment, to which the other operand of every comparison is converted. Refusing all arithmetic on timestamps in a query that truncates a date
-would refuse what analysts commonly write. Three tests in `SessionZoneTest` are expected to fail.
+## The narrow cure
+
+2027-01-06
+
+**How it showed.** Left open above. In London, 30 March 2020 less 29 March was `1 day` here and 23 hours in PostgreSQL, and 29 March plus 12 hours was noon here and 13:00 there.
+
+**Fix.** The binder again follows which variables would have a zone (`ZonedValues`), but only differences, sums with hours, `date_bin`, `RANGE` frames and series of hours go through UTC (`ClockChanges`). Unlike the first attempt:
+- No value moves unless it meant the wrong moment. A truncated date, a sum with days or months, and a sum that reads 01:00 in the hour that London skips all stay as they were, so they still equal the plain timestamps that PostgreSQL would move with them.
+- A constant number of hours is never refused. Within one expression the moment goes from one operator to the next, so `g + INTERVAL '1 hour' - g` is an hour on any day.
+- What a reading cannot express is refused with `0A000`, and only for the rows that meet it. Those are a series or `date_bin` of dates that lands in a skipped or repeated hour, hours that vary by row and cross into one, and arithmetic that goes on from a sum in such an hour, as in a recursion.
+  Answering those would have given two rows one reading, and a join to a calendar of hours would have counted its partners twice.
+- The functions work on whole vectors, and remember the offset of each stretch of time.
+
+Series of hours between columns and `date_bin` of dates are answered again, and a series between plain timestamps is no longer taken for one of dates. A session in UTC gets the plans that it had.
+
+**Tried and narrowed.** Random expressions, compared with PostgreSQL, showed that this is wrong where a midnight is skipped. In `America/Santiago`, `g + INTERVAL '7 days' - g` lost an hour, since PostgreSQL starts both days at one o'clock.
+Following it there would move every later day of a calendar off midnight. Zones that have skipped a midnight since 2000 are therefore left as they were.
+
+**Test.** `SessionZoneTest.arithmeticCountsTheHoursThatPassed`, and the refusals beside it.
+
+**Cost.** A refused row fails its query even if the hour made no difference to the answer, as in `t > day + n * INTERVAL '1 hour'` with `n` = 1 on the day when London's clocks go forward, or in `day + (t - day)` with `t` in the hour after that.
+A filter on such a sum of a column no longer skips segments, and a range join to a calendar takes up to twice as long. While builds are mixed, an earlier one refuses a query that uses the new functions.
+
+## Still open
+
+A reading in a skipped hour is shown as it is, where PostgreSQL shows an hour later, and so it compares with the hour after it, and keeps that time when days are added. Two constant sums that fall in the two passes of a repeated hour are equal.
+A table stores the reading alone, where `CREATE TABLE AS` in PostgreSQL keeps the zone. In a zone that skips midnights, or that is given as a POSIX rule, all arithmetic still reads the clock.
+The cure is a type that holds a moment, to which the other operand of every comparison is converted. Two tests in `SessionZoneTest` are expected to fail.

@@ -153,4 +153,14 @@ public enum Function {
     REGEXP_REPLACE,
     /** A text, a pattern and flags. The first group of the first match, or the match if there is no group, or NULL. */
     REGEXP_EXTRACT,
+
+    /** A timestamp, then the literal name of the region whose clocks showed it. */
+    TO_UTC,
+    /**
+     * A timestamp, a number of microseconds, a literal truth and such a region. What its clocks showed once those had
+     * passed. If true, it is an error to meet an hour that they skipped, or to cross a change into one that they repeated.
+     */
+    SHIFT_IN_ZONE,
+    /** A timestamp and such a region. The same timestamp, or an error if the clocks skipped or repeated it. */
+    UNAMBIGUOUS,
 }

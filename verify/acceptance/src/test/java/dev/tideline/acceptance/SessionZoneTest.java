@@ -17,15 +17,17 @@ class SessionZoneTest extends SharedCluster {
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
             Europe/London; extract(epoch FROM g) FROM generate_series(DATE '2020-06-01', DATE '2020-06-01', '1 day') g
             Europe/London; count(*) FROM generate_series(DATE '2020-03-29', DATE '2020-03-30', INTERVAL '1 hour')
-            Europe/London; count(*) FROM generate_series('2020-03-30', '2020-03-29', INTERVAL '-24 hours')
             Europe/London; count(*) FROM generate_series(date_trunc('week', DATE '2020-03-29'), DATE '2020-03-30', '1 hour')
             Europe/London; count(*) FROM (VALUES (DATE '2020-03-29')) v (d), generate_series(d, d + 1, '1 hour')
             Europe/London; count(*) FROM generate_series(DATE '2020-03-29', DATE '2020-03-29', '1 day') d, generate_series(d, d + INTERVAL '1 day', '1 hour') h
             Europe/London; count(*) FROM (SELECT date_trunc('month', min(d)), date_trunc('month', max(d)) FROM (VALUES (DATE '2020-03-09'), (DATE '2020-06-09')) v (d)) m (a, b), generate_series(a, b, '1 hour')
             Europe/London; count(*) FROM generate_series(DATE '2020-10-25', DATE '2020-10-26', '1 hour')
             America/Santiago; count(*) FROM generate_series(DATE '2023-09-03', DATE '2023-09-04', '1 hour')
-            Europe/London; date_bin('7 days', DATE '2020-06-03', DATE '2020-01-01')
             Europe/London; extract(epoch FROM date_bin('1 day', DATE '2020-06-03', DATE '2020-06-01'))
+            Europe/London; date_trunc('day', DATE '2020-10-25') + h * INTERVAL '1 hour' FROM generate_series(0, 23) h
+            Europe/London; date_trunc('day', DATE '2020-03-29') + h * INTERVAL '1 hour' FROM generate_series(0, 23) h
+            Europe/London; t - TIMESTAMP '2020-10-25' FROM (SELECT date_trunc('day', DATE '2020-10-25') + INTERVAL '1 hour') v (t)
+            Europe/London; (WITH RECURSIVE back(t) AS (SELECT date_trunc('day', DATE '2020-10-26') UNION ALL SELECT t - INTERVAL '1 hour' FROM back WHERE t > '2020-10-25') SELECT count(*) FROM back)
             UTC; g FROM generate_series('2020-06-01 00:00+02', '2020-06-02', INTERVAL '1 day') g
             UTC; g FROM generate_series(DATE '2020-06-01', DATE '2020-06-02', '1 day') g WHERE g > '2020-06-01 01:00+02'
             """)
@@ -62,6 +64,7 @@ class SessionZoneTest extends SharedCluster {
             365; America/Santiago; d IN (SELECT date_trunc('day', d) FROM days)
             365; America/Santiago; EXISTS (SELECT 1 FROM generate_series(d, d, '1 day') g WHERE g = d)
             365; America/Santiago; t BETWEEN date_trunc('day', d) AND date_trunc('day', d) + INTERVAL '23:59:59'
+            365; America/Santiago; d <> '2023-09-03' OR date_trunc('day', d) + INTERVAL '7 days' - date_trunc('day', d) = '7 days'
             365; Europe/London; t > date_trunc('day', d) + INTERVAL '1 hour'
             181; Europe/London; d < '2023-07-01' AND date_trunc('day', d) + INTERVAL '1 hour' = d + INTERVAL '1 hour'
             365; Europe/London; date_trunc('day', d) + (t - date_trunc('day', d)) = t
@@ -76,13 +79,37 @@ class SessionZoneTest extends SharedCluster {
         assertThat(select(zone, count.formatted(filter))).containsExactly(answer);
     }
 
-    @Test
-    @KnownIssue(name = "series-of-dates-ignores-the-zone", failsWith = "12:00:00")
-    void hoursAddedToATruncatedDateShouldCountAChangeOfClocks() throws SQLException {
-        assertThat(select(
-                        "Europe/London",
-                        "(date_trunc('day', DATE '2020-03-29') + INTERVAL '12 hours')::timestamp::text"))
-                .containsExactly("2020-03-29 13:00:00");
+    /** The answers are PostgreSQL's. SPRING and AUTUMN stand for the starts of the days on which London's clocks changed. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+            2020-03-29 13:00:00; (SPRING + INTERVAL '12 hours')::timestamp::text
+            2020-03-29 12:00:00; (SPRING::timestamp + INTERVAL '12 hours')::text
+            2020-03-29 12:00:00; (date_trunc('day', DATE '2020-03-29'::timestamp) + INTERVAL '12 hours')::text
+            2020-03-30 12:00:00; (SPRING + INTERVAL '1 day 12 hours')::timestamp::text
+            2020-10-25 01:00:00; (AUTUMN + INTERVAL '2 hours')::timestamp::text
+            2020-10-25 02:00:00; (AUTUMN + INTERVAL '1 hour' + INTERVAL '2 hours')::timestamp::text
+            2020-10-25 01:10:00; max(AUTUMN + m * INTERVAL '1 minute')::timestamp::text FROM generate_series(1, 70) m
+            2020-10-25 11:00:00; (AUTUMN + (h || ' hours')::interval)::timestamp::text FROM (VALUES (12)) v (h)
+            23:00:00; (date_trunc('day', DATE '2020-03-30') - SPRING)::text
+            2020-03-29 00:00:00; (SPRING + (AUTUMN + INTERVAL '1 hour' - AUTUMN) - INTERVAL '1 hour')::timestamp::text
+            11:00:00; (TIMESTAMP '2020-10-25 10:00' - AUTUMN)::text
+            01:00:00; (least(TIMESTAMP '2020-10-25 01:30', AUTUMN + INTERVAL '1 hour') - AUTUMN)::text
+            23:00:00; min(gap)::text FROM (SELECT g - lag(g) OVER (ORDER BY g) FROM generate_series(DATE '2020-03-01', DATE '2020-04-01', '1 day') g) v (gap)
+            06:00:00; (g + INTERVAL '6 hours' - min(g))::text FROM (SELECT SPRING) v (g) GROUP BY g + INTERVAL '6 hours'
+            23:00:00; (DATE '2020-03-30' - d)::text FROM (SELECT DATE '2020-03-29') a (d) JOIN (SELECT SPRING) b (d) USING (d)
+            23:00:00; (DATE '2020-03-30' - d)::text FROM (SELECT NULL UNION ALL SELECT SPRING) v (d) GROUP BY ROLLUP (d) HAVING d IS NOT NULL
+            2; max(n) FROM (SELECT count(*) OVER (ORDER BY g RANGE '23 hours' PRECEDING) FROM generate_series(DATE '2020-03-01', DATE '2020-04-01', '1 day') g) v (n)
+            2020-05-27 01:00:00; date_bin('7 days', DATE '2020-06-03', DATE '2020-01-01')::timestamp::text
+            2020-03-29 07:00:00; date_bin('6 hours', TIMESTAMP '2020-03-29 10:00', g)::timestamp::text FROM (SELECT SPRING) v (g)
+            1; count(*) FROM generate_series('2020-03-30', '2020-03-29', INTERVAL '-24 hours')
+            12; count(*) FROM generate_series(DATE '2020-03-29', DATE '2020-03-30', '2 hours')
+            25; count(*) FROM (VALUES (DATE '2020-06-01')) v (d), generate_series(d, d + 1, '1 hour')
+            25; count(*) FROM (SELECT SPRING::timestamp) v (t), generate_series(t, t + INTERVAL '1 day', '1 hour')
+            """)
+    void arithmeticCountsTheHoursThatPassed(String answer, String query) throws SQLException {
+        String written = query.replace("SPRING", "date_trunc('day', DATE '2020-03-29')")
+                .replace("AUTUMN", "date_trunc('day', DATE '2020-10-25')");
+        assertThat(select("Europe/London", written)).containsExactly(answer);
     }
 
     @Test
@@ -94,10 +121,8 @@ class SessionZoneTest extends SharedCluster {
 
     @Test
     @KnownIssue(name = "series-of-dates-ignores-the-zone", failsWith = "1 day")
-    void theTimeBetweenTruncatedDatesShouldCountAChangeOfClocks() throws SQLException {
-        assertThat(select(
-                        "Europe/London",
-                        "(date_trunc('day', DATE '2020-03-30') - date_trunc('day', DATE '2020-03-29'))::text"))
+    void aZoneThatSkipsMidnightsShouldCountAChangeOfClocksToo() throws SQLException {
+        assertThat(select("America/Santiago", "(DATE '2023-09-04' - date_trunc('day', DATE '2023-09-03'))::text"))
                 .containsExactly("23:00:00");
     }
 

@@ -224,13 +224,12 @@ final class FromBinder {
                     .toList();
             List<Expression> pair = Coercions.unify(terms, "JOIN/USING");
             equalities.add(Conditions.compare(Function.EQUAL, terms.getFirst(), terms.getLast()));
-            merged.add(
-                    switch (join.getJoinType()) {
-                        case RIGHT -> pair.getLast();
-                        case FULL ->
-                            new Call(Function.COALESCE, pair, pair.getFirst().type());
-                        default -> pair.getFirst();
-                    });
+            Expression value = switch (join.getJoinType()) {
+                case RIGHT -> pair.getLast();
+                case FULL -> new Call(Function.COALESCE, pair, pair.getFirst().type());
+                default -> pair.getFirst();
+            };
+            merged.add(outer.binding().clockChanges().unified(value, pair));
         }
         Relation rightRows = Decorrelation.filled(right.relation());
         Relation.With joined = combine(join.getJoinType(), left.relation(), rightRows, Expressions.and(equalities))

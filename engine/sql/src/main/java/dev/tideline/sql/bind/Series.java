@@ -15,6 +15,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.source.SeriesSource;
 import dev.tideline.sql.typing.Arithmetic;
+import dev.tideline.sql.typing.ClockChanges;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.FixedLengths;
@@ -57,17 +58,26 @@ final class Series {
         if (step.value() != null && Expressions.isTrue(binding.fold(compareWithZero(Function.EQUAL, step)))) {
             throw new SqlException(SqlState.INVALID_PARAMETER, "step size cannot equal zero");
         }
-        if (step.type().equals(Type.INTERVAL) && step.value() != null) {
-            binding.library()
-                    .checkSeries(
-                            terms.subList(0, 2), arguments.get(0), arguments.get(1), Interval.unpack(step.value()));
-        }
+        boolean ofTimes = step.type().equals(Type.INTERVAL) && step.value() != null;
+        boolean followsClocks = ofTimes
+                && binding.library()
+                        .checkSeries(
+                                terms.subList(0, 2), arguments.get(0), arguments.get(1), Interval.unpack(step.value()));
+        ClockChanges clocks = binding.clockChanges();
+        List<Expression> written = typed(terms);
+        List<Expression> ends = followsClocks
+                ? List.of(clocks.unambiguous(written.get(0)), clocks.inUtc(written.get(1)))
+                : arguments.subList(0, 2);
         Relation.With series = step.type().isInteger()
                         && arguments.get(0) instanceof Literal(Long start, Type type)
                         && arguments.get(1) instanceof Literal(Long stop, Type _)
                         && step.value() instanceof Long stride
                 ? counted(binding, start, stop, stride, type)
-                : stepped(bounds.relation().compute(arguments.subList(0, 2)), step);
+                : stepped(bounds.relation().compute(ends), step, followsClocks);
+        if (ofTimes && binding.zoned().giveZone(terms.subList(0, 2))) {
+            binding.zoned().addZoned(series.values().getFirst());
+            binding.zoned().derive(series.values().getFirst(), followsClocks ? List.of() : written.subList(0, 1));
+        }
         Result plain =
                 Result.of(series.relation(), List.of(NAME), series.values()).computed();
         if (series.relation().plan() instanceof Plan.Scan scan
@@ -147,8 +157,12 @@ final class Series {
         return new Relation.With(series, List.of(series.variables().getFirst()));
     }
 
-    /** Each row of bounds keeps its columns, and so its ties to any enclosing query, and gains a value that advances. */
-    private static Relation.With stepped(Relation.With bounds, Literal step) {
+    /**
+     * Each row of bounds keeps its columns, and so its ties to any enclosing query, and gains a value that advances.
+     *
+     * @param followsClocks whether it counts the hours that pass in the session's zone. The stop is then in UTC.
+     */
+    private static Relation.With stepped(Relation.With bounds, Literal step, boolean followsClocks) {
         Relation input = bounds.relation();
         Binding binding = input.binding();
         List<Column> columns = new ArrayList<>(input.plan().columns());
@@ -160,14 +174,17 @@ final class Series {
         List<Expression> next = Expressions.references(columns);
         Expression value = next.removeLast();
         Expression stop = next.get(input.position(bounds.values().getLast()));
-        Expression advanced = advanced(value, step);
-        next.add(Coercions.cast(advanced, type));
+        ClockChanges clocks = binding.clockChanges();
+        Expression advanced = followsClocks ? FixedLengths.lower(clocks.shift(value, step)) : advanced(value, step);
+        next.add(followsClocks ? clocks.unambiguous(advanced) : Coercions.cast(advanced, type));
         Function within = Expressions.isTrue(binding.fold(compareWithZero(Function.LESS, step)))
                 ? Function.GREATER_OR_EQUAL
                 : Function.LESS_OR_EQUAL;
-        Expression starts = step.value() == null ? Literals.FALSE : Expressions.test(within, value, stop);
+        Expression starts = step.value() == null
+                ? Literals.FALSE
+                : Expressions.test(within, followsClocks ? clocks.inUtc(value) : value, stop);
         // The value after the last need not fit the type.
-        Expression beyond = advanced(FrameBinder.widened(value), step);
+        Expression beyond = followsClocks ? clocks.inUtcAfter(value, step) : advanced(FrameBinder.widened(value), step);
         Expression goesOn = Conditions.compare(within, TypedExpression.of(beyond), TypedExpression.of(stop));
 
         int id = binding.freshNumber();

@@ -49,10 +49,15 @@ final class ValuesBinder {
             columns.add(column.stream().map(binding::fold).toList());
         }
         Result plain = Result.of(binding, plan(binding, sources, columns));
-        if (rows.size() == 1 || !targets.isEmpty()) {
-            return plain;
-        }
-        columns.add(IntStream.range(0, rows.size())
+        Result result = rows.size() == 1 || !targets.isEmpty() ? plain : inOrder(values, plain, sources, columns);
+        rows.forEach(result::holding);
+        return result;
+    }
+
+    private static Result inOrder(
+            SqlCall values, Result plain, List<Relation> sources, List<List<Expression>> columns) {
+        Binding binding = plain.relation().binding();
+        columns.add(IntStream.range(0, sources.size())
                 .<Expression>mapToObj(Literals::bigint)
                 .toList());
         return binding.naturalOrders()

@@ -82,7 +82,10 @@ final class WindowStep {
     }
 
     Expression pick(String name, Expression value, long index, Frame frame) {
-        return add(new WindowCall.Pick(operand(value), index, frame, new Column(name, value.type(), true)));
+        Expression picked =
+                add(new WindowCall.Pick(operand(value), index, frame, new Column(name, value.type(), true)));
+        binding.zoned().derive(picked, List.of(value));
+        return picked;
     }
 
     Expression total(Measure measure, Frame frame) {
@@ -93,7 +96,9 @@ final class WindowStep {
         List<Integer> arguments =
                 measure.arguments().stream().map(this::operand).toList();
         Column result = new Column(name, measure.type(), true);
-        return add(new WindowCall.Total(new AggregateCall(measure.function(), arguments, result), frame));
+        Expression total = add(new WindowCall.Total(new AggregateCall(measure.function(), arguments, result), frame));
+        binding.zoned().derive(total, measure.arguments());
+        return total;
     }
 
     private Expression add(WindowCall call) {

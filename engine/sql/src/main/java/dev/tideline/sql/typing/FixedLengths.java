@@ -28,6 +28,10 @@ public final class FixedLengths {
         Expression first = arguments.getFirst();
         Expression last = arguments.getLast();
         Optional<Expression> lowered = switch (original.function()) {
+            case CAST ->
+                Optional.of(first)
+                        .filter(time -> time.type().equals(Type.TIMESTAMP)
+                                && original.type().equals(Type.TIMESTAMP));
             case SHIFT -> micros(last).map(micros -> new Call(Function.ADD, List.of(first, micros), Type.TIMESTAMP));
             case INTERVAL_FIELD ->
                 switch ((String) ((Literal) first).value()) {
@@ -68,7 +72,7 @@ public final class FixedLengths {
         };
     }
 
-    private static Optional<Expression> integer(Expression factor) {
+    static Optional<Expression> integer(Expression factor) {
         return factor instanceof Call cast
                         && cast.function() == Function.CAST
                         && cast.arguments().getFirst().type().isInteger()

@@ -30,6 +30,7 @@ public final class Library {
 
     private final String user;
     private final ZonedTimes zonedTimes;
+    private final ClockChanges clockChanges;
     private final Times times;
     private final UnaryOperator<Expression> folder;
     private final Optional<DeclaredScales> scales;
@@ -45,8 +46,9 @@ public final class Library {
         this.user = user;
         SessionZone zone = new SessionZone(timeZone);
         this.zonedTimes = new ZonedTimes(zone);
-        this.times = new Times(now, statementStart, zone, zonedTimes, folder);
-        this.folder = folder;
+        this.clockChanges = new ClockChanges(zone, folder);
+        this.folder = clockChanges::fold;
+        this.times = new Times(now, statementStart, zone, zonedTimes, clockChanges, this.folder);
         this.scales = scales;
     }
 
@@ -54,9 +56,13 @@ public final class Library {
         return zonedTimes;
     }
 
-    /** Refuses a series of times that the session's time zone would change. */
-    public void checkSeries(List<TypedExpression> bounds, Expression start, Expression stop, Interval step) {
-        times.checkSeries(bounds, start, stop, step);
+    public ClockChanges clockChanges() {
+        return clockChanges;
+    }
+
+    /** Whether a series of times must follow the session's clocks as they change. Refuses it if those are not known. */
+    public boolean checkSeries(List<TypedExpression> bounds, Expression start, Expression stop, Interval step) {
+        return times.checkSeries(bounds, start, stop, step);
     }
 
     public Optional<DeclaredScales> scales() {
@@ -66,7 +72,8 @@ public final class Library {
     /** A cast that the statement asks for. */
     public TypedExpression cast(TypedExpression term, TypeName name) {
         zonedTimes.dropZone();
-        TypedExpression cast = Coercions.explicit(name.isOpenDecimal() ? withItsDigits(term) : term, name);
+        TypedExpression cast = Coercions.explicit(name.isOpenDecimal() ? withItsDigits(term) : term, name)
+                .map(clockChanges.zoned()::withoutZone);
         return scales.isPresent() && cast.is(Type.Kind.DECIMAL) && !name.isOpenDecimal()
                 ? cast.map(DeclaredScales::mark)
                 : cast;
@@ -106,8 +113,8 @@ public final class Library {
         }
         return switch (name + "/" + arguments.size()) {
             case "nullif/2" -> nullIf(first, last);
-            case "+/2" -> Arithmetic.apply(Function.ADD, first, last);
-            case "-/2" -> Arithmetic.apply(Function.SUBTRACT, first, last);
+            case "+/2" -> Arithmetic.apply(Function.ADD, first, last).map(clockChanges::count);
+            case "-/2" -> Arithmetic.apply(Function.SUBTRACT, first, last).map(clockChanges::count);
             case "mod/2" -> Arithmetic.apply(Function.MODULO, first, last);
             case "abs/1", "sign/1", "floor/1", "ceil/1", "round/1", "round/2", "trunc/1", "trunc/2" ->
                 rounding(name, arguments);

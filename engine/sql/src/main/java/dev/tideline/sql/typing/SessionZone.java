@@ -1,9 +1,11 @@
 package dev.tideline.sql.typing;
 
+import static java.time.temporal.ChronoUnit.DAYS;
 import static java.time.temporal.ChronoUnit.MICROS;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
@@ -11,10 +13,11 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** The session's time zone. Only UTC exists here, so under any other, whatever the zone would change is refused. */
+/** The session's time zone. Under any but UTC, whatever it would change is refused, unless {@link ClockChanges} works it out. */
 record SessionZone(String name) {
     private static final Pattern UTC =
             Pattern.compile("(?i)(etc/)?(utc|uct|gmt|z|zulu|universal|greenwich)?([+-]?0{1,2}(:?00){0,2})?");
@@ -55,11 +58,34 @@ record SessionZone(String name) {
         return LocalDate.EPOCH.atStartOfDay().plus(reading, MICROS);
     }
 
-    /** None if the name is not a region's. */
+    /**
+     * The region's name as Java spells it, if its clocks change and can be followed. They cannot where they skip a midnight:
+     * PostgreSQL carries that day's late start on to every day that is made from it, and here days stay at midnight.
+     */
+    Optional<String> changingRegion() {
+        return hasOneOffset() || rules().anyMatch(SessionZone::skipsMidnights)
+                ? Optional.empty()
+                : region().findFirst();
+    }
+
+    /** In these decades. Most regions did so long ago. */
+    private static boolean skipsMidnights(ZoneRules rules) {
+        return Stream.iterate(
+                        rules.nextTransition(Instant.parse("2000-01-01T00:00:00Z")),
+                        change -> change != null && change.getDateTimeBefore().getYear() < 2040,
+                        change -> rules.nextTransition(change.getInstant()))
+                .anyMatch(change -> rules.getValidOffsets(
+                                change.getDateTimeAfter().truncatedTo(DAYS))
+                        .isEmpty());
+    }
+
     private Stream<ZoneRules> rules() {
-        return ZoneId.getAvailableZoneIds().stream()
-                .filter(name::equalsIgnoreCase)
-                .map(id -> ZoneId.of(id).getRules());
+        return region().map(id -> ZoneId.of(id).getRules());
+    }
+
+    /** None if the name is not a region's. */
+    private Stream<String> region() {
+        return ZoneId.getAvailableZoneIds().stream().filter(name::equalsIgnoreCase);
     }
 
     void requireUtc(String feature) {

@@ -44,6 +44,7 @@ final class Times {
     private final Literal statementStart;
     private final SessionZone zone;
     private final ZonedTimes zonedTimes;
+    private final ClockChanges clockChanges;
     private final UnaryOperator<Expression> folder;
     private boolean hasZonedDate;
     private boolean hasEpochOfColumn;
@@ -54,7 +55,9 @@ final class Times {
             Instant statementStart,
             SessionZone zone,
             ZonedTimes zonedTimes,
+            ClockChanges clockChanges,
             UnaryOperator<Expression> folder) {
+        this.clockChanges = clockChanges;
         this.zonedTimes = zonedTimes;
         this.zone = zone;
         this.now = timestamp(now);
@@ -110,10 +113,16 @@ final class Times {
             }
             case "make_timestamp/6" -> makeTimestamp(arguments);
             case "date_bin/3" -> {
-                if (areZoned(arguments.subList(1, 3))) {
+                List<TypedExpression> times = arguments.subList(1, 3);
+                if (areZoned(times) && !clockChanges.areKnown()) {
                     zone.requireUtc("date_bin of a date");
                 }
-                yield bin(first, time(name, arguments.get(1)), time(name, last));
+                boolean isZoned = clockChanges.zoned().giveZone(times);
+                TypedExpression bin = bin(first, time(name, times.getFirst()), time(name, last), isZoned);
+                if (isZoned) {
+                    addZonedDate();
+                }
+                yield isZoned && areZoned(times) ? bin.map(clockChanges::unambiguous) : bin;
             }
             case "justify_hours/1" -> TypedExpression.of(Intervals.justifyHours(Intervals.of(first)));
             case "justify_interval/1" -> TypedExpression.of(Intervals.justify(Intervals.of(first)));
@@ -123,12 +132,13 @@ final class Times {
     }
 
     /** @param bounds the start and the stop of a series of times, as they were written */
-    void checkSeries(List<TypedExpression> bounds, Expression start, Expression stop, Interval step) {
+    boolean checkSeries(List<TypedExpression> bounds, Expression start, Expression stop, Interval step) {
+        boolean mayMeetAChange = step.micros() != 0 && mayChangeBetween(start, stop);
         if (areZoned(bounds) || hasZonedDate && Stream.of(start, stop).anyMatch(Times::carriesColumn)) {
             addZonedDate();
             zonedTimes.addZonedColumn();
-            if (step.micros() != 0) {
-                requireOneOffset("A series of dates in steps of hours or less", start, stop);
+            if (mayMeetAChange && !clockChanges.areKnown()) {
+                zone.requireUtc("A series of dates in steps of hours or less");
             }
         }
         for (TypedExpression bound : bounds) {
@@ -136,6 +146,7 @@ final class Times {
                 zonedTimes.checkOffset(quoted.text());
             }
         }
+        return mayMeetAChange && clockChanges.zoned().giveZone(bounds);
     }
 
     private static boolean areZoned(List<TypedExpression> times) {
@@ -157,19 +168,16 @@ final class Times {
         checkEpochsOfColumns();
     }
 
-    /** For what counts the hours between two times, which are not those on the clock if that was changed meanwhile. */
-    private void requireOneOffset(String feature, Expression one, Expression other) {
+    private boolean mayChangeBetween(Expression one, Expression other) {
         boolean lacksAnEnd = Stream.of(one, other)
                 .anyMatch(time -> folder.apply(time) instanceof Literal literal && literal.value() == null);
         if (zone.hasOneOffset() || lacksAnEnd) {
-            return;
+            return false;
         }
         boolean isKnownToKeepIt = folder.apply(one) instanceof Literal(Long from, Type _)
                 && folder.apply(other) instanceof Literal(Long to, Type _)
                 && zone.keepsItsOffset(from, to);
-        if (!isKnownToKeepIt) {
-            zone.requireUtc(feature);
-        }
+        return !isKnownToKeepIt;
     }
 
     /** PostgreSQL gives a date a zone wherever a function takes either kind of timestamp. */
@@ -221,7 +229,7 @@ final class Times {
         return plusUnits(date, arguments.subList(3, 6), UNITS.subList(4, 7));
     }
 
-    private TypedExpression bin(TypedExpression stride, Expression time, Expression origin) {
+    private TypedExpression bin(TypedExpression stride, Expression time, Expression origin, boolean isZoned) {
         if (!(folder.apply(Intervals.of(stride)) instanceof Literal literal)) {
             throw SqlException.notSupported("Anything but a constant for the stride of date_bin");
         }
@@ -232,11 +240,15 @@ final class Times {
         if (step.months() != 0 || step.span() <= 0) {
             throw SqlException.notSupported("A stride that has months, or is not positive,");
         }
-        Expression remainder =
-                Intervals.whole(Function.MODULO, Intervals.whole(Function.SUBTRACT, time, origin), step.span());
+        Expression sinceOrigin =
+                isZoned ? clockChanges.microsBetween(origin, time) : Intervals.whole(Function.SUBTRACT, time, origin);
+        Expression remainder = Intervals.whole(Function.MODULO, sinceOrigin, step.span());
         Expression excess =
                 Intervals.whole(Function.MODULO, Intervals.whole(Function.ADD, remainder, step.span()), step.span());
-        return TypedExpression.of(new Call(Function.SUBTRACT, List.of(time, excess), Type.TIMESTAMP));
+        return TypedExpression.of(
+                isZoned
+                        ? clockChanges.after(time, new Call(Function.NEGATE, List.of(excess), Type.BIGINT))
+                        : new Call(Function.SUBTRACT, List.of(time, excess), Type.TIMESTAMP));
     }
 
     private TypedExpression truncate(TypedExpression written, TypedExpression time) {
@@ -263,7 +275,8 @@ final class Times {
         if (Intervals.is(source)) {
             return unit == null ? TypedExpression.of(new Literal(null, type)) : Intervals.extract(unit, source.value());
         }
-        if ("epoch".equals(unit) && truncatesDate(source.value())) {
+        if ("epoch".equals(unit)
+                && (truncatesDate(source.value()) || clockChanges.zoned().isZoned(source.value()))) {
             zone.requireUtc("The epoch of a truncated date");
         }
         Expression time = time("extract", source);
