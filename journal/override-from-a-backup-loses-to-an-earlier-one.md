@@ -1,6 +1,6 @@
 # An override from a backup lost to an earlier override
 
-2027-01-06
+2027-01-06. The [last section](#no-clock-chooses) replaces the rule that the later second wins, and mends what the others left open.
 
 **How it showed.** Found by an independent tester of operations. A stopped cluster was backed up, and the override was later used twice. Then the backups were put back on three voters, which
 were started with the override and acknowledged a write. When the other two started, their history won, and the three set that write aside. Or all five stopped with `FORKED`.
@@ -16,7 +16,7 @@ say which override came last: the same folders result from either order.
 
 **Cost.** Terms have sixteen digits after an override. If a clock was ahead at an earlier override, or is behind now, by more than the time between the two, the earlier one has the higher number; see below. Two overrides that knew nothing of each other used to stop the cluster as a fork; now the later wins.
 
-## With a wrong clock (partly open)
+## With a wrong clock
 
 **Fix.** An override begins with every node stopped. So if a starting voter finds three serving in an era before its own, theirs came last, whatever the numbers say. It then takes no part, says why, and marks
 its disk, so that it waits after a full restart too. Before, it was elected, and the three set their acknowledged writes aside.
@@ -28,9 +28,9 @@ Now they too say what to do, and the instructions name every node.
 
 **Cost.** The operator must move such a voter's `catalog/` aside. Until then its report raises the floor of any other voter that restarts, which may stop the cluster.
 
-**Still open.** If the other voters first return when those three are not serving, as in a full restart, the higher number wins: the three move their logs to `catalog/raft-damaged/`. So [the instructions](../docs/restarts.md#the-override) say to move the other nodes' catalogs aside, if the aim is to give up every write since the backups.
+**Left open.** If the other voters first return when those three are not serving, as in a full restart, the higher number wins: the three move their logs to `catalog/raft-damaged/`. So [the instructions](../docs/restarts.md#the-override) say to move the other nodes' catalogs aside, if the aim is to give up every write since the backups.
 An independent tester showed the loss with real nodes whose clocks were an hour off, and that this step prevents it.
-`OverrideAndClocksTest` is expected to fail. It sets no clock: it makes the two overrides in the opposite order, which leaves the same folders, and that is why no rule can choose rightly.
+`OverrideAndClocksTest` showed it. It sets no clock: it makes the two overrides in the opposite order, which leaves the same folders, and that is why no rule can choose rightly.
 A rule could refuse to choose, and stop whenever a history has been through an era that the winning one has not. That was not built. It would stop every honest restore across an override as well,
 and each place that compares two histories would need all their eras, where it now has only the last.
 
@@ -54,6 +54,29 @@ That tester followed these words once on real nodes, and lost nothing. No test h
 
 **Cost.** An operator who wants that voter's history after all must delete the mark.
 
-**Still open.** Another voter that restarts takes its floor from the waiting voter's report, and never reaches it. The cluster then stops, and stays so though the waiting voter's catalog is moved aside,
+**Left open.** Another voter that restarts takes its floor from the waiting voter's report, and never reaches it. The cluster then stops, and stays so though the waiting voter's catalog is moved aside,
 probably because the others pass the floor's term on to each other. A restart of every node cures it and loses nothing, so the message asks for that. To leave such reports out would change the argument
-for the fence, and was not tried. `ForkTest.aVoterRestartsBesideOneOfAnotherOverride` is reported as skipped while this lasts.
+for the fence, and was not tried.
+
+## No clock chooses
+
+**Fix for the lost writes.** Two logs are *rivals* if the one in the lower era has been through an override that the other never saw. A starting voter that hears rivals sets no floor, even under `--trust-disk`,
+so nobody is elected and no log is changed. It names the two sides, and asks the operator to move one aside. `./tideline up` returns with those words.
+
+Only three voters that are serving settle it without an operator. A rival yields to them only if they are of its own group: one of them then held its commits, and has been given another disk since.
+Any three would not do. If the earlier override's cluster had replaced three voters, it could start by itself, and look like the later one.
+
+To tell descent needs no new stored field. Every leadership already stamps its entries with a random number, and the catalog keeps the last 4,096. After an override that number now ends in bits of the era (`Leaderships`), and a voter's
+report lists them. One log descends from another's override if it holds any leadership of that era. The eras' numbers alone would not do: behind a fast clock, two overrides from one backup get the same.
+
+**Fix for the stopped cluster.** A voter that is marked as superseded reports itself as a lost disk, which it is. Until it has its mark, those who hear three serving in an earlier era take it to be silent.
+Neither changes the argument for the fence, which allows for lost disks and silent voters. So the advice is now to move that one catalog aside, with no full restart, and a node that was missed can no longer win.
+
+**Not done.** To count eras again, and read no clock. Two overrides from one backup would then share an era. The nodes of the first would stop the second as a fork, and one that was left running would be heeded.
+So `Canvass` still reads the clock, and a wrong one can still mean that an operator must move a folder aside.
+
+**Test.** `OverrideAndClocksTest`, `RivalsTest`, and in `ForkTest`: `theOperatorChoosesBetweenOverridesThatNeverSawEachOther`, `anOverrideThatDescendsFromAnotherNeedsNoChoice` and `aVoterRestartsBesideOneOfAnotherOverride`.
+`votersFromALaterEraDoNotOverruleThreeThatAreServing` used to see two superseded voters hold up an override of all five. The other three now go on, and it checks their tables.
+
+**Cost.** With right clocks too, a restore across an override waits for an operator if the other voters first return in a full restart. So may an override that was stopped before its first entry reached three voters.
+Of an earlier build's leaderships only the last is known to be of its era, so such a log may be taken for a rival when it is none. An earlier build's report names no leaderships, and is judged by its number as before.

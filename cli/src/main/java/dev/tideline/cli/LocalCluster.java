@@ -310,7 +310,7 @@ public final class LocalCluster {
                 List<Integer> left = running.stream()
                         .filter(node -> process(node).isPresent())
                         .toList();
-                if (lacksVoters(left, trustDisk)) {
+                if (lacksVoters(left, trustDisk) || needAChoice(left)) {
                     return false;
                 }
             }
@@ -325,6 +325,11 @@ public final class LocalCluster {
         }
         return votersAmong(running) <= VOTERS / 2
                 || (!trustDisk && waits().values().stream().anyMatch(why -> namesAnother(why, running)));
+    }
+
+    private boolean needAChoice(List<Integer> running) {
+        return running.stream().noneMatch(node -> answers(node, "ready"))
+                && waits().values().stream().anyMatch(why -> why.contains("waiting for an operator to choose"));
     }
 
     /** By the latest of their bookmarks. If none has one, the first five vote. */

@@ -13,15 +13,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** More disks go bad than the fence can bear, so the catalog forks. A node that saw the other history must notice. */
 class ForkTest {
@@ -154,7 +153,8 @@ class ForkTest {
             assertAdviceToMoveAside(cluster, 3);
             cluster.stopAll();
             IntStream.range(0, 5).forEach(voter -> cluster.start(voter, true));
-            assertAdviceToMoveAside(cluster, 3, 4);
+            cluster.awaitReady(0, 1, 2);
+            assertThat(cluster.tables(0)).containsExactlyInAnyOrder("acknowledged", "after");
             cluster.stopAll();
             cluster.wipe(3);
             cluster.wipe(4);
@@ -163,26 +163,87 @@ class ForkTest {
         }
     }
 
-    /** A known issue: skipped while the voter stays out, and failing once it comes back. */
     @Test
     void aVoterRestartsBesideOneOfAnotherOverride() throws Exception {
         try (var cluster = new CatalogCluster(directory, 6).startAll()) {
             returnTwoVotersFromALaterEra(cluster);
+            cluster.wipe(5);
+            cluster.start(5);
             cluster.stop(0);
             cluster.start(0);
-            var ready = new FutureTask<Void>(() -> {
-                cluster.awaitReady(0);
-                return null;
-            });
-            Thread.startVirtualThread(ready);
-            try {
-                ready.get(10, TimeUnit.SECONDS);
-            } catch (TimeoutException _) {
-                ready.cancel(true);
-                Assumptions.abort("Known issue override-from-a-backup-loses-to-an-earlier-one: the voter stayed out");
+            await(() -> cluster.node(0).canVote());
+            cluster.create(0, "after");
+
+            cluster.stop(3);
+            cluster.wipe(3);
+            cluster.start(3);
+            cluster.awaitReady(3);
+            cluster.stopAll();
+            cluster.start(0, 1, 2, 3, 4, 5);
+            cluster.awaitReady(0, 1, 2, 3);
+            assertThat(cluster.tables(3)).containsExactlyInAnyOrder("acknowledged", "after");
+            assertAdviceToMoveAside(cluster, 4);
+        }
+    }
+
+    /** The same folders result if the two overrides are made in the other order, and a clock is wrong. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theOperatorChoosesBetweenOverridesThatNeverSawEachOther(boolean keepLowerEra) throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            cluster.stopAll();
+            IntStream.range(0, 3).forEach(voter -> keep(cluster, voter, "backup"));
+            overrideWithThreeVoters(cluster);
+            cluster.create(0, "lower");
+            cluster.stopAll();
+            IntStream.range(0, 3).forEach(voter -> keep(cluster, voter, "lower"));
+            IntStream.range(0, 3).forEach(voter -> putBack(cluster, voter, "backup"));
+            overrideWithThreeVoters(cluster);
+            cluster.start(3, 4);
+            cluster.awaitReady(3, 4);
+            cluster.create(0, "higher");
+            cluster.stop(1, 2);
+            cluster.create(0, "held by 3 and 4");
+            cluster.stopAll();
+            IntStream.range(0, 3).forEach(voter -> putBack(cluster, voter, "lower"));
+
+            for (boolean trustDisk : new boolean[] {false, true}) {
+                IntStream.range(0, 5).forEach(voter -> cluster.start(voter, trustDisk));
+                await(() -> IntStream.range(0, 5)
+                        .allMatch(voter ->
+                                cluster.node(voter).whyNotReady().contains("Voters [0, 1, 2] and voters [3, 4]")));
+                assertThatThrownBy(() -> cluster.node(0).read(Duration.ofSeconds(4)))
+                        .isInstanceOf(SqlException.class);
+                cluster.stopAll();
             }
-            throw new AssertionError(
-                    "This no longer shows. Make it an ordinary test, and remove its line in the README.");
+
+            for (int voter : keepLowerEra ? new int[] {3, 4} : new int[] {0, 1, 2}) {
+                cluster.wipe(voter);
+            }
+            IntStream.of(4, 3, 2, 1, 0).forEach(voter -> cluster.start(voter, !keepLowerEra && voter >= 2));
+            cluster.awaitReady(0, 1, 2, 3, 4);
+            assertThat(cluster.tables(2))
+                    .containsExactlyInAnyOrderElementsOf(
+                            keepLowerEra ? List.of("lower") : List.of("higher", "held by 3 and 4"));
+        }
+    }
+
+    @Test
+    void anOverrideThatDescendsFromAnotherNeedsNoChoice() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            cluster.stopAll();
+            overrideWithThreeVoters(cluster);
+            cluster.create(0, "kept");
+            cluster.stopAll();
+            IntStream.range(0, 3).forEach(voter -> keep(cluster, voter, "backup"));
+            cluster.startAll().create(4, "lost");
+            cluster.stopAll();
+            IntStream.range(0, 3).forEach(voter -> putBack(cluster, voter, "backup"));
+            overrideWithThreeVoters(cluster);
+            cluster.create(0, "acknowledged");
+            cluster.stopAll();
+
+            assertThat(cluster.startAll().tables(4)).containsExactlyInAnyOrder("kept", "acknowledged");
         }
     }
 

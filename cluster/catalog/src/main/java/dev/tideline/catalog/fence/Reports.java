@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -33,16 +34,12 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
     public Reports {
         long catalog = catalog(own, others.values());
         others = new HashMap<>(others);
-        others.replaceAll((_, report) -> VoterReport.areOthers(report.catalog(), catalog)
-                ? new VoterReport(
-                        Standing.LOST,
-                        0,
-                        Position.EMPTY,
-                        own.groups(),
-                        report.start(),
-                        Committed.NOTHING,
-                        report.catalog())
-                : report);
+        others.replaceAll(
+                (_, report) -> VoterReport.areOthers(report.catalog(), catalog) ? report.asLost(own.groups()) : report);
+        // One that is about to find itself superseded is taken to be silent, or it would set a floor that nobody
+        // reaches.
+        Collection<VoterReport> heard = List.copyOf(others.values());
+        others.values().removeIf(report -> report.standing() != Standing.CURRENT && serveBefore(heard, report));
     }
 
     /** The identity of this voter's catalog. If its disk names none, it is the one that most whole disks name, or 0. */
@@ -102,8 +99,8 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
 
     /**
      * For an override: a term beyond any that an absent voter knows, so that its log cannot pass for the new one. These
-     * disks may be backups that never saw earlier overrides, and only the time can put this one after those. So eras are
-     * numbered by the second. Whatever the clock says, the era follows all that these disks know.
+     * disks may be backups that never saw earlier overrides, so eras are numbered by the second, to keep them apart.
+     * Whatever the clock says, the era follows all that these disks know, and it never chooses between {@link #rivals}.
      */
     public Floor floorInNextEra(Instant ordered) {
         long known = Math.max(freshest().last().era(), committed().position().era());
@@ -117,11 +114,38 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
      * and only a wrong clock gave the other the higher number.
      */
     public boolean anEarlierEraIsServing() {
-        return others.values().stream()
+        return serveBefore(others.values(), own);
+    }
+
+    private static boolean serveBefore(Collection<VoterReport> reports, VoterReport later) {
+        return reports.stream()
                         .filter(report -> report.standing() == Standing.CURRENT
-                                && report.last().era() < own.last().era())
+                                && report.last().era() < later.last().era())
                         .count()
                 >= MAJORITY;
+    }
+
+    /** The voters whose override the freshest log never saw. An election would give up what they have saved since. */
+    public List<Integer> rivals() {
+        VoterReport freshest = freshest();
+        return reporters(report -> report.isRivalOf(freshest));
+    }
+
+    /** The voters that would win that election. */
+    public List<Integer> inLatestEra() {
+        long era = freshest().last().era();
+        return reporters(report -> report.last().era() == era);
+    }
+
+    /**
+     * Whether there are rivals, and nothing shows which override came last. Three voters that are serving show it. But a
+     * rival itself yields only to three of its own group: one of those held its commits, so that disk has been replaced since.
+     */
+    public boolean needAChoice() {
+        List<Integer> rivals = rivals();
+        boolean ownGroupServes =
+                own.groups().stream().allMatch(group -> evidence(group.keySet()) == Evidence.THREE_CURRENT);
+        return !rivals.isEmpty() && (evidence() != Evidence.THREE_CURRENT || rivals.contains(self) && !ownGroupServes);
     }
 
     /** Whether no log has more in it than the entry with which a first leader begins. */
@@ -200,6 +224,13 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
         return group.stream()
                 .filter(node -> node == self || others.containsKey(node))
                 .map(node -> (node == self ? own : others.get(node)).standing())
+                .toList();
+    }
+
+    private List<Integer> reporters(Predicate<VoterReport> wanted) {
+        return Stream.concat(Stream.of(self), others.keySet().stream())
+                .filter(node -> wanted.test(node == self ? own : others.get(node)))
+                .sorted()
                 .toList();
     }
 

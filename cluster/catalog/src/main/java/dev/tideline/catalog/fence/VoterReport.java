@@ -1,5 +1,6 @@
 package dev.tideline.catalog.fence;
 
+import dev.tideline.columns.wire.Ignorable;
 import dev.tideline.transport.Address;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Map;
  * @param groups the voters according to its log: one group, or two during a change
  * @param start differs each time that the reporter's Raft server starts
  * @param catalog the identity of the catalog that its files belong to, or 0 if it knows of none
+ * @param leaderships those that wrote its log, oldest first. Empty before any override, and from earlier builds.
  */
 public record VoterReport(
         Standing standing,
@@ -18,7 +20,21 @@ public record VoterReport(
         List<Map<Integer, Address>> groups,
         long start,
         Committed committed,
-        long catalog) {
+        long catalog,
+        @Ignorable List<Long> leaderships) {
+    /** The same voter, as one whose disk holds nothing that counts. */
+    public VoterReport asLost(List<Map<Integer, Address>> groups) {
+        return new VoterReport(Standing.LOST, 0, Position.EMPTY, groups, start, Committed.NOTHING, catalog, List.of());
+    }
+
+    /** Whether this log has been through an override that one of a later era never saw. Either may have come last. */
+    boolean isRivalOf(VoterReport later) {
+        return last.era() < later.last.era()
+                && !leaderships.isEmpty()
+                && !later.leaderships.isEmpty()
+                && !Leaderships.reachLastEraOf(later.leaderships, leaderships);
+    }
+
     /** Whether two identities are known to differ. */
     public static boolean areOthers(long catalog, long other) {
         return catalog != 0 && other != 0 && catalog != other;

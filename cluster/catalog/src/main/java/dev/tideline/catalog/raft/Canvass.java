@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,8 +35,12 @@ final class Canvass {
     private static final String OVERRIDE = "To override, stop all nodes and start the voters that are left with"
             + " --trust-disk, which gives up any saved write that they lack.";
     private static final String SUPERSEDED = "holds the history of another override than the voters that it found"
-            + " serving, and would replace theirs. To keep theirs, stop ALL nodes, move catalog/ aside on each that says"
-            + " this and on each that has not served since their override, and start them all as usual.";
+            + " serving, and would replace theirs. To keep theirs, stop this node, move catalog/ aside, and start it again.";
+    private static final String RIVALS =
+            "is waiting for an operator to choose a history: the catalog has FORKED. Voters %s"
+                    + " and voters %s have been through different overrides, and each side may have saved writes that the other"
+                    + " lacks. Stop ALL nodes, move catalog/ aside on the side whose writes are to be given up, keep what you"
+                    + " move, and start them all as usual.";
 
     private final RaftRun run;
     private final Transport transport;
@@ -99,9 +104,12 @@ final class Canvass {
         if (!passed(beganNanos, Duration.ZERO)) {
             return;
         }
-        Map<Integer, VoterReport> others = Map.copyOf(round);
-        long catalog = new Reports(transport.self(), run.report(Committed.NOTHING), others).catalog();
-        var heard = new Reports(transport.self(), run.report(otherSeeds.latest(catalog)), others);
+        Reports heard;
+        try {
+            heard = heard();
+        } catch (ServerNotReadyException logIsChanging) {
+            return;
+        }
         if (decide(heard) instanceof Floor floor) {
             run.setFloor(floor, heard.catalog());
             beganNanos = System.nanoTime() + FLOOR_LIFE.toNanos();
@@ -115,10 +123,23 @@ final class Canvass {
         }
     }
 
+    private Reports heard() throws IOException {
+        Map<Integer, VoterReport> others = Map.copyOf(round);
+        long catalog = new Reports(transport.self(), run.report(Committed.NOTHING), others).catalog();
+        return new Reports(transport.self(), run.report(otherSeeds.latest(catalog)), others);
+    }
+
     /** Null if the voter must wait. */
     private Floor decide(Reports heard) throws IOException {
         Reports.Evidence evidence = heard.evidence();
         boolean overriding = override && !heard.selfWasReplaced();
+        if (heard.anEarlierEraIsServing()) {
+            run.markSuperseded();
+            return waitBecause(SUPERSEDED);
+        }
+        if (heard.needAChoice()) {
+            return waitBecause(run.isSuperseded() ? SUPERSEDED : RIVALS.formatted(heard.rivals(), heard.inLatestEra()));
+        }
         if (evidence == Reports.Evidence.TOO_LITTLE && !overriding) {
             insufficientNanos = System.nanoTime();
             return waitBecause(run.isSuperseded() ? SUPERSEDED : shortfall(heard));
@@ -126,10 +147,6 @@ final class Canvass {
         if (heard.logsAreEmpty() && oldClusters.anySeedKnowsOne()) {
             return waitBecause("will not found a new catalog: no voter has a log, but a seed remembers a cluster"
                     + " or holds its segments.");
-        }
-        if (heard.anEarlierEraIsServing()) {
-            run.markSuperseded();
-            return waitBecause(SUPERSEDED);
         }
         if (evidence == Reports.Evidence.THREE_CURRENT) {
             return heard.floor();

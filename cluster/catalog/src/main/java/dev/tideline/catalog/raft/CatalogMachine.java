@@ -18,6 +18,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -83,7 +84,7 @@ class CatalogMachine extends BaseStateMachine {
         for (long index = from.index() + 1, end = log.getNextIndex(); index < end; index++) {
             LogEntryProto entry = log.get(index);
             if (entry == null) {
-                throw new IOException("entry " + index + " has just been purged");
+                throw new ServerNotReadyException("entry " + index + " has just been purged");
             }
             if (entry.hasStateMachineLogEntry() && ++version > lineage.tip().version()) {
                 lineage = lineage.after(Entry.CODEC.decode(

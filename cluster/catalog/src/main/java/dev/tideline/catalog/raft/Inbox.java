@@ -1,7 +1,6 @@
 package dev.tideline.catalog.raft;
 
 import dev.tideline.catalog.copy.Fork;
-import dev.tideline.catalog.fence.Committed;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.raft.RaftMessage.Introduction;
@@ -67,7 +66,7 @@ final class Inbox implements AutoCloseable {
     CompletableFuture<Reply> report(int asker, long askersStart) {
         return on(voteThread, () -> {
             run.tokens.beforeReport(asker, askersStart);
-            return RaftMessage.REPORTS.encode(run.report(Committed.NOTHING));
+            return RaftMessage.REPORTS.encode(run.reportToOthers());
         });
     }
 

@@ -1,10 +1,10 @@
 package dev.tideline.catalog.raft;
 
 import dev.tideline.catalog.copy.LocalCatalog;
+import dev.tideline.catalog.fence.Leaderships;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.columns.Threads;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -76,7 +76,7 @@ final class Leading {
         if (proposedIn != term) {
             term = proposedIn;
             client = ClientId.randomId();
-            leadership = new SecureRandom().nextLong() | 1;
+            leadership = Leaderships.draw(term);
             termBeganMillis = copy.state().clockMillis();
             termBeganNanos = System.nanoTime();
         }

@@ -183,7 +183,7 @@ final class RaftRun implements AutoCloseable {
     }
 
     /** @param heardOf what other nodes have said is committed */
-    VoterReport report(Committed heardOf) {
+    VoterReport report(Committed heardOf) throws IOException {
         long catalog = catalogOnDisk();
         Bookmark bookmark = copy.bookmark();
         Committed committed = VoterReport.areOthers(bookmark.catalog(), catalog)
@@ -199,7 +199,17 @@ final class RaftRun implements AutoCloseable {
                 groups(),
                 start,
                 committed,
-                catalog);
+                catalog,
+                last.era() == 0
+                        ? List.of()
+                        : List.copyOf(
+                                machine.lineage(division.getRaftLog()).leaders().values()));
+    }
+
+    /** A superseded log counts as a lost disk, so that the others can restart without it. */
+    VoterReport reportToOthers() throws IOException {
+        VoterReport report = report(Committed.NOTHING);
+        return fence.floor() == null && isSuperseded() ? report.asLost(report.groups()) : report;
     }
 
     void markSuperseded() throws IOException {

@@ -1,9 +1,9 @@
 package dev.tideline.acceptance.upkeep;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.acceptance.Finished;
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +23,6 @@ class OverrideAndClocksTest {
     private static final List<Integer> RESTORED = List.of(0, 1, 2);
 
     @Test
-    @KnownIssue(name = "override-from-a-backup-loses-to-an-earlier-one", failsWith = "gave up the acknowledged write")
     void anOverrideFromBackupsOutlastsAnEarlierOneWhoseClockWasFast() throws Exception {
         try (TestCluster cluster = TestCluster.start(5, "512m")) {
             stopAndKeep(cluster, "backup");
@@ -37,13 +36,22 @@ class OverrideAndClocksTest {
             cluster.kill(0, 1, 2, 3, 4);
 
             putBack(cluster, "last-override");
-            Future<?> restart = CompletableFuture.runAsync(cluster::restart, Thread::startVirtualThread);
+            Future<Boolean> restart = CompletableFuture.supplyAsync(cluster.local()::start, Thread::startVirtualThread);
             while (!restart.isDone() && haveSetAside(cluster).isEmpty()) {
                 Thread.sleep(100);
             }
             assertThat(haveSetAside(cluster))
                     .as("voters that gave up the acknowledged write")
                     .isEmpty();
+            assertThat(restart.get()).as("serving").isFalse();
+            assertThatThrownBy(() -> cluster.connect(0)).hasMessageContaining("Voters [0, 1, 2] and voters [3, 4]");
+
+            cluster.kill(0, 1, 2, 3, 4);
+            for (int node : List.of(3, 4)) {
+                Files.move(cluster.local().dataDirectory(node).resolve("catalog"), kept(cluster, "given-up", node));
+            }
+            cluster.restart();
+            assertThat(cluster.query(4, "SELECT count(*) FROM acknowledged")).containsExactly("0");
         }
     }
 

@@ -1,0 +1,104 @@
+package dev.tideline.catalog.fence;
+
+import static dev.tideline.catalog.fence.VoterReport.Standing.CURRENT;
+import static dev.tideline.catalog.fence.VoterReport.Standing.RESTARTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.catalog.fence.VoterReport.Standing;
+import dev.tideline.transport.Address;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Which logs an election may give up, and which need an operator. Node 0 is the one that is starting. */
+class RivalsTest {
+    private static final Log FOUNDED = new Log(0, List.of()).electedIn(0);
+
+    private record Log(long era, List<Long> leaderships) {
+        Log electedIn(long era) {
+            return stampedBy(era, Leaderships.draw(Position.firstTermOf(era)));
+        }
+
+        Log stampedBy(long era, long leadership) {
+            return new Log(
+                    era,
+                    Stream.concat(leaderships.stream(), Stream.of(leadership)).toList());
+        }
+
+        VoterReport of(Standing standing) {
+            return of(standing, 0, 1, 2, 3, 4);
+        }
+
+        VoterReport of(Standing standing, int... voters) {
+            Map<Integer, Address> group = new HashMap<>();
+            for (int voter : voters) {
+                group.put(voter, new Address("host", voter));
+            }
+            var last = new Position(Position.firstTermOf(era) + 1, 9);
+            return new VoterReport(
+                    standing,
+                    last.term(),
+                    last,
+                    List.of(group),
+                    0,
+                    Committed.NOTHING,
+                    7,
+                    era == 0 ? List.of() : leaderships);
+        }
+    }
+
+    private static boolean areRivals(Log one, Log other) {
+        boolean forOne = new Reports(0, one.of(RESTARTED), Map.of(1, other.of(RESTARTED))).needAChoice();
+        assertThat(new Reports(0, other.of(RESTARTED), Map.of(1, one.of(RESTARTED))).needAChoice())
+                .isEqualTo(forOne);
+        return forOne;
+    }
+
+    @Test
+    void anOverrideGivesUpOnlyTheErasThatItHasSeen() {
+        Log first = FOUNDED.electedIn(10);
+        Log wentOn = first.electedIn(10).electedIn(10);
+        assertThat(areRivals(FOUNDED.electedIn(0), first)).isFalse();
+        assertThat(areRivals(wentOn, first.electedIn(10))).isFalse();
+        assertThat(areRivals(wentOn, first.electedIn(20).electedIn(30))).isFalse();
+
+        assertThat(areRivals(wentOn, FOUNDED.electedIn(20))).isTrue();
+        assertThat(areRivals(first.electedIn(20), first.electedIn(30))).isTrue();
+        assertThat(areRivals(wentOn, FOUNDED.electedIn(10).electedIn(11)))
+                .as("another override with the same number")
+                .isTrue();
+    }
+
+    @Test
+    void ofAnEarlierBuildsLeadershipsOnlyTheLastIsKnownToBeOfItsEra() {
+        Log founded = new Log(0, List.of(1L << 30 | 1));
+        Log overridden = founded.stampedBy(1, 2L << 30 | 1);
+        assertThat(areRivals(overridden, overridden.electedIn(20))).isFalse();
+        assertThat(areRivals(overridden, founded.electedIn(20))).isTrue();
+    }
+
+    @Test
+    void aRivalYieldsOnlyToThreeOfItsOwnGroup() {
+        VoterReport own = FOUNDED.electedIn(10).of(RESTARTED);
+        Log other = FOUNDED.electedIn(20);
+        VoterReport serving = other.of(CURRENT);
+        assertThat(new Reports(0, own, Map.of(2, serving, 3, serving, 4, serving)).needAChoice())
+                .isFalse();
+
+        VoterReport elsewhere = other.of(CURRENT, 3, 4, 5, 6, 7);
+        assertThat(new Reports(0, own, Map.of(3, elsewhere, 4, elsewhere, 5, elsewhere)).needAChoice())
+                .isTrue();
+    }
+
+    @Test
+    void aRivalThatHasNotYetFoundItselfSupersededRaisesNoFloor() {
+        Log ours = FOUNDED.electedIn(10);
+        VoterReport serving = ours.of(CURRENT);
+        VoterReport rival = FOUNDED.electedIn(20).of(RESTARTED);
+        var heard = new Reports(0, ours.of(RESTARTED), Map.of(1, serving, 2, serving, 3, serving, 4, rival));
+        assertThat(heard.needAChoice()).isFalse();
+        assertThat(heard.floor()).isEqualTo(new Floor(serving.term(), serving.last()));
+    }
+}
