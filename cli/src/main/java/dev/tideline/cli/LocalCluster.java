@@ -433,9 +433,16 @@ public final class LocalCluster {
                 resources.queryBytes(),
                 secrets.protection(),
                 trustDisk,
+                node < VOTERS && outlivesItsFounders(),
                 roster.rack(node))));
         command.addAll(afterJava, javaOptions.apply(node));
         return local(node).launch(command);
+    }
+
+    /** Whether any other node than the first five has served. It may hold votes and rows, of which their folders show nothing. */
+    private boolean outlivesItsFounders() {
+        return nodes().stream()
+                .anyMatch(node -> node >= VOTERS && local(node).bookmark().catalog() != 0);
     }
 
     private boolean allAnswer(List<Integer> nodes, List<ProcessHandle> processes, String question) {

@@ -78,6 +78,15 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--trust-disk", description = TRUST_DISK)
     private boolean trustDisk;
 
+    /**
+     * Off because a new cluster could not form. Give it to every seed once the cluster has: five empty seeds cannot
+     * tell their first day from a restart. It has no gain to measure. See journal/renewed-seeds-found-a-second-cluster.md.
+     */
+    @Option(
+            names = "--join-only",
+            description = "The cluster exists: never found a new one, even with an empty folder.")
+    private boolean joinOnly;
+
     @Override
     public Integer call() throws IOException {
         List<String> addresses = seeds.stream()
@@ -105,6 +114,7 @@ final class NodeCommand implements Callable<Integer> {
                 resources.queryBytes(),
                 protection,
                 trustDisk,
+                joinOnly,
                 rack));
         Files.writeString(Path.of(System.getProperty("tideline.commandFile")), String.join("\0", command) + "\0");
         return 0;

@@ -98,7 +98,7 @@ public final class Node {
                         options.directory().resolve("catalog"),
                         options.transportAddress(),
                         options.seedTransportAddresses(),
-                        provenance.holdsSegments(),
+                        provenance.holdsSegments() || options.joinOnly(),
                         provenance.hasServed(),
                         provenance.catalog(),
                         options.trustDisk()),

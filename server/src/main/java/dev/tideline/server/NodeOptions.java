@@ -15,6 +15,7 @@ import java.util.List;
  * @param cacheBytes the most that the cache of chunks may hold, while queries leave it the room
  * @param queryBytes the pool that queries and the cache share
  * @param trustDisk the operator's override: vote without first hearing from other voters
+ * @param joinOnly the cluster exists, so this node helps to found none
  * @param rack what this node may fail together with; empty if that has no name
  */
 public record NodeOptions(
@@ -26,6 +27,7 @@ public record NodeOptions(
         long queryBytes,
         Protection protection,
         boolean trustDisk,
+        boolean joinOnly,
         String rack) {
 
     InetSocketAddress sqlAddress() {
@@ -62,6 +64,7 @@ public record NodeOptions(
                 Long.toString(queryBytes),
                 protection.encode(),
                 Boolean.toString(trustDisk),
+                Boolean.toString(joinOnly),
                 rack);
     }
 
@@ -75,6 +78,7 @@ public record NodeOptions(
                 Long.parseLong(arguments[5]),
                 Protection.decode(arguments[6]),
                 Boolean.parseBoolean(arguments[7]),
-                arguments[8]);
+                Boolean.parseBoolean(arguments[8]),
+                arguments[9]);
     }
 }

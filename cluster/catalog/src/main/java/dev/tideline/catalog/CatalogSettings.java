@@ -11,7 +11,8 @@ import java.util.List;
  * @param directory the catalog's own folder
  * @param address this node's transport address; its index among the seeds is its number, and if it is not there it joins
  * @param seeds the same list on every node; the first five are the first voters
- * @param holdsData whether this node has files that some catalog lists, so that founding a new one would orphan them
+ * @param holdsData whether this node has files that some catalog lists, or is told that others do, so that founding a new
+ *     one would orphan them
  * @param hasServed whether this node has ever served from this disk
  * @param catalog the identity of the catalog that lists this node's files, or 0 if it has none or does not know
  * @param trustDisk the operator's override: vote without hearing from enough other voters first (docs/restarts.md)

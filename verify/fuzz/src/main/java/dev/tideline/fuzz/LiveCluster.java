@@ -55,6 +55,7 @@ final class LiveCluster {
                                 Runtime.getRuntime().maxMemory() / 2,
                                 Protection.NONE,
                                 false,
+                                false,
                                 ""),
                         _ -> {}))
                 .toList();

@@ -145,8 +145,8 @@ final class Canvass {
             return waitBecause(run.isSuperseded() ? SUPERSEDED : shortfall(heard));
         }
         if (heard.logsAreEmpty() && oldClusters.anySeedKnowsOne()) {
-            return waitBecause("will not found a new catalog: no voter has a log, but a seed remembers a cluster"
-                    + " or holds its segments.");
+            return waitBecause("will not found a new catalog: no voter has a log, but a cluster is known to exist, or"
+                    + " its segments do. Start its other nodes.");
         }
         if (evidence == Reports.Evidence.THREE_CURRENT) {
             return heard.floor();

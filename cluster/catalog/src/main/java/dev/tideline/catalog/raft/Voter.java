@@ -153,6 +153,7 @@ public final class Voter implements AutoCloseable {
 
     private boolean knowsACluster() {
         return settings.holdsData()
+                || liveness.hearsAJoiner()
                 || copy.version() > 0
                 || (run instanceof RaftRun running && running.last().index() > 0);
     }
