@@ -39,8 +39,8 @@ final class Canvass {
     private static final String RIVALS =
             "is waiting for an operator to choose a history: the catalog has FORKED. Voters %s"
                     + " and voters %s have been through different overrides, and each side may have saved writes that the other"
-                    + " lacks. Stop ALL nodes, move catalog/ aside on the side whose writes are to be given up, keep what you"
-                    + " move, and start them all as usual.";
+                    + " lacks. Stop ALL nodes, move catalog/ aside on the side whose writes are to be given up and on the nodes"
+                    + " that last served with it, keep what you move, and start them all as usual.";
 
     private final RaftRun run;
     private final Transport transport;
