@@ -21,10 +21,28 @@ have waited 5 s for such pieces now asks the gateway. No work was being redone t
 ## Cost
 Each query finds this out for itself, in 3 s or more. A node that is blamed only for being overloaded does little more for that query.
 
-## Still open
-2027-01-06. An independent check of the promises failed its part `heavy-shrunken`. With two workers cut off, a recursion in rounds that took 94 s unharmed had 194,111 of its 312,500 rows after 400 s, on a very busy machine.
-On a quieter one it ends rightly, but mostly stands still for 40 to 75 s, at 364a70c0 too.
+## An old recursion crawled
+2027-01-06
 
-It depends on the query's age. In the simulation, a recursion ends 5 to 12 s after such a cut if it is young, and 54 to 187 s after if it is a minute old. By our reading, a cut is learnt only when a fetch gives up, one reader at a
-time, and that takes half the query's age, up to 30 s (`Fetcher`). That patience keeps an overloaded holder from being given ever more to make again, so we did not shorten it without the time to test that under load.
-No fix has been tried. `CutLinksTest.norAnOldOne` is expected to fail.
+**How it showed.** An independent check of the promises failed its part `heavy-shrunken`. With two workers cut off, a recursion in rounds that took 94 s unharmed had 194,111 of its 312,500 rows after 400 s, on a very busy machine.
+On a quieter one it ended rightly, but mostly stood still for 40 to 75 s, at 364a70c0 too.
+
+**Causes.** The simulation showed four. Each cost an old query 30 s or more, again and again.
+- A cut was learnt only when a fetch gave up, which takes half the query's age, up to 30 s. That patience keeps an overloaded holder from being given ever more to make again.
+- Both ends of each cut link were blamed. With two links known, that could be all three replicas of a partition. Its scan was then redone on a node that truly was cut off, and the innocent one never got the work that would have cleared it.
+- A piece that had been made again twice was not moved until the query was twice as old, even from a cut-off node.
+- A round's job waits until its doomed inputs are made again. It then started without those of a node that had been blamed meanwhile.
+
+**Fix.** The patience stays, but a cut is now told from a queue. A reducer pings a holder that has kept it waiting for a second, and a busy holder answers at once (`LinkProbes`). After sixteen unanswered pings, which take 4 s, the reducer says so and goes on waiting.
+The scheduler believes that only if both nodes have kept answering it, so a pause blames nobody. It then gives a cut-off reducer's splits to others, and has a cut-off holder's pieces made again.
+
+Beyond two nodes, one is excused if all that it cannot talk to are blamed. A piece leaves a cut-off node unless it has landed on one three times running, and a round's job looks at its inputs again if the blame has changed while it waited.
+
+**The pings alone were not enough.** With only them, and a piece moved once, the old recursion still took 13 to 102 s after the cut, and two young ones without hedging had not ended after 300 s.
+With all four mended, 96 runs on five and seven nodes ended 4 to 23 s after the cut, young or old, with hedging or without.
+
+**Tests.** `CutLinksTest.norAnOldOne` and `UnfitNodesTest`. Two more in `CutLinksTest` show that neither a slow holder nor a general silence gets a node blamed.
+`heavy-shrunken` with the seed that failed had its recursion final after 38 s with the cut, and 44 s without.
+
+**Cost.** Up to four pings a second for each holder that is late. `Setback.Unreached` has a new component, which f9857a22 skips: it takes the report for a fetch that was given up, and only blames sooner.
+A link on which neither rows nor pings get through for 5 s now counts as cut in an old query too, and the node that is blamed does little more for that query.

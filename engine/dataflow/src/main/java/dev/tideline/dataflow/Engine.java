@@ -227,7 +227,10 @@ public final class Engine {
             case Message.Queued news -> jobRegistry.fetchRequests().receive(news);
             case Message.Aborted(QueryId query, SqlState state, String text) ->
                 abort(query, new SqlException(state, text));
-            case Message.Fetched answer -> jobRegistry.fetchRequests().receive(answer);
+            case Message.Fetched answer -> {
+                jobRegistry.fetchRequests().links().answered(from);
+                jobRegistry.fetchRequests().receive(answer);
+            }
             case Message.Close(QueryId query) -> forget(query);
             case Message.Inquire(QueryId query) ->
                 post.send(
@@ -237,7 +240,10 @@ public final class Engine {
                                 : new Message.Close(query));
             case Message.Running news -> worker.stillRunning(news);
             case Message.Ping(long sentAt) -> post.send(from, new Message.Pong(sentAt, selfWatch.hasJustResumed()));
-            case Message.Pong pong -> suspicion.answered(from, pong);
+            case Message.Pong pong -> {
+                jobRegistry.fetchRequests().links().answered(from);
+                suspicion.answered(from, pong);
+            }
         }
     }
 

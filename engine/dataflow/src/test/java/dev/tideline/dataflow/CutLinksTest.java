@@ -7,17 +7,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.simulation.Client;
 import dev.tideline.dataflow.simulation.Dataset;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workers that the gateway reaches, and their peers do not. */
@@ -48,38 +53,86 @@ class CutLinksTest {
 
     @Test
     void norAYoungRecursion() {
-        assertThat(endsSoonAfterACut(0)).isTrue();
+        assertEndsSoonAfterACut(1, true, 0);
     }
 
-    /** A known issue: skipped while the recursion is held up, and failing once it is not. */
+    /** The seeds differ in which cut links are found first. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, true", "3, false", "6, false"})
+    void norAnOldOne(long seed, boolean hedging) {
+        assertEndsSoonAfterACut(seed, hedging, 60 * SECOND);
+    }
+
     @Test
-    void norAnOldOne() {
-        assertThat(endsSoonAfterACut(60 * SECOND))
-                .as("This no longer shows. Make it an ordinary test, and remove its line in the README.")
-                .isFalse();
-        Assumptions.abort("Known issue cut-links-hang-shuffle: the recursion took over 30 s after the cut");
+    void aHolderThatIsSlowToServeIsNotTakenToBeCutOff() {
+        Trial trial = inRounds(1);
+        Client client = startRecursion(trial, false, 60 * SECOND);
+        long servesAt = trial.cluster.now() + 15 * SECOND;
+        List<Setback> setbacks = new ArrayList<>();
+        trial.cluster.dropMessages((from, _, message) -> {
+            if (message instanceof Message.SetBack report) {
+                setbacks.add(report.setback());
+            }
+            return from == 1 && message instanceof Message.Fetched && trial.cluster.now() < servesAt;
+        });
+
+        assertEnds(trial, client, 30 * SECOND);
+        assertThat(trial.cluster.now()).isGreaterThan(servesAt);
+        assertThat(setbacks).isEmpty();
     }
 
-    /** @param pauseNanos for which the workers stand still before the cut, which makes the query that much older */
-    private static boolean endsSoonAfterACut(long pauseNanos) {
-        Sizes inRounds = new Sizes(20, 1000, 10, 0, 0, 0, 20, 1 << 20, new Memory(1 << 20, 1 << 20, 1 << 20, 4096));
-        Trial trial = new Trial(new Dataset(), 1).table("t", 400, 16).onRing(inRounds, 5, 1 << 30);
-        Client client = trial.start("""
-                WITH RECURSIVE r(n, hops) AS (
-                  SELECT x, 0 FROM t UNION SELECT (x + 1) % 400, hops + 1 FROM r JOIN t ON x + 0 = n WHERE hops < 100)
-                SELECT n, hops FROM r""", new QueryOptions(false, true, 0, Duration.ofMinutes(5)));
-        trial.cluster.runUntil(() -> client.rows().size() > 4000, 60 * SECOND);
-        IntStream.rangeClosed(1, 4).forEach(node -> trial.cluster.node(node).pause(pauseNanos));
-        trial.cluster.runUntil(client::isOver, pauseNanos + 100 * MILLISECOND);
+    /** Reducers say that their holders are silent, but those do not answer the gateway's pings either. */
+    @Test
+    void norIsAnyoneWhileAllAnswersAreLost() {
+        Trial trial = inRounds(1);
+        Client client = startRecursion(trial, false, 60 * SECOND);
+        long mendedAt = trial.cluster.now() + 8 * SECOND;
+        Set<Integer> givenLateRounds = new TreeSet<>();
+        trial.cluster.dropMessages((_, to, message) -> {
+            if (message instanceof Message.Assign && client.rows().size() > 30_000) {
+                givenLateRounds.add(to);
+            }
+            boolean isAnswer = message instanceof Message.Fetched || message instanceof Message.Pong;
+            return isAnswer && trial.cluster.now() < mendedAt;
+        });
+
+        assertEnds(trial, client, 30 * SECOND);
+        assertThat(givenLateRounds).contains(1, 2, 3, 4);
+    }
+
+    private static void assertEndsSoonAfterACut(long seed, boolean hedging, long ageNanos) {
+        Trial trial = inRounds(seed);
+        Client client = startRecursion(trial, hedging, ageNanos);
 
         IntStream.of(2, 3, 4).forEach(trial.cluster.node(1)::cutLinkTo);
         IntStream.of(3, 4).forEach(trial.cluster.node(2)::cutLinkTo);
-        boolean isSoon = trial.cluster.runUntil(client::isOver, 30 * SECOND);
 
-        trial.cluster.runUntil(client::isOver, 600 * SECOND);
+        assertEnds(trial, client, 30 * SECOND);
+    }
+
+    private static Trial inRounds(long seed) {
+        Sizes sizes = new Sizes(20, 1000, 10, 0, 0, 0, 20, 1 << 20, new Memory(1 << 20, 1 << 20, 1 << 20, 4096));
+        return new Trial(new Dataset(), seed).table("t", 400, 16).onRing(sizes, 5, 1 << 30);
+    }
+
+    /** @param pauseNanos for which the workers stand still after its first rounds, which makes the query that much older */
+    private static Client startRecursion(Trial trial, boolean hedging, long pauseNanos) {
+        Client client = trial.start("""
+                WITH RECURSIVE r(n, hops) AS (
+                  SELECT x, 0 FROM t UNION SELECT (x + 1) % 400, hops + 1 FROM r JOIN t ON x + 0 = n WHERE hops < 100)
+                SELECT n, hops FROM r""", new QueryOptions(false, hedging, 0, Duration.ofMinutes(5)));
+        trial.cluster.runUntil(() -> client.rows().size() > 4000, 60 * SECOND);
+        IntStream.rangeClosed(1, 4).forEach(node -> trial.cluster.node(node).pause(pauseNanos));
+        trial.cluster.runUntil(client::isOver, pauseNanos + 100 * MILLISECOND);
+        return client;
+    }
+
+    private static void assertEnds(Trial trial, Client client, long withinNanos) {
+        assertThat(trial.cluster.runUntil(client::isOver, withinNanos))
+                .as("ended")
+                .isTrue();
         assertThat(client.isFinal()).isTrue();
         assertThat(client.rows().size()).isEqualTo(101 * 400);
-        return isSoon;
     }
 
     @Test

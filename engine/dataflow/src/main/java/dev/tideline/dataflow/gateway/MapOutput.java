@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 final class MapOutput {
     private static final int LOTS_PER_CORE = 4;
 
+    /** A redo may land on a cut-off node by chance, if it began before that was known. Beyond this it has nowhere else to go. */
+    private static final int MOST_FUTILE_MOVES = 2;
+
     private final Pass pass;
     private final TaskOutput piece;
     private final List<Runnable> waitingForRemake = new ArrayList<>();
@@ -26,6 +29,9 @@ final class MapOutput {
     private long toleratedUntil;
 
     private boolean isRemake;
+
+    /** How many times running these rows have been made again on a node that is cut off. */
+    private int futileMoves;
 
     private MapOutput(Pass pass, TaskOutput piece) {
         this.pass = pass;
@@ -80,9 +86,11 @@ final class MapOutput {
      * Whether these rows were lately made again to no avail. Either they came back to the same node, as they must if it
      * has the last copy of their input. Or they have been late on two nodes running, so the network or the reader is
      * more likely to blame. Moving them once more would add load, and make readers that have spilled begin again.
+     * But a holder that is cut off is no use however long it is waited for.
      */
     boolean isNotWorthMoving() {
-        return waitingForRemake.isEmpty() && pass.query().ageNanos() < toleratedUntil;
+        boolean mustMove = isCutOff() && futileMoves <= MOST_FUTILE_MOVES;
+        return !mustMove && waitingForRemake.isEmpty() && pass.query().ageNanos() < toleratedUntil;
     }
 
     /** Returns whether this is news to the caller, who is known by {@code whenDone}. */
@@ -104,9 +112,14 @@ final class MapOutput {
         return true;
     }
 
+    private boolean isCutOff() {
+        return pass.query().unfit().isCutOff(held().node());
+    }
+
     /** Not for good, since another replica may return. Waiting until the query is twice as old keeps the tries few. */
     private void backOffIfFutile(MapOutput part) {
         part.isRemake = true;
+        part.futileMoves = part.isCutOff() ? futileMoves + 1 : 0;
         if (isRemake || part.held().node() == held().node()) {
             part.toleratedUntil = 2 * pass.query().ageNanos();
         }

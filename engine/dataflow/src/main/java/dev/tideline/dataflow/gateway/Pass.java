@@ -428,7 +428,15 @@ public final class Pass {
 
         void start() {
             if (isOfRound) {
-                recomputation.remakeDoomedThen(needed(), coordinator::start);
+                Set<Integer> unfit = Set.copyOf(unfit());
+                // While it waits, more of its inputs may turn out to be on nodes that are cut off.
+                recomputation.remakeDoomedThen(needed(), () -> {
+                    if (unfit.equals(unfit())) {
+                        coordinator.start();
+                    } else {
+                        start();
+                    }
+                });
                 return;
             }
             if (!shuffled.isEmpty()) {
@@ -516,6 +524,9 @@ public final class Pass {
         @Override
         public void setBack(Setback setback) {
             query.setBack(setback);
+            if (setback instanceof Setback.Unreached cut && cut.stillWaits()) {
+                recomputation.remakeDoomed(needed());
+            }
         }
 
         @Override

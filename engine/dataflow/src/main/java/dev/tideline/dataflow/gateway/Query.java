@@ -478,7 +478,7 @@ public final class Query {
                 yield false;
             }
             case Setback.CannotSpill(int node, var _) -> unfit.cannotSpill(node);
-            case Setback.Unreached(int _, int reader, List<Integer> holders) ->
+            case Setback.Unreached(int _, int reader, List<Integer> holders, boolean _) ->
                 unfit.unreached(
                         reader,
                         holders.stream()

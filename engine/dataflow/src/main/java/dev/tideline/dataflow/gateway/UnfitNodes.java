@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,8 @@ import java.util.TreeSet;
 final class UnfitNodes {
     /** If more seem cut off than this, or than a quarter of all, it is the network that is busy. */
     private static final int MOST_CUT_OFF = 3;
+
+    private static final int SPARE_REPLICAS = 2;
 
     private final int gateway;
     private final int mostCutOff;
@@ -58,16 +61,30 @@ final class UnfitNodes {
             return false;
         }
         Set<Integer> before = Set.copyOf(all);
+        List<Integer> blamed = blamed();
         cutOff.clear();
-        strangers.keySet().stream()
-                .filter(node -> strangers.get(node).stream().anyMatch(other -> trouble(other) <= trouble(node)))
-                .sorted(Comparator.comparingInt(node -> -trouble(node)))
-                .limit(mostCutOff)
-                .forEach(cutOff::add);
+        blamed.stream().limit(mostCutOff).forEach(cutOff::add);
         all.clear();
         all.addAll(diskless);
         all.addAll(cutOff);
         return !all.equals(before);
+    }
+
+    /**
+     * Worst first. Both ends of two links could be all the replicas of a partition, and nothing more is learnt of nodes
+     * that get no work. So beyond two, a node is excused if all that it cannot talk to are blamed.
+     */
+    private List<Integer> blamed() {
+        List<Integer> blamed = new ArrayList<>(strangers.keySet().stream()
+                .filter(node -> strangers.get(node).stream().anyMatch(other -> trouble(other) <= trouble(node)))
+                .sorted(Comparator.<Integer>comparingInt(node -> -trouble(node)).thenComparing(node -> !isCutOff(node)))
+                .toList());
+        for (Integer node : List.copyOf(blamed).reversed()) {
+            if (blamed.size() > SPARE_REPLICAS && blamed.containsAll(strangers.get(node))) {
+                blamed.remove(node);
+            }
+        }
+        return blamed;
     }
 
     /** Whoever cannot talk to the gateway is of no use to the query, so the gateway is never the one to blame. */

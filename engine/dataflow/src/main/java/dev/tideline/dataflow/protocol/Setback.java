@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.columns.wire.Ignorable;
 import java.util.List;
 
 /** Why a worker could not do its splits, where that matters to the whole query. */
@@ -14,6 +15,14 @@ public sealed interface Setback {
      */
     record CannotSpill(int node, String shortage) implements Setback {}
 
-    /** A reducer has given up its split, having long heard nothing from these holders. */
-    record Unreached(int split, int reader, List<Integer> holders) implements Setback {}
+    /**
+     * A reducer has long heard nothing from these holders.
+     *
+     * @param stillWaits it has not given up its split, but they do not even answer its pings
+     */
+    record Unreached(
+            int split,
+            int reader,
+            List<Integer> holders,
+            @Ignorable boolean stillWaits) implements Setback {}
 }

@@ -38,6 +38,7 @@ public final class FailureDetector {
     private static final long YOUNG_QUERY = 300 * MILLISECOND;
     private static final long HURRIED_AGE = 4 * SECOND;
     private static final long INTEREST = 5 * SECOND;
+    private static final long LONG_SILENCE = 2 * SECOND;
 
     private static final class Opinion {
         boolean down;
@@ -58,6 +59,7 @@ public final class FailureDetector {
     private final Map<Integer, Long> latestPingAnswered = new HashMap<>();
 
     private final Map<Integer, Long> unansweredSince = new HashMap<>();
+    private final Map<Integer, Long> longSilenceEndedAt = new HashMap<>();
 
     private final Map<Integer, Stutter> stutters = new HashMap<>();
     private final UsualPause usualPause = new UsualPause();
@@ -86,6 +88,13 @@ public final class FailureDetector {
     public boolean isPrompt(int node) {
         return silence(node) < LATE_ANSWER
                 && !(stutters.get(node) instanceof Stutter stutter && stutter.hasPausedLately(host.nanos()));
+    }
+
+    /** Whether it is neither in a long silence nor just out of one, which its peers may have yet to notice. */
+    boolean hasKeptAnswering(int node) {
+        return !isDown(node)
+                && silence(node) < LONG_SILENCE
+                && !(longSilenceEndedAt.get(node) instanceof Long endedAt && host.nanos() - endedAt < LONG_SILENCE);
     }
 
     /** Whether it has stopped altogether, as in a collector's pause, which says nothing about its speed afterwards. */
@@ -252,6 +261,9 @@ public final class FailureDetector {
 
     public void answered(int node, Message.Pong pong) {
         latestPingAnswered.merge(node, pong.sentAt(), Math::max);
+        if (silence(node) >= LONG_SILENCE) {
+            longSilenceEndedAt.put(node, host.nanos());
+        }
         unansweredSince.remove(node);
         if (pong.wasStopped() && stutters.get(node) instanceof Stutter stutter) {
             stutter.admit(host.nanos());

@@ -196,6 +196,7 @@ public final class Scheduler implements StageScheduler {
                         .count();
                 stalls.starved(starved.holder(), starved.nanos() / Math.max(1, reducers));
             }
+            case Message.SetBack(var _, Setback.Unreached cut) when cut.stillWaits() -> workAround(nodeProgress, cut);
             case Message.SetBack(var _, Setback setback) -> setBack(nodeProgress, setback);
             case Message.Failed failed -> fail(new SqlException(failed.state(), failed.message()));
             case Message.Relayed _, Message.Stranded _, Message.Unserved _, Message.Lacking _ ->
@@ -417,11 +418,24 @@ public final class Scheduler implements StageScheduler {
                     cannotSpill(sender, shortage);
                 }
             }
-            case Setback.Unreached(int split, int _, var _) -> {
+            case Setback.Unreached(int split, int _, var _, boolean _) -> {
                 if (++unfetched[split] > 1) {
                     addGateway(split);
                 }
             }
+        }
+    }
+
+    /** Only if both ends have kept answering this node is it the link that has failed. A pause is no reason to blame either. */
+    private void workAround(NodeProgress reader, Setback.Unreached cut) {
+        List<Integer> holders =
+                cut.holders().stream().filter(suspicion::hasKeptAnswering).toList();
+        if (holders.isEmpty() || !suspicion.hasKeptAnswering(reader.node)) {
+            return;
+        }
+        client.setBack(new Setback.Unreached(cut.split(), reader.node, holders, true));
+        if (client.unfit().contains(reader.node) && !reader.straggling && !reader.owed.isEmpty()) {
+            hedge(reader);
         }
     }
 

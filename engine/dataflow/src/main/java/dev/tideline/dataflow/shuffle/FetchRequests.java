@@ -11,10 +11,12 @@ public final class FetchRequests {
     private record Asker(Consumer<Message.Fetched> whenAnswered, Runnable whenQueued) {}
 
     private final Outbox post;
+    private final LinkProbes links;
     private final Map<Long, Asker> open = new HashMap<>();
 
     public FetchRequests(Outbox post) {
         this.post = post;
+        this.links = new LinkProbes(post);
     }
 
     /** Only the first answer to a request counts. */
@@ -32,6 +34,10 @@ public final class FetchRequests {
 
     public Outbox post() {
         return post;
+    }
+
+    public LinkProbes links() {
+        return links;
     }
 
     void send(int holder, Message.Fetch request, Consumer<Message.Fetched> whenAnswered, Runnable whenQueued) {

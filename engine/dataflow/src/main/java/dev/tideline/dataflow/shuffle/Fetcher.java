@@ -35,6 +35,9 @@ public final class Fetcher {
         /** Since the given time, this holder has kept the fetch waiting far longer than the others did. */
         default void lagged(int holder, long since) {}
 
+        /** It goes on waiting, but these holders do not even answer pings. Told again and again while that lasts. */
+        default void cutOffFrom(List<Integer> holders) {}
+
         /** It is about to give up, for want of any word from these holders. */
         default void unreached(List<Integer> holders) {}
 
@@ -51,6 +54,7 @@ public final class Fetcher {
     private static final long MOST_GIVE_UP = 30 * SECOND;
     private static final int FEW_HOLDERS = 2;
     private static final long ASK_AGAIN = 250 * MILLISECOND;
+    private static final long PROBE_AFTER = SECOND;
     private static final int LAGGING_TIMES_USUAL = 3;
 
     private record Key(int input, long id) {}
@@ -120,6 +124,7 @@ public final class Fetcher {
         if (needed == null) {
             checkAfter(FIRST_PATIENCE);
             watchForLag(0);
+            after(PROBE_AFTER, Fetcher::probeLinks);
         }
         needed = locations;
         Map<Key, Transfer> replaced = new LinkedHashMap<>(transfers);
@@ -313,6 +318,24 @@ public final class Fetcher {
         });
     }
 
+    /** An old query is slow to give up, for the sake of busy holders. One that cannot be reached needs no such patience. */
+    private void probeLinks() {
+        List<Integer> silent =
+                lateHolders().stream().filter(requests.links()::probe).toList();
+        if (!silent.isEmpty()) {
+            client.cutOffFrom(silent);
+        }
+        after(ASK_AGAIN, Fetcher::probeLinks);
+    }
+
+    private List<Integer> lateHolders() {
+        return open.stream()
+                .filter(request -> request.holder() != host.self() && host.nanos() - request.sentAt() >= PROBE_AFTER)
+                .map(Request::holder)
+                .distinct()
+                .toList();
+    }
+
     private void checkAfter(long delay) {
         after(delay, fetcher -> fetcher.check(delay));
     }
@@ -335,11 +358,14 @@ public final class Fetcher {
             lastArrivalAt = waited;
         }
         if (waited - Math.max(lastArrivalAt, queuedAt) > giveUpNanos) {
+            // One that has only just been asked, for a piece that was made again, is not to blame.
+            List<Integer> late = lateHolders();
             stop();
             client.unreached(outstanding.stream()
                     .filter(transfer -> transfer.cursor != Part.GONE && !transfer.location.beingRemade())
                     .map(transfer -> transfer.location.node())
                     .distinct()
+                    .filter(late::contains)
                     .toList());
             // If the holders are few, perhaps only the gateway can reach them.
             if (holdersOf(outstanding) <= FEW_HOLDERS) {

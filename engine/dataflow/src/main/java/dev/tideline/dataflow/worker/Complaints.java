@@ -1,9 +1,11 @@
 package dev.tideline.dataflow.worker;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.schedule.FailureDetector;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +27,9 @@ final class Complaints {
     /** By piece, the query's age when it was last reported late. */
     private final Map<Long, Long> reportedAt = new HashMap<>();
 
+    /** Likewise by holder, for cut links. */
+    private final Map<Integer, Long> cutReportedAt = new HashMap<>();
+
     private final Map<Integer, Long> unreportedStarvation = new HashMap<>();
 
     Complaints(JobId job, LongSupplier queryAgeNanos, Consumer<Message.ToCoordinator> scheduler) {
@@ -40,6 +45,15 @@ final class Complaints {
         if (gone || pieces.stream().anyMatch(piece -> age - reportedAt.getOrDefault(piece, -gap) >= gap)) {
             pieces.forEach(piece -> reportedAt.put(piece, age));
             scheduler.accept(new Message.Stalled(job, pieces, gone));
+        }
+    }
+
+    /** Every fetch that waits for these holders says so often, and one word for all of them will do. */
+    void cutOff(Setback.Unreached cut) {
+        long age = queryAgeNanos.getAsLong();
+        if (cut.holders().stream().anyMatch(holder -> age - cutReportedAt.getOrDefault(holder, -SECOND) >= SECOND)) {
+            cut.holders().forEach(holder -> cutReportedAt.put(holder, age));
+            scheduler.accept(new Message.SetBack(job, cut));
         }
     }
 

@@ -172,7 +172,12 @@ final class Fetches {
         @Override
         public void unreached(List<Integer> holders) {
             post.reply(new Message.SetBack(
-                    job, new Setback.Unreached(split, post.host().self(), holders)));
+                    job, new Setback.Unreached(split, post.host().self(), holders, false)));
+        }
+
+        @Override
+        public void cutOffFrom(List<Integer> holders) {
+            complaints.cutOff(new Setback.Unreached(split, post.host().self(), holders, true));
         }
 
         @Override
