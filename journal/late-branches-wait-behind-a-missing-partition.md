@@ -20,3 +20,18 @@ It is among the long tests, since a busy machine can fail it. `LateBranchesTest`
 
 **Cost.** A pass that steps aside counts its own deadline from when its turn comes again. The branches still run two at a time, so a union whose reachable rows take longer than the deadline to read fails before
 it has given them all, as a single scan would.
+
+## Another partition's deadline began again
+
+2027-01-06
+
+**How it showed.** An independent review suspected it from the code, and the simulation showed it. Of 200 branches, the first hundred waited for a partition that came back after 27 s, and the rest for one that never did.
+With a deadline of 30 s, the 58000 came after 51.
+
+**Cause.** Only one pass went on waiting, whichever partitions the others waited for. Those began their deadlines when their turns came again, and that can take long behind passes that are waiting too.
+
+**Fix.** A pass goes on waiting if it is the first to wait for some partition's holders. That query now fails after 32 s.
+
+**Test.** `LateBranchesTest.steppingAsideDoesNotBeginAnotherPartitionsDeadlineAgain`.
+
+**Cost.** One more scheduler may stay for each set of holders that is away.

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
@@ -65,6 +66,28 @@ class LateBranchesTest {
             assertThat(client.rows().size()).as("seed %d", seed).isEqualTo(branches * ROWS);
             assertThat(Scenario.bag(client.rows()).values()).containsOnly(1);
         }
+    }
+
+    /** The first branch to wait does so for a partition that returns in time, and so its deadline ends nothing. */
+    @Test
+    void steppingAsideDoesNotBeginAnotherPartitionsDeadlineAgain() {
+        Trial trial = new Trial()
+                .table("t", ROWS, 16)
+                .table("wider", ROWS, 17)
+                .on(Sizes.USUAL, 10, segment -> switch (segment.partition()) {
+                    case 3 -> List.of(4, 5, 6);
+                    case 16 -> List.of(7, 8, 9);
+                    default -> List.of(1, 2, 3);
+                });
+        IntStream.of(4, 5, 6).forEach(node -> trial.cluster.node(node).pause(27 * SECOND));
+        IntStream.of(7, 8, 9).forEach(node -> trial.cluster.node(node).crash());
+
+        Client client = trial.start(
+                union(100, "SELECT %d, x FROM t") + " UNION ALL " + union(100, "SELECT %d, x FROM wider"),
+                new QueryOptions(false, true, 0, Duration.ofSeconds(30)));
+
+        assertThat(trial.cluster.runUntil(client::isOver, 35 * SECOND)).isTrue();
+        assertThat(client.error()).hasMessageContaining("wider, partition_id 16");
     }
 
     /** Only nodes 4 to 6 hold partition 3. */

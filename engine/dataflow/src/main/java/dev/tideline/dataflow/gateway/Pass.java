@@ -179,6 +179,13 @@ public final class Pass {
         whenStranded = watcher;
     }
 
+    /** The replicas of each split that is not yet counted. */
+    List<Set<Integer>> awaitedHolders() {
+        return IntStream.of(main.tally.uncounted())
+                .mapToObj(split -> Set.copyOf(main.splits.get(split).replicas()))
+                .toList();
+    }
+
     /** Stops its job, and returns what starts another for the splits that are not yet counted. */
     Runnable suspend() {
         Attempt stopped = main;

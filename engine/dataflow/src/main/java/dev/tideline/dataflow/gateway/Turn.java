@@ -1,13 +1,14 @@
 package dev.tideline.dataflow.gateway;
 
 import java.util.List;
+import java.util.Set;
 
 /** One pass's place in the {@link Turns} that it must take, which may be none. Lives on the control thread. */
 final class Turn {
     private final Query query;
     private final List<Turns> lines;
     private boolean isTaken;
-    private boolean keepsDeadline;
+    private List<Set<Integer>> keptDeadlines = List.of();
 
     Turn(Query query, List<Turns> lines) {
         this.query = query;
@@ -29,23 +30,23 @@ final class Turn {
             isTaken = false;
             lines.reversed().forEach(Turns::giveBack);
         }
-        if (keepsDeadline) {
-            lines.getFirst().dropDeadline();
+        if (!keptDeadlines.isEmpty()) {
+            lines.getFirst().dropDeadlines(keptDeadlines);
         }
     }
 
     /**
-     * The pass waits for a partition, and others could give rows meanwhile. The first to say so goes on waiting, since its
-     * deadline is what ends the query. The others go to the back of the line, so that they do not all send their rows
-     * at once when the partition returns.
+     * The pass waits for a partition, and others could give rows meanwhile. The first to wait for those holders goes on
+     * waiting, since its deadline is what ends the query. The others go to the back of the line, so that they do not
+     * all send their rows at once when the partition returns.
      */
     void stepAside(Pass pass) {
         if (lines.stream().noneMatch(Turns::isAwaited)) {
             return;
         }
         giveBack();
-        keepsDeadline = lines.getFirst().keepDeadline();
-        if (!keepsDeadline) {
+        keptDeadlines = lines.getFirst().keepDeadlines(pass.awaitedHolders());
+        if (keptDeadlines.isEmpty()) {
             take(pass.suspend());
         }
     }

@@ -3,7 +3,9 @@ package dev.tideline.dataflow.gateway;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Lets the branches of a wide union send their rows a few at a time. Every node may send so much for each job before
@@ -26,8 +28,8 @@ public final class Turns {
     private boolean watching;
     private long quietNanos;
 
-    /** Whether a pass that has given up its turn is still waiting for a partition. */
-    private boolean isDeadlineKept;
+    /** The holders of the partitions for which passes that have given up their turns are still waiting. */
+    private final Set<Set<Integer>> keptDeadlines = new HashSet<>();
 
     private Turns(Query query, int atOnce) {
         this.query = query;
@@ -58,15 +60,13 @@ public final class Turns {
         return !waiting.isEmpty();
     }
 
-    /** Returns whether no other pass keeps it. */
-    boolean keepDeadline() {
-        boolean isFirst = !isDeadlineKept;
-        isDeadlineKept = true;
-        return isFirst;
+    /** Takes the holders that a pass waits for, and returns those whose deadline no other pass keeps. */
+    List<Set<Integer>> keepDeadlines(List<Set<Integer>> awaited) {
+        return awaited.stream().filter(keptDeadlines::add).toList();
     }
 
-    void dropDeadline() {
-        isDeadlineKept = false;
+    void dropDeadlines(List<Set<Integer>> kept) {
+        kept.forEach(keptDeadlines::remove);
     }
 
     void giveBack() {
