@@ -18,6 +18,9 @@ The simulation had no such queue. The test now has one.
 was being put off had nothing to note. And a job forgot how long it had waited whenever the client fell behind. Now the miss is noted at once, and the wait goes on counting, though it is still not judged
 while the client is behind. Tests: `norDoesStartingOverWhileTheErrorIsPutOff` and `norDoesStartingOverWithAClientThatFallsBehind`. In the first case the new run has a second, and five for rows that are still coming.
 
-**Cost.** If one partition comes back and another goes just then, the second gets only what was left of the deadline.
+**It could fail a query too early, 2027-01-06.** An independent review suspected that too. The note did not say which partition it was about. So if that one came back, any that was away for a moment when the note fell due failed the query.
+There is now a note for each set of holders (`Outages`), and it lapses once a holder that was down is heard from. Test: `aLaterOutageHasAWholeDeadline`.
+
+**Cost.** If a lost file is put back on nodes that were never down, and another is lost on the same three nodes just then, the second gets only what was left of the deadline.
 
 **What it does not cover.** A new run that has not yet come to the partition when the time is up gives it a whole deadline from when it needs it.

@@ -174,6 +174,22 @@ class LostSegmentTest {
                 .isFalse();
     }
 
+    /** It is away for six seconds, just when the first outage would have reached the deadline. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void aLaterOutageHasAWholeDeadline(int firstHolder) {
+        Trial trial = withAPartitionAway(new Memory(1 << 20, 1 << 20, 1 << 20, 1 << 20));
+        Client client = trial.start(ENDLESS, new QueryOptions(false, true, 0, Duration.ofSeconds(15)));
+        trial.cluster.runUntil(() -> client.tactics().contains(Tactic.ROUNDS), 15 * SECOND);
+        trial.cluster.node(4).restart();
+        trial.cluster.runUntil(client::isOver, SECOND);
+        IntStream.range(firstHolder, firstHolder + 3)
+                .forEach(node -> trial.cluster.node(node).pause(10 * SECOND));
+
+        assertThat(trial.cluster.runUntil(client::isOver, 25 * SECOND - trial.cluster.now()))
+                .isFalse();
+    }
+
     @Test
     void aThrottledGatewayKeepsTheDeadline() {
         Trial trial = new Trial().table("t", 100, 1).on(Trial.BROADCAST);

@@ -534,7 +534,7 @@ public final class Query {
     /** Call on the control thread, as soon as a job has failed. */
     void jobFailed(SqlException error) {
         if (error.state() == SqlState.UNREACHABLE) {
-            results.deadline.missed(this);
+            results.deadline.missed();
         }
     }
 

@@ -174,7 +174,7 @@ public final class FailureDetector {
     }
 
     /** Grows with every message from the node. */
-    long messagesHeard(int node) {
+    public long messagesHeard(int node) {
         return messagesHeard.getOrDefault(node, 0L);
     }
 

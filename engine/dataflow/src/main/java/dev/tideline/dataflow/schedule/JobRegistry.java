@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The jobs that this node coordinates, and the nodes that it has involved in each query. */
 public final class JobRegistry {
@@ -80,17 +81,18 @@ public final class JobRegistry {
         involved.getOrDefault(news.query(), new BitSet()).stream().forEach(node -> post.send(node, news));
     }
 
-    /** The longest that one of the query's jobs here has been waiting for a partition that is out of reach. */
-    public long outOfReachNanos(QueryId query) {
-        return schedulersOf(query).stream()
-                .mapToLong(Scheduler::outOfReachNanos)
-                .max()
-                .orElse(0);
+    /** For the holders of each partition that is out of reach, the longest that one of the query's jobs here has waited. */
+    public Map<Set<Integer>, Long> outOfReachNanos(QueryId query) {
+        Map<Set<Integer>, Long> longest = new HashMap<>();
+        schedulersOf(query)
+                .forEach(job ->
+                        job.outOfReachNanos().forEach((holders, nanos) -> longest.merge(holders, nanos, Math::max)));
+        return longest;
     }
 
-    /** Fails those of the query's jobs here that wait for such a partition, as their deadline would. */
-    public void giveUpIfOutOfReach(QueryId query) {
-        schedulersOf(query).forEach(Scheduler::giveUpIfOutOfReach);
+    /** Fails those of the query's jobs here that wait for these holders, as their deadline would. */
+    public void giveUpIfOutOfReach(QueryId query, Set<Integer> holders) {
+        schedulersOf(query).forEach(job -> job.giveUpIfOutOfReach(holders));
     }
 
     /** A relay that cannot reach a partition hands its splits to the gateway, so these see all that is out of reach. */

@@ -83,6 +83,7 @@ public final class Scheduler implements StageScheduler {
     private final AwakeClock clock;
     private final StoreFailures storeFailures;
     private final TreeMap<Integer, NodeProgress> assignees = new TreeMap<>();
+    private final Outages outages = new Outages();
     private final BitSet uncovered = new BitSet();
     /** By node, the error of each that has neither room for the job nor a disk. */
     private final Map<Integer, String> shortages = new TreeMap<>();
@@ -94,15 +95,6 @@ public final class Scheduler implements StageScheduler {
     private List<Integer> hurried = List.of();
 
     private long checkedAt;
-
-    /** The splits that no replica could do at the last check, and since when there have been any. */
-    private List<Split> outOfReach = List.of();
-
-    private long outOfReachSince;
-
-    /** It fails at the next check, unless those splits are within reach by then. */
-    private boolean isOutOfTime;
-
     private boolean hasRunDry;
     private boolean rollCall;
     private boolean stopped;
@@ -749,8 +741,7 @@ public final class Scheduler implements StageScheduler {
                 .filter(split -> !ledger.isCounted(split))
                 .forEach(doubtful::set);
         if (doubtful.isEmpty()) {
-            outOfReach = List.of();
-            isOutOfTime = false;
+            outages.update(List.of(), clock.elapsed());
             return;
         }
         MovedCopies moved = new MovedCopies(job, jobRegistry.host().latestSnapshot());
@@ -769,9 +760,7 @@ public final class Scheduler implements StageScheduler {
                 unreachable.add(split);
             }
         }
-        outOfReachSince = outOfReach.isEmpty() ? clock.elapsed() : outOfReachSince;
-        outOfReach = unreachable;
-        isOutOfTime &= outOfReachNanos() > 0;
+        outages.update(unreachable, clock.elapsed());
         if (client.congested()) {
             // Nothing is tried again meanwhile, so the wait counts, but is not judged.
             return;
@@ -782,23 +771,21 @@ public final class Scheduler implements StageScheduler {
                     .findFirst()
                     .map(node -> new SqlException(SqlState.RESOURCE_LIMIT, shortages.get(node)))
                     .orElseGet(() -> reachability.error(unreachable)));
-        } else if (isOutOfTime) {
+        } else if (outages.isAnyOutOfTime()) {
             fail(reachability.error(unreachable));
         } else if (unreachable.size() == ledger.missing()) {
             client.stranded();
         }
     }
 
-    /** For how long it has been waiting for a partition that is out of reach. Zero if it waits for none. */
-    long outOfReachNanos() {
-        return outOfReach.stream().anyMatch(split -> split.work() instanceof SplitData.Scan)
-                ? clock.elapsed() - outOfReachSince
-                : 0;
+    /** For how long it has been waiting for the partitions that are out of reach, by their holders. */
+    Map<Set<Integer>, Long> outOfReachNanos() {
+        return outages.nanos(clock.elapsed());
     }
 
-    /** An earlier run of the query has used up the rest of the deadline. */
-    void giveUpIfOutOfReach() {
-        isOutOfTime = outOfReachNanos() > 0;
+    /** An earlier run of the query has used up the rest of these holders' deadline. */
+    void giveUpIfOutOfReach(Set<Integer> holders) {
+        outages.runOutOfTime(holders);
     }
 
     private void deal(int split) {
