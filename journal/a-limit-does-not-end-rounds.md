@@ -30,3 +30,15 @@ if the steps between can pass them on (`LimitPlacement`).
 **Tests.** `PromptLimitTest` has one for each.
 
 **Cost.** Above rounds that last over 2 s, a stage may make its first early pass sooner. Other queries' passes are timed as before.
+
+## What stays open
+
+2027-01-06. An independent tester reported an endless recursion under joins and a `LIMIT` that had not ended after 70 s, without its text. We tried 36 forms on five real nodes at f9857a22.
+Under inner joins, anti joins and the kept side of left joins, each ended within 3 s. But `t LEFT JOIN r … LIMIT 100` and `r FULL JOIN t … LIMIT 100` ran until their timeout, most plain ones after sending all their rows.
+
+**Cause.** `RecursionLoops.stopBeneath` leaves those sides alone on purpose. If the recursion stopped early, the join would pad rows that do have a match, and an expression could fail on them.
+Some of these forms also give no row before the recursion ends, and so never fill their `LIMIT`.
+
+**Why it stays.** The join would have to be told to end without padding, on the gateway and on workers. That has not been tried, since a mistake there gives wrong rows, and here there are none. A cancel or a timeout ends the query.
+
+**Test.** `PromptLimitTest.aFullLimitEndsARecursionOnThePaddedSideOfAJoin` is expected to fail.

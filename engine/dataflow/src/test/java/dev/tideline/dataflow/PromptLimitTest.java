@@ -9,7 +9,10 @@ import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.simulation.Client;
 import java.util.List;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A LIMIT ends an endless recursion soon, however many shuffles lie between them. Times are simulated. */
 class PromptLimitTest {
@@ -45,6 +48,22 @@ class PromptLimitTest {
         assertThat(trial.cluster.runUntil(client::isOver, SECOND)).isTrue();
         assertThat(client.isFinal()).isTrue();
         assertThat(client.rows()).hasSize(12);
+    }
+
+    /** A known issue: skipped while the query runs on with a full LIMIT, and failing once it does not. */
+    @ParameterizedTest
+    @ValueSource(strings = {"t LEFT JOIN r", "r FULL JOIN t"})
+    void aFullLimitEndsARecursionOnThePaddedSideOfAJoin(String join) {
+        Trial trial = trial(4096);
+        Client client = trial.start(
+                ENDLESS + "SELECT DISTINCT n, hops FROM " + join + " ON x = n LIMIT 12", QueryOptions.DEFAULT);
+        assertThat(trial.cluster.runUntil(() -> client.rows().size() == 12, 6 * SECOND))
+                .isTrue();
+
+        assertThat(trial.cluster.runUntil(client::isOver, 3 * SECOND))
+                .as("This no longer shows. Make it an ordinary test, and remove its line in the README.")
+                .isFalse();
+        Assumptions.abort("Known issue a-limit-does-not-end-rounds: " + join + " ran on after its last row");
     }
 
     private static Trial trial(long mostGatewayBytes) {
