@@ -7,12 +7,14 @@ The next write took the id. If it went to the same table, the load's repeat was 
 
 That tester and one of operations also found a rarer loss. A block set the id again between two savepoints and went back to both. Its next write was then taken for a repeat.
 
+The first tester found two more. A repeat that rolled back the awaited write committed its later ones without the id, so they could be doubled. And setting the id again inside the block did not lift the guard.
+
 **Cause.** `ROLLBACK TO` clears a block's failure, so the block seemed to be given up by choice. And the guard against new rows reached the session's own id only at the block's end.
 
 **Fix.** `LoadIdClaim` remembers a failure that may pass. Unless the block writes again, commits earlier writes or sets another id, the id waits as if the block had ended in that failure.
-The guard is passed on at every `ROLLBACK TO`.
+The guard is passed on at every `ROLLBACK TO`, and a later `SET` lifts it. A block that has once claimed the id keeps its right to it, unless the awaited write may be saved.
 
-**Test.** `LoadIdHistoriesTest` missed it since it had no savepoints. It now runs each history as three such drivers would, too. `LoadIdDefinitionsTest.norInsideOneThatWentBackTwice`.
+**Test.** `LoadIdHistoriesTest` missed it since it had no savepoints. It now runs each history as three such drivers would, too. `LoadIdTest.aRepeatKeepsTheIdThoughItUndoesTheWriteThatFailed`, and in `LoadIdDefinitionsTest`, `norInsideOneThatWentBackTwice` and `settingTheIdAgainInsideTheBlockLiftsTheGuard`.
 
 **Cost.** After such a block, a write in other words runs without the id, with a warning, as it does where there is no savepoint.
 

@@ -107,6 +107,10 @@ final class LoadId {
         return awaitedWording != 0 ? awaitedWording == writes.firstWording() : inBlock || !awaitsBlock;
     }
 
+    boolean ownerMayBeSaved() {
+        return ownerMayBeSaved;
+    }
+
     long outlivedGuess() {
         return outlivedGuess;
     }

@@ -47,6 +47,9 @@ final class LoadIdClaim {
     /** The id under which it last went back to a savepoint from before its first write, or else null. */
     private LoadId givenUp;
 
+    /** The id that a write had claimed before a ROLLBACK TO undid it, or else null. That showed whose block this is. */
+    private LoadId onceClaimed;
+
     /**
      * A failure that may pass, which a ROLLBACK TO has cleared, or else null. Drivers go back to their savepoints on the
      * way out of a block, so unless it writes again or commits what it wrote before, it has failed all the same.
@@ -122,6 +125,9 @@ final class LoadIdClaim {
         if (claimed != null || settings.loadId() != restored) {
             cleared = null;
         }
+        if (settings.loadId() != restored && !settings.loadIdIsLocal()) {
+            givenUp = null;
+        }
     }
 
     /**
@@ -183,6 +189,7 @@ final class LoadIdClaim {
         if (saved.claimed() == null && (claimed != null || why != null)) {
             giveUp(null);
             givenUp = id();
+            onceClaimed = claimed != null ? claimed : onceClaimed;
         }
         passOnGuard();
         writes = saved.writes();
@@ -234,7 +241,7 @@ final class LoadIdClaim {
 
     private void claim(boolean takesId) {
         LoadId id = id();
-        if (id.serves(writes, inBlock.getAsBoolean(), ranAwaitedQuery)) {
+        if (id.serves(writes, inBlock.getAsBoolean(), ranAwaitedQuery) || id == onceClaimed && !id.ownerMayBeSaved()) {
             id.requireRepeat(writes, whole && (takesId || claimed != null));
             if (takesId && claimed == null) {
                 claimed = id;

@@ -129,6 +129,30 @@ class LoadIdTest implements Client {
     }
 
     @Test
+    void aRepeatKeepsTheIdThoughItUndoesTheWriteThatFailed() throws IOException {
+        fails(SqlState.CANCELLED, "COPY first", "a");
+        undoTheFirstWriteAndCommitAnother();
+        assertThat(saved).containsExactly("b");
+        assertThat(committedIds).containsExactly("one");
+    }
+
+    @Test
+    void butNotIfThatWriteMayBeSaved() throws IOException {
+        fails(SqlState.OUTCOME_UNKNOWN, "COPY first", "a");
+        undoTheFirstWriteAndCommitAnother();
+        send("COPY first", "a");
+        assertThat(saved).containsExactly("a", "b");
+    }
+
+    private void undoTheFirstWriteAndCommitAnother() throws IOException {
+        run("BEGIN", "SAVEPOINT s");
+        send("COPY first", "a");
+        run("ROLLBACK TO s");
+        send("COPY second", "b");
+        run("COMMIT");
+    }
+
+    @Test
     void aBlockHasOneId() throws IOException {
         run("BEGIN");
         send("COPY first", "a");
@@ -347,7 +371,11 @@ class LoadIdTest implements Client {
         @Override
         public Runnable savepoint() {
             int kept = written.size();
-            return () -> written.subList(kept, written.size()).clear();
+            String idThen = loadId;
+            return () -> {
+                written.subList(kept, written.size()).clear();
+                loadId = idThen;
+            };
         }
 
         @Override

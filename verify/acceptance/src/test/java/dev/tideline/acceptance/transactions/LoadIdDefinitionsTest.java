@@ -237,6 +237,14 @@ class LoadIdDefinitionsTest extends SharedCluster {
                 .contains("error 55000");
     }
 
+    @Test
+    void settingTheIdAgainInsideTheBlockLiftsTheGuard() throws IOException {
+        session.query(set + "BEGIN; INSERT INTO made_a VALUES (1); COMMIT");
+        session.query(set + "BEGIN; SAVEPOINT s; SELECT * FROM made_never");
+        session.query("ROLLBACK TO s; " + set + "COMMIT");
+        assertThat(session.query("INSERT INTO made_a VALUES (0 + 1)")).endsWith("INSERT 0 0, I");
+    }
+
     /** What pandas sends outside {@code engine.begin()}. */
     @Test
     @KnownIssue(name = "pandas-commits-before-its-rows", failsWith = "Expected size: 1 but was: 2")
