@@ -35,6 +35,19 @@ and while the pool is over half full, a piece that its worker still holds gets n
 Tests: `MemoryPoolTest.aCrowdedHeapLeavesStateSomeRoomBesideLargeReservations`, `LargeRunsTest.aFewRowsOfALargeDictionaryAreChargedForAllThatTheyKeepAlive` and `HeapTest.workThatWasStoppedForAFullHeapCanStillCleanUp`.
 The two bounds on lenders have no test of their own. The cost is a copy of a small run's texts, and that a busy gateway which loses both its own copy of a piece and the worker starts over, or gets 58000.
 
-## Still open
-2027-01-06. In a run of all the cases at 08cce9c7, on a very busy machine, 7 of those 24 queries got 53200 for a full heap. The nodes' logs were not kept, and the cause is not known, nor whether a recent fix brought it back.
-The case held at 364a70c0 and at d8173419, once each, which clears nothing. No fix has been tried, and no test shows it.
+## Later: rows that were in hand counted for nothing
+2027-01-06. Found by the check of all known cases at 08cce9c7: on a very busy machine, 7 of those 24 queries got 53200 for a full heap.
+It came back at will once each write to the gateway's spill disk was made to take a quarter of a second: 27 of 54 queries failed. Heap dumps showed three causes, none of them recent.
+
+- A piece's charge ended when its strand took it up, and not when its rows had been passed on. A strand that waits for a disk or a core is relieved by another thread, up to seventeen for each core. So each of many held
+  a piece of up to 8 MB, 39 MB in one dump, while the pool showed room and more pieces were let in.
+- Likewise a fetched buffer's charge ended before its rows were written: another 10 to 20 MB.
+- When the crowded heap made state spill, pieces took the room that it had left, since they went by the whole pool.
+
+Now both are charged until their rows have gone, and pieces go by the lowered mark. A piece in hand is not a reservation, so the operators can still reserve as much as before.
+With the same slow disk, the most that a full collection left fell from over 220 MB of 237 to under 180, and the alarm never rang.
+
+Tests: `RowsInHandTest`, and `LargeRunsTest.fetchedRowsAreChargedUntilTheyAreOnDisk`.
+
+The cost is that a full gateway turns more pieces away, which are made again: about twice as many in this crowd.
+On four shared cores its rounds took 40 to 72 s, against 42 to 54 before, and up to 118 s beside other heavy work. One round of a dozen took 189 s, with every answer whole. Its logs were not kept, and it did not come again.

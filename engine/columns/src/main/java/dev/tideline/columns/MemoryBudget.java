@@ -218,6 +218,11 @@ public final class MemoryBudget implements AutoCloseable {
         return pool.occupiedBytes();
     }
 
+    /** What is left of the pool. While the heap is {@linkplain #easeOff crowded}, a part of it is not to be used. */
+    public long freeOnNode() {
+        return pool.freeBytes();
+    }
+
     /** Whether the node's queries together hold half of all that they may, so that what can go to disk should. */
     public boolean isTight() {
         return pool.isTight();

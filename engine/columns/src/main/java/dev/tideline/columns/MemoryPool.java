@@ -98,6 +98,11 @@ final class MemoryPool {
         return occupiedBytes;
     }
 
+    /** Less what {@link #easeOff} has set aside. Negative if the pool is overdrawn. */
+    long freeBytes() {
+        return limitBytes - (usualHighWaterBytes() - highWaterBytes) - occupiedBytes;
+    }
+
     boolean isTight() {
         return occupiedBytes - evictableBytes > limitBytes / 2;
     }

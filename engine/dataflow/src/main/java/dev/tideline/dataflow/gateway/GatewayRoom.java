@@ -59,8 +59,8 @@ public final class GatewayRoom {
         unmergedBytes.addAndGet(bytes);
     }
 
-    boolean hasRoomForPiece(long bytes, long occupiedBytes) {
-        return occupiedBytes + bytes <= poolBytes || unmergedBytes.get() <= poolBytes / PIECES_SHARES;
+    boolean hasRoomForPiece(long bytes, long freeBytes) {
+        return bytes <= freeBytes || unmergedBytes.get() <= poolBytes / PIECES_SHARES;
     }
 
     /** Counts more bytes for the query, and returns whether those that came before it leave room for them. */

@@ -406,7 +406,7 @@ public final class Query {
     boolean hasRoomFor(TaskOutput piece) {
         if (piece.content() instanceof TaskOutput.Sent sent
                 && sent.bytes() > 0
-                && !gatewayRoom.hasRoomForPiece(sent.bytes(), budget.occupiedOnNode())) {
+                && !gatewayRoom.hasRoomForPiece(sent.bytes(), budget.freeOnNode())) {
             watchdog.forgive();
             return false;
         }
@@ -431,10 +431,24 @@ public final class Query {
         countUnmerged(bytes);
         Runnable giveBack = release;
         later(() -> {
-            countUnmerged(-bytes);
             giveBack.run();
-            event.run();
+            runHolding(bytes, event);
         });
+    }
+
+    /**
+     * An event may wait long for a disk or a core, with its rows still alive, and many strands may do so at once. So the
+     * rows count until it ends, though not as a reservation, which would keep the operators from reserving the same rows.
+     */
+    private void runHolding(long bytes, Runnable event) {
+        RevocableMemory inHand = budget.revocable();
+        inHand.resize(bytes);
+        try {
+            event.run();
+        } finally {
+            inHand.resize(0);
+            countUnmerged(-bytes);
+        }
     }
 
     /** The strand drops its events when it stops, so from then on the node no longer counts them. */

@@ -49,6 +49,17 @@ final class RunStore {
         return run;
     }
 
+    /** Likewise for rows that the caller is charged for. If they can only go to disk, that lasts until they are there. */
+    Run add(RowIndex.Indexed rows, Runnable endCharge) {
+        if (mostMemoryBytes > 0) {
+            endCharge.run();
+            return add(rows);
+        }
+        Run run = add(rows);
+        endCharge.run();
+        return run;
+    }
+
     /** Nobody will read this run. Its part of the file stays until the end. */
     synchronized void drop(Run run) {
         if (inMemory.remove(run)) {

@@ -211,9 +211,8 @@ public final class TaskInput implements AutoCloseable {
         store = store != null ? store : new RunStore(host, budget, 0);
         return () -> taken.forEach((input, pages) -> {
             long bytes = retainedBytes(pages);
-            RowIndex.Indexed indexed = indexed(input, pages);
-            memory.resize(memory.bytes() - bytes);
-            runs.computeIfAbsent(input, _ -> new ArrayList<>()).add(store.add(indexed));
+            Run run = store.add(indexed(input, pages), () -> memory.resize(memory.bytes() - bytes));
+            runs.computeIfAbsent(input, _ -> new ArrayList<>()).add(run);
         });
     }
 

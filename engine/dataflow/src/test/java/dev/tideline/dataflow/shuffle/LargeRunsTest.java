@@ -123,9 +123,26 @@ class LargeRunsTest {
     }
 
     @Test
+    void fetchedRowsAreChargedUntilTheyAreOnDisk() {
+        SimulatedDisk disk = new SimulatedDisk();
+        List<Long> chargedAtWrites = new ArrayList<>();
+        disk.beforeEachWrite(() -> chargedAtWrites.add(budget.usedBytes()));
+        TaskInput input = new TaskInput(
+                hostOfUsualSizes(), budget.spillingTo(disk::newFile, 1L << 30), new Selection.All(), Map.of(1, KEY), 1);
+        input.add(
+                new TaskInput.Source(1),
+                rows(80).stream().<Page>map(Page.Plain::new).toList());
+        long fetchedBytes = budget.usedBytes();
+
+        input.takeBuffer().run();
+
+        assertThat(chargedAtWrites).isNotEmpty().allMatch(bytes -> bytes >= fetchedBytes);
+        assertThat(budget.usedBytes()).isLessThan(fetchedBytes / 100);
+    }
+
+    @Test
     void eachKeyOfALargeInputIsInOneSlice() {
-        Host host = (Host) Proxy.newProxyInstance(
-                Host.class.getClassLoader(), new Class<?>[] {Host.class}, (_, _, _) -> Sizes.USUAL);
+        Host host = hostOfUsualSizes();
         Selection.Hashes range = new Selection.Hashes(12_345, POSITIONS / 5 * 4);
         Map<Integer, List<Batch>> inputs = Map.of(1, within(rows(120), range), 2, within(rows(150), range));
         TaskInput input = new TaskInput(host, budget, range, Map.of(1, KEY, 2, KEY), 1);
@@ -201,5 +218,10 @@ class LargeRunsTest {
             }
         }
         return pairs.build().sorted().toArray();
+    }
+
+    private static Host hostOfUsualSizes() {
+        return (Host) Proxy.newProxyInstance(
+                Host.class.getClassLoader(), new Class<?>[] {Host.class}, (_, _, _) -> Sizes.USUAL);
     }
 }

@@ -23,6 +23,12 @@ public final class SimulatedDisk {
     private long capacity = Long.MAX_VALUE;
     private long usedBytes;
     private long mostUsedBytes;
+    private Runnable beforeEachWrite = () -> {};
+
+    /** For a look at what the writer holds while it would be waiting for a real disk. */
+    public void beforeEachWrite(Runnable look) {
+        beforeEachWrite = look;
+    }
 
     /** From now on it refuses what does not fit, and says how much room it has. */
     public void limitTo(long bytes) {
@@ -77,6 +83,7 @@ public final class SimulatedDisk {
 
             @Override
             public long append(byte[] bytes) throws IOException {
+                beforeEachWrite.run();
                 if (full || bytes.length > capacity - usedBytes) {
                     throw new IOException("the disk is full");
                 }
