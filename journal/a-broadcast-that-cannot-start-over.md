@@ -18,7 +18,11 @@ If that might not fit, it starts over at once: with shuffles in their place, or 
 A stored text is now taken to be as long as a whole row of its table's files, and is followed through `||`, `repeat`, `lpad` and `rpad` (`RowWidths`).
 Tests: `NoWayBackTest.aBroadcastOfFewLongTextsThatProvesLargeAfterRowsHaveLeft`, and `UnforeseenSizesTest` on real nodes.
 
-**Still open.** A width is an average, and no bound. It is too low if a `LIMIT` takes just the longest rows of a table, if `replace` multiplies a text, or if a long text is stored once for many rows.
+**Replacements.** 2027-01-06. The widths left out `replace` and `regexp_replace`, as the README admitted. Each is now taken to match all of its text.
+That errs far on the large side, and so such a side is shuffled more often, though only in a query that is about to lose its way back.
+Tests: two more forms in that test of `NoWayBackTest`, and `UnforeseenSizesTest.soMayOneOfTextsThatReplaceHasMultiplied`.
+
+**Still open.** A width is an average, and no bound. It is too low if a `LIMIT` takes just the longest rows of a table, or if a long text is stored once for many rows.
 `UnforeseenSizesTest.soMayOneOfTextsWhoseLengthIsNotForeseen` shows the second, and is expected to fail.
 Only a broadcast that spills, on the gateway and on every worker, would need no guess. Rows that are scattered beside a recursion on the workers are left as they are, since the recursion could not spill on the gateway.
 

@@ -49,6 +49,8 @@ class NoWayBackTest {
             strings = {
                 "SELECT x, repeat(md5(x::text), 16) AS note FROM few",
                 "SELECT x, 'No. ' || lpad(x::text, 500, '0') AS note FROM few",
+                "SELECT x, replace('................', '.', md5(x::text)) AS note FROM few",
+                "SELECT x, regexp_replace('................', '[.]', md5(x::text), 'g') AS note FROM few",
                 "SELECT x, upper(note) AS note FROM few"
             })
     void aBroadcastOfFewLongTextsThatProvesLargeAfterRowsHaveLeft(String notes) {
@@ -85,7 +87,7 @@ class NoWayBackTest {
     @Test
     void norIsOneOfShortTexts() {
         Client client = trial().run(ANY_NINE + """
-                SELECT count(*) FROM t a JOIN (SELECT x, 'D' || lpad(x::text, 4, '0') AS code FROM s) b
+                SELECT count(*) FROM t a JOIN (SELECT x, 'D' || replace(lpad(x::text, 4, '0'), '00', '-') AS code FROM s) b
                     ON a.x / 2 = b.x AND b.code <> a.x::text""");
 
         assertThat(client.rows()).hasSize(10);

@@ -56,9 +56,20 @@ record RowWidths(PhysicalPlan plan) {
                     case CONCAT -> textBytes(arguments.getFirst(), input) + textBytes(arguments.getLast(), input);
                     case REPEAT -> textBytes(arguments.getFirst(), input) * count(arguments.get(1));
                     case LPAD, RPAD -> count(arguments.get(1));
+                    case REPLACE -> afterReplacing(arguments, leastLength(arguments.get(1)), input);
+                    case REGEXP_REPLACE -> afterReplacing(arguments, 1, input);
                     default -> longest(arguments, input);
                 };
         };
+    }
+
+    /** As if the text were nothing but matches. */
+    private static double afterReplacing(List<Expression> arguments, int matchBytes, double input) {
+        return textBytes(arguments.getFirst(), input) * Math.max(1, textBytes(arguments.get(2), input) / matchBytes);
+    }
+
+    private static int leastLength(Expression sought) {
+        return sought instanceof Expression.Literal(String written, Type _) ? Math.max(written.length(), 1) : 1;
     }
 
     private static double count(Expression number) {

@@ -71,24 +71,34 @@ class UnforeseenSizesTest {
 
     @Test
     void aBroadcastOfLongTextsMayProveLargeAfterRowsHaveLeft() throws SQLException {
-        assertThat(joinAfterARowHasLeft("repeat(md5(x::text), 32)"))
+        assertThat(joinAfterARowHasLeft("repeat(md5(x::text), 32)", "numbers"))
                 .containsExactlyInAnyOrder("-1", String.valueOf(ROWS));
     }
 
     @Test
+    void soMayOneOfTextsThatReplaceHasMultiplied() throws SQLException {
+        assertThat(joinAfterARowHasLeft("replace('%s', '.', md5(x::text))".formatted(".".repeat(32)), "numbers"))
+                .containsExactlyInAnyOrder("-1", String.valueOf(ROWS));
+    }
+
+    /** The table's files hold the note only once, so their size does not tell its length. */
+    @Test
     @KnownIssue(name = "a-broadcast-that-cannot-start-over", failsWith = "give the nodes more memory")
     void soMayOneOfTextsWhoseLengthIsNotForeseen() throws SQLException {
-        assertThat(joinAfterARowHasLeft("replace('%s', '.', md5(x::text))".formatted(".".repeat(32))))
+        cluster.execute(
+                0, "CREATE TABLE notes AS SELECT x, repeat('.', 2048) AS note FROM numbers WHERE x < " + ROWS / 2);
+
+        assertThat(joinAfterARowHasLeft("note || x::text", "notes"))
                 .containsExactlyInAnyOrder("-1", String.valueOf(ROWS));
     }
 
     /** The first branch's row leaves at once, and another run might give another. The texts are 100 MB. */
-    private static List<String> joinAfterARowHasLeft(String text) throws SQLException {
+    private static List<String> joinAfterARowHasLeft(String text, String table) throws SQLException {
         return cluster.query(1, """
                 SELECT -1::bigint UNION ALL
                 SELECT x FROM (SELECT x FROM small LIMIT 1) one WHERE x < 0 UNION ALL
                 SELECT count(*) FROM numbers a
-                JOIN (SELECT x, %s AS t FROM numbers WHERE x - x = 0 AND x * 0 = 0 AND x %% 1 = 0) b
-                    ON a.x / 2 = b.x AND b.t <> a.x::text""".formatted(text));
+                JOIN (SELECT x, %s AS t FROM %s WHERE x - x = 0 AND x * 0 = 0 AND x %% 1 = 0) b
+                    ON a.x / 2 = b.x AND b.t <> a.x::text""".formatted(text, table));
     }
 }
