@@ -271,7 +271,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A subquery made LIMIT ignore a sorted view's order](a-subquery-makes-limit-ignore-the-order.md)
 - [A sorted subquery lost its order when it was read twice](sorted-subquery-loses-its-order.md)
 - [A LIMIT took other rows in a subquery that could fail](careful-plan-loses-an-order.md): the careful plan put a join between the sort and the LIMIT.
-- [A default after UNION ALL won over the row that was wanted](default-wins-under-limit-one.md): under `LIMIT 1`. The fix at first made it wait for every branch, and the next made rounds wait for a spared one. A recursion now takes its turn too. A correlated subquery still runs every branch.
+- [A default after UNION ALL won over the row that was wanted](default-wins-under-limit-one.md): under `LIMIT 1`. The fix at first made it wait for every branch, and the next made rounds wait for a spared one. A recursion now takes its turn too. A correlated subquery still runs every branch, but is mostly spared their errors.
 - [A sorted subquery lost its order in UNION ALL](order-is-lost-in-union-all.md)
 - [A LIMIT over a recursion took other rows than the first, or did not end it](limit-over-a-recursion-takes-any-rows.md): so did one over a series or `VALUES`.
 - [A LIMIT above DISTINCT did not end a recursion that had left the gateway](a-limit-does-not-end-rounds.md)

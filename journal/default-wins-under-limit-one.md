@@ -72,10 +72,24 @@ The first version hung on `SELECT DISTINCT n FROM endless`, since beneath the so
 
 **Cost.** An earlier branch that never ends and has no row now keeps the query from ending, as in PostgreSQL.
 
+## A correlated subquery raised a later branch's errors
+
+2027-01-06
+
+**How it showed.** Recorded with the first fix, and left open. `(SELECT rate FROM rates WHERE lane = s.lane LIMIT 1)`, over a view of agreed rates and then listed ones, failed on a listed rate of `'n/a'` for a lane that had an agreed one.
+
+**Cause.** Each outer row may need another branch, so all of them run. The careful plan restricted each to the lanes that were asked for, but not to those that still lacked a row.
+
+**Fix.** There, a branch is now asked only by the outer rows for which the earlier ones have nothing, which an anti join finds (`EarliestBranch`, `Askers.inTurn`).
+
+**Test.** `FirstBranchTest`.
+
+**Cost.** If a later branch can fail, the careful plan reads the earlier ones and the outer rows again.
+
 ## What stays open
 
-In a correlated subquery all branches still run at once, so one that PostgreSQL would not start can fail the query, or keep it from ending.
-Each outer row may need another branch. A later one would have to be restricted to the outer rows that the earlier ones left without a row.
+In a correlated subquery all branches still start at once, so one that never ends keeps the query from ending.
+One can still fail it if the correlation is not by equalities alone, since the outer rows are then joined beneath the window; if an earlier branch holds a recursion, which cannot be copied; if the copies would be too many; and in some nestings of subqueries.
 
-`FirstBranchTest` shows it, in a test that is expected to fail.
+`FirstBranchTest` shows the inequality, in a test that is expected to fail.
 Only a union on the gateway takes turns. One with a row from each branch was seen elsewhere only when `tideline.sizes`, a setting for tests, left the gateway no room at all.

@@ -131,7 +131,12 @@ final class Askers {
         return switch (step) {
             case Plan.Project project -> project(project, conditions, exactly);
             case Plan.Join join -> join(join, conditions, exactly);
-            case Plan.Filter _, Plan.Union _ -> through(step, conditions, conditions, exactly);
+            case Plan.Filter filter ->
+                EarliestBranch.of(filter)
+                        .flatMap(union -> inTurn(union, correlations.over(conditions, union.outputs())))
+                        .map(first -> exactly ? asked(first, conditions) : first)
+                        .orElseGet(() -> through(step, conditions, conditions, exactly));
+            case Plan.Union _ -> through(step, conditions, conditions, exactly);
             case Plan.Sort sort when sort.limit() == Plan.Sort.ALL -> through(step, conditions, conditions, exactly);
             case Plan.Grouped grouped -> {
                 List<Expression> inputs = Expressions.references(grouped.input().columns());
@@ -158,6 +163,43 @@ final class Askers {
             case Plan.Sort _, Plan.Limit _, Plan.Recursion _, Plan.Leaf _ ->
                 through(step, conditions, List.of(), exactly);
         };
+    }
+
+    /** A branch is asked only by the rows for which those before it have none. That doubles the askers at each branch. */
+    private Optional<Plan> inTurn(EarliestBranch union, List<Expression> conditions) {
+        List<Plan> branches = union.branches();
+        List<Plan> earlier = branches.subList(0, branches.size() - 1);
+        List<Expression> keys = union.keys(conditions, width).orElse(null);
+        if (keys == null
+                || failures.at(union.filter())
+                || branches.stream().skip(1).noneMatch(failures::within)
+                || !earlier.stream().allMatch(this::mayBeCopied)
+                || Plans.readsFound(union.window())) {
+            return Optional.empty();
+        }
+        List<Expression> onKeys =
+                correlations.onGroups(conditions, union.window().partition());
+        // Half is left for the rest of the subquery, which is spared nothing if the reads run out.
+        long allowed = readsLeft.get() / 2;
+        AtomicLong left = new AtomicLong(allowed);
+        List<Plan> restricted = new ArrayList<>();
+        Plan unanswered = rows;
+        for (Plan branch : earlier) {
+            Plan asked = new Askers(failures, copying, unanswered, left)
+                    .restrict(copying.repeatable.apply(branch), onKeys, false);
+            restricted.add(asked);
+            if (left.addAndGet(-reads(asked)) < 0) {
+                return Optional.empty();
+            }
+            unanswered = new Plan.Join(
+                    JoinKind.ANTI, unanswered, copying.spared.apply(asked), List.of(), Expressions.and(keys));
+        }
+        restricted.add(new Askers(failures, copying, unanswered, left).restrict(branches.getLast(), onKeys, false));
+        if (left.get() < 0) {
+            return Optional.empty();
+        }
+        readsLeft.addAndGet(left.get() - allowed);
+        return Optional.of(union.with(restricted));
     }
 
     private static boolean runs(Plan plan, Plan.Recursion recursion) {

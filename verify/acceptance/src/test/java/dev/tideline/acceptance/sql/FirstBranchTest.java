@@ -8,6 +8,8 @@ import dev.tideline.acceptance.TestCluster;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Under LIMIT 1, a UNION ALL needs no branch after the first that has a row. */
@@ -31,15 +33,38 @@ class FirstBranchTest extends SharedCluster {
                 SELECT max(n) FROM hops UNION ALL SELECT 0 LIMIT 1""")).containsExactly("50");
     }
 
+    @BeforeAll
+    static void createRates() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE agreed_rates AS SELECT 1 AS lane, 10 AS rate");
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE listed_rates AS SELECT * FROM (VALUES (1, 'n/a'), (2, '20'), (5, '?')) v (lane, rate)");
+        CLUSTER.execute(
+                0, "CREATE TABLE old_rates AS SELECT * FROM (VALUES (1, '?'), (2, '?'), (3, '30')) v (lane, rate)");
+    }
+
+    @Test
+    void aCorrelatedSubquerySparesALaterBranchForTheRowsThatAnEarlierOneAnswers() throws SQLException {
+        assertThat(ratesUpTo(4, "lane = asked")).containsExactly("10", "20", "30", "0");
+    }
+
+    @Test
+    void aCorrelatedSubqueryRaisesTheErrorOfABranchThatItNeeds() {
+        TestCluster.assertFails("22P02", () -> ratesUpTo(5, "lane = asked"));
+    }
+
     @Test
     @KnownIssue(name = "default-wins-under-limit-one", failsWith = "invalid input syntax")
-    void aCorrelatedSubquerySparesALaterBranch() throws SQLException {
-        CLUSTER.execute(0, "CREATE TABLE agreed_rates AS SELECT 1 AS lane, 10 AS rate");
-        CLUSTER.execute(0, "CREATE TABLE listed_rates AS SELECT 1 AS lane, 'n/a' AS rate");
+    void aSubqueryThatIsCorrelatedByAnInequalitySparesALaterBranch() throws SQLException {
+        assertThat(ratesUpTo(2, "lane <= asked")).containsExactly("10", "10");
+    }
 
-        assertThat(CLUSTER.query(0, """
-                WITH rates AS (SELECT lane, rate FROM agreed_rates UNION ALL SELECT lane, rate::int FROM listed_rates)
-                SELECT (SELECT rate FROM rates WHERE lane = asked.lane LIMIT 1) FROM agreed_rates asked""")).containsExactly("10");
+    private static List<String> ratesUpTo(int lane, String correlation) throws SQLException {
+        return CLUSTER.query(0, """
+                WITH rates AS (SELECT lane, rate FROM agreed_rates UNION ALL SELECT lane, rate::int FROM listed_rates
+                               UNION ALL SELECT lane, rate::int FROM old_rates)
+                SELECT coalesce((SELECT rate FROM rates WHERE %s LIMIT 1), 0)
+                FROM generate_series(1, %d) asked ORDER BY asked""".formatted(correlation, lane));
     }
 
     @Test
