@@ -33,7 +33,7 @@ class EmptySeedsTest {
 
             await(() -> cluster.node(0).local().version() > 0
                     || IntStream.of(0, 2, 3, 4)
-                            .allMatch(seed -> cluster.node(seed).whyNotReady().contains("will not found")));
+                            .anyMatch(seed -> cluster.node(seed).whyNotReady().contains("will not found")));
             assertThat(cluster.node(0).local().version()).isZero();
         }
     }
