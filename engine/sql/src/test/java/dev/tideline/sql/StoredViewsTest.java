@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -21,6 +22,9 @@ class StoredViewsTest {
             SELECT sum(n) & 7 FROM (SELECT 9::bigint AS n) t; 42883
             SELECT repeat(s, sum(n)) FROM (SELECT 'ab' AS s, 2::bigint AS n) t GROUP BY s; 42883
             SELECT max(d) + sum(n) FROM (SELECT date '2020-01-01' AS d, 2::bigint AS n) t; 42883
+            SELECT gcd(sum(n), 4) FROM (SELECT 10::bigint AS n) t; 0A000
+            SELECT bit_or(sum(n)) OVER () FROM (SELECT 10::bigint AS n) t; 42883
+            SELECT (sum(n) / 4) & 7 FROM (SELECT 10::bigint AS n) t; 42883
             """)
     void aMistakeIsRefusedUnlessAnEarlierBuildSavedItInAView(String query, String state) {
         assertThatThrownBy(() -> plan(query, query))
@@ -30,20 +34,34 @@ class StoredViewsTest {
         assertThat(plan("SELECT * FROM saved", query).columns()).hasSize(1);
     }
 
-    /** A known issue, and expected to fail. Take a form out of the README when it passes. */
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
-            gcd(sum(n), 4); 0A000
-            bit_or(sum(n)) OVER (); 42883
-            (sum(n) / 4) & 7; 42883
+            gcd(%s, 4)
+            lcm(6, %s)
+            bit_or(%s) OVER ()
+            bit_and(%s / 4) OVER ()
+            (%s / 4) & 7
+            (%s / 4 * 4 + 1) & 7
+            repeat('ab', abs(-(%s / 4)))
+            round(max(n)::numeric(20, 0) / 4, %s / 5)
             """)
-    void anOldViewOfASumStillOpens(String expression, String failsWith) {
-        String view = "SELECT " + expression + " FROM (SELECT 10::bigint AS n) t";
+    void anOldViewsSumIsABigintWhereOnlyAnIntegerIsTaken(String expression) {
+        assertThat(viewOf(expression.formatted("sum(n)"))).isEqualTo(viewOf(expression.formatted("sum(n)::bigint")));
+    }
+
+    /** A known issue, and expected to fail. Take it out of the README when it passes. */
+    @Test
+    void anOldViewThatPassesOnAQuotientOfASumStillOpens() {
+        String view = "SELECT q & 7 FROM (SELECT sum(n) / 4 AS q FROM (SELECT 10::bigint AS n) t) s";
         assertThatThrownBy(() -> plan("SELECT * FROM saved", view))
                 .isInstanceOfSatisfying(
                         SqlException.class,
-                        error -> assertThat(error.state().code()).isEqualTo(failsWith));
-        Assumptions.abort("Known issue old-view-gives-a-sum-to-an-integer-operator: " + expression);
+                        error -> assertThat(error.state().code()).isEqualTo("42883"));
+        Assumptions.abort("Known issue old-view-gives-a-sum-to-an-integer-operator");
+    }
+
+    private static Plan viewOf(String expression) {
+        return plan("SELECT * FROM saved", "SELECT " + expression + " FROM (SELECT 10::bigint AS n) t");
     }
 
     private static Plan plan(String query, String view) {

@@ -164,7 +164,8 @@ final class AggregateCalls {
             return Measure.ROW_COUNT;
         }
         List<Expression> arguments = call.getOperandList().stream()
-                .map(operand -> new ExpressionBinder(scope, guard).term(operand).value())
+                .map(operand -> new ExpressionBinder(scope, guard).term(operand))
+                .map(argument -> OldViews.argument(scope.binding(), function, argument))
                 .toList();
 
         return new Measure(function, arguments, distinct && isChangedByRepeats(function));
