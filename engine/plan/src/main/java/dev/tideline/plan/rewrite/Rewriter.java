@@ -45,6 +45,7 @@ public final class Rewriter {
             plan = new OrderJoins(estimates).apply(plan);
         }
         plan = Plans.transformUp(plan, step -> KeysForProducts.apply(step, bounds));
+        plan = Plans.transformUp(plan, new KeysForOuterJoins(bounds)::apply);
         Plan usual = groupedEarlyUnlessItStreams(plan, snapshot, estimates);
         Plan sideBySide = Plans.transformUp(plan, CountsSideBySide::apply);
         if (!sideBySide.equals(plan)) {
