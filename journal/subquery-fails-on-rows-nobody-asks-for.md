@@ -104,6 +104,14 @@ A recursion whose subquery could fail and is compared with a constant, or holds 
 - Keeping every left join also kept those inside a subquery, whose padded side no asker reaches. That broke a subquery that is correlated on that side, and the copy of a lateral window that another subquery reads.
   Inside a subquery, only a lookup now stays a left join (`aLeftJoinThatIsCorrelatedOnItsPaddedSideMeetsOnlyTheRowsThatAreAskedFor`, `aLateralWindowThatAlsoGivesAnOuterColumnMeetsOnlyTheRowsThatAreAskedFor`).
 
+**The last count, traced, 2027-01-06.** An independent tester counted 325 of 6,785 generated queries that fail on a row that nobody asks for. 364a70c0 answers 24 of those. Most of the 24 have an inequality,
+and an outer value that could fail. Their semi joins had outgrown the limit of 64 reads, so the subquery skipped its failing rows instead. There the outer values, which carry the inequality, were asked for by the table,
+where they should have asked for it. Any failing row then failed the query. Now they ask, even if they may fail themselves (`FailingRowsApart`; `soIsOneWithAnInequalityAndALimitThatIsJoinedToAKeyThatCouldFail`).
+That mends 98 of the 325, and 9 of the 24. It costs one more copy of the outer values for each step that can fail.
+
+Three attempts were not kept. Raising the limit to 200 reads mends 17 of the 24. But of 2,378 other generated queries it failed 21 more that had been answered, and made their plans half as large again.
+Letting any right input ask first, and not only outer values, failed one of those. Bounding a window's count and rank by the statistics mended none of the 24 that the fix does not.
+
 **What stays open.** These can still fail for a row that nobody asks for. Each gives an error, never a wrong row, and has a test in `UnaskedRowsTest` that is expected to fail.
 
 - In a recursion or late in a long chain, a total that overflows, or an aggregate of one's own that fails. No aggregate can say that it failed without raising the error, and `SUCCEEDS` sees only one row.
@@ -116,10 +124,9 @@ A recursion whose subquery could fail and is compared with a constant, or holds 
 - Anywhere, a subquery with a join or a nested subquery, whose correlation can fail on both sides, as in `i.code::int = o.code::int`. An outer row whose key fails would have to ask for all rows, which no hash join can do.
 - Where a window is read twice, a column that nothing reads, or a subquery that `CASE` guards. The fix was undone, as told above.
 - Where a `LIMIT` is read twice, a column that nothing reads, if it comes through a `UNION ALL` or the padded side of an outer join. Its sources would not tell which branch a row is from, or whether it is padded.
-- A subquery with a `LIMIT`, correlated by an inequality on an outer value that can fail, whose result is joined to a key that can fail. These three of a tester's 280 joined subqueries failed before too. The cause was not traced.
-- A lateral subquery with an outer key that can fail, whose result is joined inside another subquery. With a `LIMIT`, this is a regression: 364a70c0 answers it. So are three of a tester's 2,200 fuzzed queries,
-  with several nested subqueries and joins each, which were not reduced and have no test of their own. The causes were not traced.
+- A lateral subquery with an outer key that can fail, whose result is joined inside another subquery. With a `LIMIT`, this is a regression: 364a70c0 answers it. So are 15 of a tester's 6,785 generated queries,
+  with several nested subqueries and joins each, which have no test of their own. Eight of those outgrow the limit on reads. The other causes were not traced.
 
 A view under a join with a recursion is worked out in full if it has a window or a condition that can fail, and a later `NOT IN` does not guard its outputs. PostgreSQL leaves those to its plan.
 
-An independent tester's last count, at d8173419: of 6,785 generated queries, most with outer joins, 325 fail on a row that nobody asks for. 364a70c0 answers 24 of those. None gave a wrong row.
+Of those 6,785 generated queries, most with outer joins, 226 still fail on a row that nobody asks for. None gave a wrong row.

@@ -12,6 +12,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * For outer rows that cannot be read twice, as a recursion's cannot. The subquery skips its rows that fail. An anti join
@@ -118,36 +119,16 @@ final class FailingRowsApart {
     }
 
     private Plan join(Plan.Join join, List<Expression> conditions) {
-        int outerWidth = correlations.width();
         int leftWidth = Plans.width(join.left());
-        int rightWidth = Plans.width(join.right());
         // A pair that the conditions reject may still decide whether a row is padded with NULLs.
         List<Expression> onPairs = correlations.reading(conditions, column -> switch (join.kind()) {
             case INNER -> true;
             case FULL -> false;
             default -> column < leftWidth;
         });
-        List<Expression> onMatches =
-                Lists.join(onPairs, Lists.map(Correlations.of(join, failures), this::afterOuterRow));
-        // If both inputs skip rows, two that match might each excuse the other.
-        boolean rightAsks =
-                (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI) && !failures.within(join.right());
-        Plan left = rightAsks
-                ? askedBy(
-                        join.right(),
-                        join.left(),
-                        Lists.map(
-                                onMatches,
-                                condition -> Expressions.remap(
-                                        condition,
-                                        column -> column < outerWidth
-                                                ? column
-                                                : column < outerWidth + leftWidth
-                                                        ? column + rightWidth
-                                                        : column - leftWidth)))
-                : skipping(join.left(), correlations.reading(onPairs, column -> column < leftWidth));
-        Plan right =
-                join.kind() == JoinKind.FULL ? skipping(join.right(), onPairs) : askedBy(left, join.right(), onMatches);
+        List<Plan> inputs = inputs(join, onPairs);
+        Plan left = inputs.getFirst();
+        Plan right = inputs.getLast();
         if (!failures.at(join)) {
             return left == join.left() && right == join.right() ? join : Plans.withInputs(join, List.of(left, right));
         }
@@ -158,6 +139,53 @@ final class FailingRowsApart {
                 onPairs,
                 residual.value());
         return new Plan.Join(join.kind(), left, right, join.keys(), residual.whereItSucceeds());
+    }
+
+    /** Only one input asks for the other's rows. If both did, two failing rows that match might each excuse the other. */
+    private List<Plan> inputs(Plan.Join join, List<Expression> onPairs) {
+        int outerWidth = correlations.width();
+        int leftWidth = Plans.width(join.left());
+        int rightWidth = Plans.width(join.right());
+        List<Expression> onMatches =
+                Lists.join(onPairs, Lists.map(Correlations.of(join, failures), this::afterOuterRow));
+        List<Expression> onLeft = correlations.reading(onPairs, column -> column < leftWidth);
+        List<Expression> onRight = correlations.reading(onPairs, column -> column >= leftWidth);
+        if (rightAsks(join, onRight.containsAll(onLeft) && onRight.size() > onLeft.size())) {
+            UnaryOperator<Expression> turned = condition -> Expressions.remap(
+                    condition,
+                    column -> column < outerWidth
+                            ? column
+                            : column < outerWidth + leftWidth ? column + rightWidth : column - leftWidth);
+            Plan right = skipping(join.right(), Lists.map(onRight, turned));
+            return List.of(askedBy(right, join.left(), Lists.map(onMatches, turned)), right);
+        }
+        Plan left = skipping(join.left(), onLeft);
+        return List.of(
+                left,
+                join.kind() == JoinKind.FULL
+                        ? skipping(join.right(), onPairs)
+                        : askedBy(left, join.right(), onMatches));
+    }
+
+    /** A correlation that is no equality reaches a table only through the outer values, so they ask even if they may fail. */
+    private boolean rightAsks(Plan.Join join, boolean onlyRightIsCorrelated) {
+        if (!failures.within(join.right())) {
+            return join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
+        }
+        return join.kind() == JoinKind.INNER
+                && onlyRightIsCorrelated
+                && failures.within(join.left())
+                && mayBeOuterValues(join.right());
+    }
+
+    /** Whether it has the form of the distinct outer values that a correlated subquery is joined with. */
+    private static boolean mayBeOuterValues(Plan step) {
+        return switch (step) {
+            case Plan.Aggregate groups -> groups.calls().isEmpty();
+            case Plan.Filter _, Plan.Project _, Plan.Join _ ->
+                step.inputs().stream().allMatch(FailingRowsApart::mayBeOuterValues);
+            default -> false;
+        };
     }
 
     /** Those that cannot fail come first, as they may in the usual plan, which this one must not be worse than. */

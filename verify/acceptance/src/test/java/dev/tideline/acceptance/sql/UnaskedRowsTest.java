@@ -344,7 +344,7 @@ class UnaskedRowsTest extends SharedCluster {
                 SELECT * FROM few WHERE share = (SELECT max(share) FROM few)""")).containsExactly("3|10");
     }
 
-    /** Nearly all rows tie. One copy reads a value that could fail, and the other does not. Only a window works out the unread one. */
+    /** Nearly all rows tie. One copy reads a value that could fail, and the other does not. Only a window above a LIMIT works out the unread one. */
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
             10 / (k - 9); SELECT * FROM v ORDER BY g LIMIT 50
@@ -383,7 +383,6 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void soIsOneWithAnInequalityAndALimitThatIsJoinedToAKeyThatCouldFail() throws SQLException {
         assertThat(joinedShares("""
                 o CROSS JOIN LATERAL (SELECT 10 / x AS share FROM i WHERE i.k <= o.k ORDER BY 1 LIMIT 1) v
