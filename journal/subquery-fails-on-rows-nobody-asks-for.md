@@ -112,6 +112,10 @@ That mends 98 of the 325, and 9 of the 24. It costs one more copy of the outer v
 Three attempts were not kept. Raising the limit to 200 reads mends 17 of the 24. But of 2,378 other generated queries it failed 21 more that had been answered, and made their plans half as large again.
 Letting any right input ask first, and not only outer values, failed one of those. Bounding a window's count and rank by the statistics mended none of the 24 that the fix does not.
 
+**A column that nothing reads, beneath a window that is read twice, 2027-01-06.** The window still sorts by all its columns, so it counts as repeatable. But a value that may fail is first moved to after it,
+through projections and filters, and the window carries what that is worked out from (`ValuesAfterWindow`). The cost is a wider sort, if there are several such sources.
+The tests are `aColumnThatNothingReadsDoesNotFailWhereAWindowIsReadTwice`, and `copiesThatReadDifferentColumnsTakeTheSameRows`, whose unread column fails again beneath `row_number`. In 3,000 random windows no answer changed and no error was new.
+
 **What stays open.** These can still fail for a row that nobody asks for. Each gives an error, never a wrong row, and has a test in `UnaskedRowsTest` that is expected to fail.
 
 - In a recursion or late in a long chain, a total that overflows, or an aggregate of one's own that fails. No aggregate can say that it failed without raising the error, and `SUCCEEDS` sees only one row.
@@ -122,7 +126,7 @@ Letting any right input ask first, and not only outer values, failed one of thos
   It was tried, in the hope that `DeferStepErrors` would excuse the worse value. The checker rightly refuses that plan, whose outer and anti joins read the best value, and the rule that it lacks would need a proof.
 - Anywhere, a subquery with a full join that stays one. `IS NOT DISTINCT FROM` accepts its padded rows, and an inequality is carried by such a test. A row that is dropped beneath a full join would make another be padded.
 - Anywhere, a subquery with a join or a nested subquery, whose correlation can fail on both sides, as in `i.code::int = o.code::int`. An outer row whose key fails would have to ask for all rows, which no hash join can do.
-- Where a window is read twice, a column that nothing reads, or a subquery that `CASE` guards. The fix was undone, as told above.
+- Where a window is read twice, a subquery that `CASE` guards. Also a column that nothing reads, if it comes through a join, a grouping, a `LIMIT` or a union, feeds another formula, or is worked out from a double.
 - Where a `LIMIT` is read twice, a column that nothing reads, if it comes through a `UNION ALL` or the padded side of an outer join. Its sources would not tell which branch a row is from, or whether it is padded.
 - A lateral subquery with an outer key that can fail, whose result is joined inside another subquery. With a `LIMIT`, this is a regression: 364a70c0 answers it. So are 15 of a tester's 6,785 generated queries,
   with several nested subqueries and joins each, which have no test of their own. Eight of those outgrow the limit on reads. The other causes were not traced.

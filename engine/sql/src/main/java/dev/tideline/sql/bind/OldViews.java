@@ -21,7 +21,13 @@ import java.util.Set;
  */
 final class OldViews {
     private static final Set<Function> ARITHMETIC = Set.of(
-            Function.ADD, Function.SUBTRACT, Function.MULTIPLY, Function.DIVIDE, Function.MODULO, Function.NEGATE, Function.ABS);
+            Function.ADD,
+            Function.SUBTRACT,
+            Function.MULTIPLY,
+            Function.DIVIDE,
+            Function.MODULO,
+            Function.NEGATE,
+            Function.ABS);
 
     private OldViews() {}
 
@@ -46,7 +52,8 @@ final class OldViews {
         return binding.library().call(name, arguments);
     }
 
-    private static Optional<TypedExpression> unlessRefused(Binding binding, String name, List<TypedExpression> arguments) {
+    private static Optional<TypedExpression> unlessRefused(
+            Binding binding, String name, List<TypedExpression> arguments) {
         try {
             return Optional.of(binding.library().call(name, List.copyOf(arguments)));
         } catch (SqlException error) {

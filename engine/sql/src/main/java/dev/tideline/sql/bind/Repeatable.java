@@ -4,6 +4,7 @@ import dev.tideline.plan.ListedOrder;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.rewrite.TieBreakers;
+import dev.tideline.plan.rewrite.ValuesAfterWindow;
 import java.util.List;
 
 /**
@@ -16,15 +17,20 @@ public final class Repeatable {
     /** Only a sort by depth ends a recursion, so one that is beneath a LIMIT must come to count its depth. */
     static Plan of(Binding binding, Plan plan) {
         binding.naturalOrders().needBeneathLimits(plan);
-        return of(plan);
+        return Plans.transformUp(plan, step -> {
+            Plan moved = ValuesAfterWindow.apply(step);
+            return moved == step ? settledOnce(step) : Plans.mapInputs(moved, Repeatable::settledOnce);
+        });
     }
 
     /** What is settled already stays the very same object, since a careful plan knows its copies by identity. */
     public static Plan of(Plan plan) {
-        return Plans.transformUp(plan, step -> {
-            Plan settled = settled(step);
-            return settled.equals(step) ? step : settled;
-        });
+        return Plans.transformUp(plan, Repeatable::settledOnce);
+    }
+
+    private static Plan settledOnce(Plan step) {
+        Plan settled = settled(step);
+        return settled.equals(step) ? step : settled;
     }
 
     private static Plan settled(Plan step) {

@@ -278,12 +278,22 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void aColumnThatNothingReadsDoesNotFailWhereAWindowIsReadTwice() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 SELECT count(DISTINCT k), count(*) FROM (
                   SELECT *, row_number() OVER (PARTITION BY k % 2 ORDER BY k) AS n
                   FROM (SELECT k, 10 / x AS share FROM (VALUES (1, 5), (2, 0), (3, 1)) t (k, x)) v) numbered
+                WHERE n = 1""")).containsExactly("2|2");
+    }
+
+    @Test
+    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
+    void norDoesOneThatComesToSuchAWindowThroughAJoin() throws SQLException {
+        assertThat(CLUSTER.query(0, """
+                SELECT count(DISTINCT k), count(*) FROM (
+                  SELECT *, row_number() OVER (PARTITION BY k % 2 ORDER BY k) AS n
+                  FROM (SELECT k, 10 / x AS share FROM (VALUES (1, 5), (2, 0), (3, 1)) t (k, x)) v
+                  LEFT JOIN (VALUES (1), (2)) w (k) USING (k)) numbered
                 WHERE n = 1""")).containsExactly("2|2");
     }
 
@@ -348,7 +358,7 @@ class UnaskedRowsTest extends SharedCluster {
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
             10 / (k - 9); SELECT * FROM v ORDER BY g LIMIT 50
-            10 / k; SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY g) AS n FROM v) numbered WHERE n <= 25
+            10 / (k - 9); SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY g) AS n FROM v) numbered WHERE n <= 25
             10 / k; SELECT DISTINCT ON (g) * FROM (SELECT * FROM v LIMIT 50) few
             10 / (k - 9); SELECT g, h, (SELECT max(k / x) FROM asked WHERE k = v.w) AS w FROM v ORDER BY g LIMIT 50
             """)
