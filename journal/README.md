@@ -283,7 +283,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [CASE ran its subquery once for each WHEN](case-runs-its-subquery-for-each-when.md)
 - [A condition with a subquery guarded nothing](condition-with-a-subquery-guards-nothing.md)
 - [An outer join or `NOT EXISTS` on a cast tried all pairs](outer-join-on-a-cast-tries-all-pairs.md) (open for rarer forms)
-- [A subquery failed on rows that nobody asks for](subquery-fails-on-rows-nobody-asks-for.md) (open for seven forms)
+- [A subquery failed on rows that nobody asks for](subquery-fails-on-rows-nobody-asks-for.md) (open for rarer forms)
 - [A LIMIT in the step of a USING KEY took other rows than the first](limit-under-using-key-takes-other-rows.md)
 - [An error that was asked for was lost, and the answer called final](an-error-that-was-asked-for-is-lost.md)
 - [Some valid SQL was refused as if it were wrong](valid-sql-is-called-wrong.md)

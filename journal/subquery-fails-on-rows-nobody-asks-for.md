@@ -1,6 +1,6 @@
 # A subquery failed on rows that nobody asks for
 
-2027-01-05, and 2027-01-06. Fixed, but for seven forms.
+2027-01-05, and 2027-01-06. Fixed, but for the forms that are listed at the end.
 
 **How it showed.** The documents admitted it, and an independent review of 82c65289 reproduced it. These failed with 22012 if some `x` was 0, though PostgreSQL never meets that row:
 
@@ -116,6 +116,10 @@ Letting any right input ask first, and not only outer values, failed one of thos
 through projections and filters, and the window carries what that is worked out from (`ValuesAfterWindow`). The cost is a wider sort, if there are several such sources.
 The tests are `aColumnThatNothingReadsDoesNotFailWhereAWindowIsReadTwice`, and `copiesThatReadDifferentColumnsTakeTheSameRows`, whose unread column fails again beneath `row_number`. In 3,000 random windows no answer changed and no error was new.
 
+**A correlation that can fail on both sides, 2027-01-06,** as in `i.code::int = o.code::int`. An outer row whose key fails must ask for all rows. `KeysThatMayFail` now looks whether there is such a row, and if so marks all rows,
+so that the semi join is hashed unless a key does fail (`soDoesOneThatCanFailOnBothSides`). That costs the careful plan one more read of the outer rows, and a wait for them.
+A first attempt let one failing outer row widen what all the others ask for, and failed 7 of 2,500 random queries that had been answered. The equality is now tried on each match too, and none of 3,100 fails anew.
+
 **What stays open.** These can still fail for a row that nobody asks for. Each gives an error, never a wrong row, and has a test in `UnaskedRowsTest` that is expected to fail.
 
 - In a recursion or late in a long chain, a total that overflows, or an aggregate of one's own that fails. No aggregate can say that it failed without raising the error, and `SUCCEEDS` sees only one row.
@@ -125,7 +129,7 @@ The tests are `aColumnThatNothingReadsDoesNotFailWhereAWindowIsReadTwice`, and `
 - Under `USING KEY`, a subquery whose only guard reads the best value, and is a branch of `OR` or `CASE`. Obeying it would let a worse value ask where the best does not, and so let timing decide.
   It was tried, in the hope that `DeferStepErrors` would excuse the worse value. The checker rightly refuses that plan, whose outer and anti joins read the best value, and the rule that it lacks would need a proof.
 - Anywhere, a subquery with a full join that stays one. `IS NOT DISTINCT FROM` accepts its padded rows, and an inequality is carried by such a test. A row that is dropped beneath a full join would make another be padded.
-- Anywhere, a subquery with a join or a nested subquery, whose correlation can fail on both sides, as in `i.code::int = o.code::int`. An outer row whose key fails would have to ask for all rows, which no hash join can do.
+- A subquery with a join or a nested subquery, whose correlation can fail on both sides, if its outer rows hold a recursion.
 - Where a window is read twice, a subquery that `CASE` guards. Also a column that nothing reads, if it comes through a join, a grouping, a `LIMIT` or a union, feeds another formula, or is worked out from a double.
 - Where a `LIMIT` is read twice, a column that nothing reads, if it comes through a `UNION ALL` or the padded side of an outer join. Its sources would not tell which branch a row is from, or whether it is padded.
 - A lateral subquery with an outer key that can fail, whose result is joined inside another subquery. With a `LIMIT`, this is a regression: 364a70c0 answers it. So are 15 of a tester's 6,785 generated queries,

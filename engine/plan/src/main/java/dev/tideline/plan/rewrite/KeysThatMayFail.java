@@ -20,7 +20,7 @@ import java.util.Optional;
  * row whose key fails gets NULL for it, and a mark. Each right row comes twice: with its key, and with NULL and that mark.
  *
  * <p>Only {@link Askers} makes such joins, and it has no need to drop a row that fails. So one key that fails excuses a
- * row from all such keys.
+ * row from all such keys. An asker whose own key fails may need any row, so if there is one, all rows get the mark.
  */
 record KeysThatMayFail(FailingSteps failures) {
     private static final Plan BOTH_MARKS =
@@ -30,7 +30,8 @@ record KeysThatMayFail(FailingSteps failures) {
     private record Equality(Expression asking, Expression asked, boolean nullsMatch) {}
 
     /**
-     * Whether it is {@link Correlations#orFails} of an equality that only the asked side can make fail.
+     * Whether it is {@link Correlations#orFails} of an equality between the two sides. Askers whose key can fail
+     * are read once more, so they must hold no recursion.
      *
      * @param askers whose columns come first in the condition
      */
@@ -46,31 +47,51 @@ record KeysThatMayFail(FailingSteps failures) {
         Plan.Join turned = Plans.turnedRound(JoinKind.INNER, join);
         List<Equality> equalities = new ArrayList<>();
         List<Expression> others = new ArrayList<>();
-        for (Expression condition : Expressions.conjuncts(turned.residual())) {
-            equality(condition, askers).ifPresentOrElse(equalities::add, () -> others.add(condition));
+        List<Expression> conditions = Expressions.conjuncts(turned.residual());
+        for (Expression condition : conditions) {
+            equality(condition, askers)
+                    .filter(it -> !failures.of(askers, it.asking()))
+                    .ifPresentOrElse(equalities::add, () -> others.add(condition));
+        }
+        if (equalities.isEmpty()) {
+            // These stay among the others too, since an asker that fails must not widen what the rest ask for.
+            conditions.forEach(condition -> equality(condition, askers).ifPresent(equalities::add));
         }
         return equalities.isEmpty() ? step : hashed(turned, equalities, others);
     }
 
-    private static Plan hashed(Plan.Join turned, List<Equality> equalities, List<Expression> others) {
+    private Plan hashed(Plan.Join turned, List<Equality> equalities, List<Expression> others) {
         int width = Plans.width(turned.left());
         Expression mark = new Reference(width, Type.BOOLEAN);
-        Expression succeeds =
-                Expressions.and(Lists.map(equalities, it -> Expressions.test(Function.SUCCEEDS, it.asked())));
+        List<Expression> succeeding = Lists.map(equalities, it -> Expressions.test(Function.SUCCEEDS, it.asked()));
+        List<Expression> askerSucceeds = equalities.stream()
+                .filter(it -> failures.of(turned.left(), it.asking()))
+                .map(it -> Expressions.test(Function.SUCCEEDS, it.asking()))
+                .toList();
+        Plan asked = turned.right();
+        if (!askerSucceeds.isEmpty()) {
+            Expression fails = Expressions.test(Function.NOT, Expressions.and(askerSucceeds));
+            succeeding.add(Expressions.test(Function.IS_NULL, new Reference(Plans.width(asked), Type.BOOLEAN)));
+            asked = KeysForOuterJoins.withWhetherAny(asked, new Plan.Filter(turned.left(), fails));
+        }
+        Expression succeeds = Expressions.and(succeeding);
+        Expression hasKey = Expressions.and(Lists.join(List.of(mark), askerSucceeds));
         Projector twice = Projector.extending(
                 new Plan.Join(JoinKind.INNER, turned.left(), BOTH_MARKS, List.of(), Expression.TRUE));
-        Projector marked = Projector.extending(turned.right());
+        Projector marked = Projector.extending(asked);
         List<Plan.Join.Key> keys = new ArrayList<>(turned.keys());
         keys.add(new Plan.Join.Key(width, marked.add(succeeds), false));
         List<Expression> residual = new ArrayList<>();
         for (Equality equality : equalities) {
-            keys.add(new Plan.Join.Key(
-                    twice.add(onlyIf(mark, equality.asking())), marked.add(onlyIf(succeeds, equality.asked())), true));
+            int key = twice.add(onlyIf(hasKey, equality.asking()));
+            keys.add(new Plan.Join.Key(key, marked.add(onlyIf(succeeds, equality.asked())), true));
             if (!equality.nullsMatch()) {
                 residual.add(Expressions.test(
                         Function.OR,
                         Expressions.test(Function.NOT, mark),
-                        Expressions.test(Function.IS_NOT_NULL, equality.asking())));
+                        Expressions.test(
+                                Function.IS_NOT_NULL,
+                                new Reference(key, equality.asking().type()))));
             }
         }
         int added = twice.width() - width;
@@ -88,7 +109,7 @@ record KeysThatMayFail(FailingSteps failures) {
         for (List<Expression> sides : List.of(call.arguments(), call.arguments().reversed())) {
             if (Expressions.readsOnly(sides.getFirst(), 0, width)
                     && Expressions.readsOnly(sides.getLast(), width, Integer.MAX_VALUE)
-                    && !failures.of(askers, sides.getFirst())) {
+                    && !(failures.of(askers, sides.getFirst()) && Askers.hasRecursion(askers))) {
                 return Optional.of(new Equality(
                         sides.getFirst(),
                         Expressions.remap(sides.getLast(), column -> column - width),

@@ -220,7 +220,6 @@ class UnaskedRowsTest extends SharedCluster {
     }
 
     @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
     void soDoesOneThatCanFailOnBothSides() throws SQLException {
         assertThat(CLUSTER.query(0, """
                 SELECT sum((
@@ -238,6 +237,13 @@ class UnaskedRowsTest extends SharedCluster {
                   FULL JOIN (SELECT id, 10 / x AS share FROM (VALUES (1, 5), (2, 0)) t (id, x)) b USING (id)
                   WHERE a.k IS NOT DISTINCT FROM o.k))
                 FROM (VALUES (1), (3)) o (k)""")).containsExactly("2");
+    }
+
+    @Test
+    void anOuterKeyThatFailsIsAnErrorThoughNoOtherRowAsksForAnything() {
+        assertFails("22P02", () -> CLUSTER.query(0, """
+                SELECT (SELECT max(10 / x) FROM (VALUES ('1', 5), ('2', 1), ('3', 0)) i (code, x) WHERE i.code::int = o.code::int AND x > 0)
+                FROM (VALUES ('7'), ('n/a')) o (code)"""));
     }
 
     @Test
