@@ -72,6 +72,11 @@ report lists them. One log descends from another's override if it holds any lead
 **Fix for the stopped cluster.** A voter that is marked as superseded reports itself as a lost disk, which it is. Until it has its mark, those who hear three serving in an earlier era take it to be silent.
 Neither changes the argument for the fence, which allows for lost disks and silent voters. So the advice is now to move that one catalog aside, with no full restart, and a node that was missed can no longer win.
 
+An independent tester showed that the earlier guard was blind once the voters had changed, and all nodes stopped as a fork. With real nodes, those that return now wait for the choice, and the restored three go on.
+
+**Limit.** By reading, and not run: voters whose group holds none of the restored ones hear no rival, and start by themselves. If their era is the higher, the restored voters then stop, and wait for the choice when they are started again.
+Their logs stay, but the other history is served meanwhile.
+
 **Not done.** To count eras again, and read no clock. Two overrides from one backup would then share an era. The nodes of the first would stop the second as a fork, and one that was left running would be heeded.
 So `Canvass` still reads the clock, and a wrong one can still mean that an operator must move a folder aside.
 
