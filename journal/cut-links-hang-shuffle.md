@@ -42,7 +42,10 @@ Beyond two nodes, one is excused if all that it cannot talk to are blamed. A pie
 With all four mended, 96 runs on five and seven nodes ended 4 to 23 s after the cut, young or old, with hedging or without.
 
 **Tests.** `CutLinksTest.norAnOldOne` and `UnfitNodesTest`. Two more in `CutLinksTest` show that neither a slow holder nor a general silence gets a node blamed.
-`heavy-shrunken` with the seed that failed had its recursion final after 38 s with the cut, and 44 s without.
+`heavy-shrunken` passed with the seed that had failed, 313002. Its recursion was final after 38 s with the cut, and 44 s without.
+
+`CutLinksTest`, `SimulationTest` and `LittleMemoryTest` passed 2,500 new seeds each (`-DfirstSeed=97000001 -Dseeds=2500`), and so did two of the three sets of `RangedStepsTest`; the third was stopped for want of time.
+Of 40 new seeds for each case of `RoundsTest`, one [passed the limit on messages](an-old-query-chatters.md), as it does without this fix.
 
 **Cost.** Up to four pings a second for each holder that is late. `Setback.Unreached` has a new component, which f9857a22 skips: it takes the report for a fetch that was given up, and only blames sooner.
 A link on which neither rows nor pings get through for 5 s now counts as cut in an old query too, and the node that is blamed does little more for that query.
