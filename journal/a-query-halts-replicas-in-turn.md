@@ -35,10 +35,27 @@ Two halts remain. Each is a crash, which the cluster survives and the service re
 But promise 44 says that no node dies of a fault, so they stay among the known issues. `OpenHaltsTest` shows both, and is expected to fail.
 
 - **A heap that is full where nothing checks it.** Any thread may then have failed half-way. `HeapTest.aNodeSurvivesOnlyIfItsOtherThreadsHadRoom` requires the halt. Each way for clients to get there is a bug of its own,
-  as [one more was](a-node-ended-while-leaders-were-paused.md). None is known now, which does not prove that there is none.
+  as [one more was](a-node-ended-while-leaders-were-paused.md). One is [still open](#texts-of-megabytes).
 - **A thread that is refused to Raft**, as for an election. Clients cannot cause that under the service's limit of 16,384: the SQL port gives them 2,000 threads at most, and the HTTP port 4,000. A lower limit, or a machine
   that has run out, is that machine's fault. `HeapTest.aThreadThatDiesForWantOfAnotherHaltsItsNode` requires the halt. We forbade one real node at a time any new thread while it or the leader was paused, eight times.
   It halted five times, and each time, halted or not, it afterwards made up a majority with two others.
 
   Ratis cannot be started afresh instead, since it needs a thread to close. That was a bug too: the voter hid such a failure, and went on with the old Ratis still holding its files, so it could never vote again.
   It now halts: `RefusedThreadTest`.
+
+## Texts of megabytes
+2027-01-06. **Open.** Found in an attack on f9857a22 with thirty shapes of statement over texts of 4 to 20 MB, four copies of each at once, on five nodes with `--memory 512m --cores 2`. This one halted a worker, once:
+
+```sql
+CREATE TABLE big PARTITION BY HASH (x) PARTITIONS 16 AS
+SELECT x, replace(repeat('a', 60000), 'a', md5(x::text) || md5(x::text)) AS t FROM generate_series(1, 24) g(x);
+SELECT count(*) FROM big a JOIN big b ON a.t = b.t;
+```
+
+Each copy got its answer or 53200. The halt left no trace of its stack. Other nodes survived failed allocations on their network threads, in making room for a message and in decoding one, and that thread does not pause for the heap's alarm.
+
+Ten copies at once of `SELECT length(t) FROM (SELECT t || t || t || t || t AS t FROM big ORDER BY 1) q`, two through each node, halted two nodes in one try. There the heap dumps show the cause.
+Long tasks are relieved by further threads, and four to six of them each held several copies of one text, as strings and as bytes. `RowByRow` makes those without asking `Headroom`, and between two checks they outgrew the reserve.
+
+Neither is fixed. `RowByRow` could claim room for a long row, but not around the growth of its result, since a claim inside another may wait for ever. That would leave the join, which did not halt a node again in ten more tries.
+Both depend on timing, so their only test is that of the halt itself, in `OpenHaltsTest`.

@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /**
- * The two halts that remain. A process of the superuser cannot be limited in its threads, and no statement is known to
- * fill the heap unchecked, so these take a node's guard by itself.
+ * The two halts that remain. A process of the superuser cannot be limited in its threads, and statements fill the heap
+ * unchecked only by chance, so these take a node's guard by itself.
  */
 class OpenHaltsTest {
     private static final int HALTED = 3;
