@@ -11,12 +11,16 @@ The first tester found two more. A repeat that rolled back the awaited write com
 
 **Cause.** `ROLLBACK TO` clears a block's failure, so the block seemed to be given up by choice. And the guard against new rows reached the session's own id only at the block's end.
 
-**Fix.** `LoadIdClaim` remembers a failure that may pass. Unless the block writes again, commits earlier writes or sets another id, the id waits as if the block had ended in that failure.
-The guard is passed on at every `ROLLBACK TO`, and a later `SET` lifts it. A block that has once claimed the id keeps its right to it, unless the awaited write may be saved.
+**Fix.** `LoadIdClaim` remembers a failure that may pass. Unless the block commits a write or sets the id again, the id waits as if the block had ended in that failure.
+The guard is passed on at every `ROLLBACK TO`, and a later `SET` lifts it. A block that has once claimed the id keeps its right to it, unless the awaited write may be saved, or has failed again in a way that may pass.
+
+**First attempts.** A third tester broke both. The id waited for the last write that failed instead of the first, so psql's `ON_ERROR_ROLLBACK` doubled a script's rows after an outage.
+And a note that was written after a second timeout took the id. `LoadIdTest` has both stories.
 
 **Test.** `LoadIdHistoriesTest` missed it since it had no savepoints. It now runs each history as three such drivers would, too. `LoadIdTest.aRepeatKeepsTheIdThoughItUndoesTheWriteThatFailed`, and in `LoadIdDefinitionsTest`, `norInsideOneThatWentBackTwice` and `settingTheIdAgainInsideTheBlockLiftsTheGuard`.
 
 **Cost.** After such a block, a write in other words runs without the id, with a warning, as it does where there is no savepoint.
+So does one outside a block, if only a query had failed, even though its block was then committed empty.
 
 ## What stays open
 A block may skip a bad write by `ROLLBACK TO`, and commit the rest. In its repeat that write does nothing, so it does not fail, and is not rolled back. The repeat then seems to write one table more, and gets `55000`.

@@ -47,12 +47,12 @@ final class LoadIdClaim {
     /** The id under which it last went back to a savepoint from before its first write, or else null. */
     private LoadId givenUp;
 
-    /** The id that a write had claimed before a ROLLBACK TO undid it, or else null. That showed whose block this is. */
+    /** The id claimed by a write that a ROLLBACK TO undid, unless that write may yet succeed in a repeat. Else null. */
     private LoadId onceClaimed;
 
     /**
-     * A failure that may pass, which a ROLLBACK TO has cleared, or else null. Drivers go back to their savepoints on the
-     * way out of a block, so unless it writes again or commits what it wrote before, it has failed all the same.
+     * The first failure that may pass which a ROLLBACK TO has cleared, or else null. Drivers go back to their savepoints
+     * on the way out of a block, so unless it commits a write, it has failed all the same. Its repeat begins as it did.
      */
     private Setback cleared;
 
@@ -103,7 +103,9 @@ final class LoadIdClaim {
         if (claimed == null) {
             request.target().ifPresent(settings.loadId()::requireUnrelated);
         }
-        cleared = null;
+        if (cleared != null && cleared.claimed() == null) {
+            cleared = null;
+        }
         if (takesId && claimed == null && !latest.isEmpty() && writes.statements() == 1) {
             caller.client()
                     .warn(
@@ -167,7 +169,9 @@ final class LoadIdClaim {
 
     /** Call once the settings are rolled back. */
     void failed(SqlState why) {
-        awaitRepeat(setback(why), whole);
+        if (cleared == null) {
+            awaitRepeat(setback(why), whole);
+        }
     }
 
     /** Empty once a write has claimed the id. */
@@ -178,6 +182,9 @@ final class LoadIdClaim {
     }
 
     Saved save() {
+        if (settings.loadId() != restored) {
+            cleared = null;
+        }
         return new Saved(writes, claimed);
     }
 
@@ -189,7 +196,9 @@ final class LoadIdClaim {
         if (saved.claimed() == null && (claimed != null || why != null)) {
             giveUp(null);
             givenUp = id();
-            onceClaimed = claimed != null ? claimed : onceClaimed;
+        }
+        if (saved.claimed() == null && claimed != null) {
+            onceClaimed = LoadId.mayPass(why) ? null : claimed;
         }
         passOnGuard();
         writes = saved.writes();

@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One session, before a database that can lose its reply. Whatever is acknowledged must be saved, and only once. */
 class LoadIdTest implements Client {
@@ -142,6 +144,48 @@ class LoadIdTest implements Client {
         undoTheFirstWriteAndCommitAnother();
         send("COPY first", "a");
         assertThat(saved).containsExactly("a", "b");
+    }
+
+    @Test
+    void norIfItFailsAgainAndLeavesANote() throws IOException {
+        fails(SqlState.CANCELLED, "COPY first", "a");
+        run("BEGIN");
+        failsInASavepoint("COPY first");
+        send("COPY note", "b");
+        run("COMMIT");
+        assertThat(committedIds).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"fails too", "ends the block", "succeeds"})
+    void theIdWaitsForTheFirstWriteThatFailedWhateverTheSecondDoes(String second) throws IOException {
+        run("BEGIN");
+        failsInASavepoint("COPY first");
+        switch (second) {
+            case "fails too" -> failsInASavepoint("COPY second");
+            case "ends the block" -> fails(SqlState.CANCELLED, "COPY second", "b");
+            default -> send("COPY second", "b");
+        }
+        run("ROLLBACK");
+        send("COPY note", "c");
+        assertThat(committedIds).isEmpty();
+        send("COPY first", "a");
+        assertThat(committedIds).containsExactly("one");
+    }
+
+    @Test
+    void anIdThatIsSetAfterTheFailureStays() throws IOException {
+        run("BEGIN");
+        failsInASavepoint("COPY first");
+        run("SET tideline.load_id = 'two'", "SAVEPOINT t", "ROLLBACK TO t", "COMMIT");
+        send("COPY second", "b");
+        assertThat(committedIds).containsExactly("two");
+    }
+
+    private void failsInASavepoint(String text) throws IOException {
+        run("SAVEPOINT s");
+        fails(SqlState.CANCELLED, text, "a");
+        run("ROLLBACK TO s");
     }
 
     private void undoTheFirstWriteAndCommitAnother() throws IOException {
