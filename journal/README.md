@@ -199,7 +199,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Load ids and the commands
 - [A relay took over a login](relay-takes-over-a-login.md): the commands sent a proof that was bound to no certificate.
 - [Another user's load id swallowed a load](user-without-role-swallows-a-load.md): an id now belongs to its user and its tables.
-- [A repeat by another user was saved again](repeat-by-another-user-is-saved-again.md): it is now refused.
+- [A repeat by another user is saved again](repeat-by-another-user-is-saved-again.md): open.
 - [`load` said "Saved 2 rows" and added none](load-says-saved-and-adds-nothing.md): it printed its own count.
 - [A load id went to an unrelated write](load-id-goes-to-unrelated-write.md): after a block failed before its first write, or behind a `SET LOCAL`.
 - [Random histories saved a load twice](load-ids-under-random-histories.md): when another block had guessed at its id.

@@ -32,7 +32,7 @@ record LoadIdChain(List<String> ids, long user, boolean endedInGuess) {
         List<String> ids = new ArrayList<>(List.of(id));
         while (true) {
             LoadScope last = new LoadScope(ids.getLast(), user, List.of());
-            LoadScope next = new LoadScope(LoadScope.derived(id, ids.size()), user, List.of());
+            LoadScope next = new LoadScope(id + "\2" + ids.size(), user, List.of());
             boolean isGuessed = last.hasNote(GUESSED, state);
             boolean isAnothers = isGuessed && !beginsAsRepeatOf(last, wording, state);
             // The guess is forgotten before what followed it.
@@ -80,15 +80,6 @@ record LoadIdChain(List<String> ids, long user, boolean endedInGuess) {
         return ids.stream().anyMatch(id -> new LoadScope(id, user, List.of()).hasNote(LEFT_EMPTY + target, state));
     }
 
-    /** Those of these tables that this user has not written under the id, even by a guess. */
-    List<String> unwritten(List<String> tables, CatalogState state) {
-        return tables.stream()
-                .filter(table -> ids.stream()
-                        .map(id -> new LoadScope(id, user, List.of(LoadScope.table(table))))
-                        .allMatch(link -> link.savedIn(state).isEmpty()))
-                .toList();
-    }
-
     /** Under the id to commit under. */
     LoadScope last(List<String> targets) {
         return new LoadScope(ids.getLast(), user, targets);
@@ -109,7 +100,7 @@ record LoadIdChain(List<String> ids, long user, boolean endedInGuess) {
         }
         // Once a guess is saved here, another attempt at this transaction would commit under the next id.
         List<String> unless = endedInGuess ? List.of() : List.of(GUESSED);
-        return new LoadScope(ids.getLast(), user, targets, notes, unless, List.of(), true);
+        return new LoadScope(ids.getLast(), user, targets, notes, unless, true);
     }
 
     /** A first write in other words proves nothing by itself, since it may hold the time, say. */

@@ -1,7 +1,6 @@
 package dev.tideline.storage;
 
 import dev.tideline.catalog.state.CatalogState;
-import dev.tideline.catalog.state.LoadClaims;
 import dev.tideline.catalog.state.LoadScope;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -207,11 +206,11 @@ final class RepeatCheck {
     }
 
     /**
-     * For the commit. Empty if there is no id. Throws if another user has written one of its tables under the id.
+     * For the commit. Empty if there is no id.
      *
      * @param madeEmpty the tables that the transaction has made, and given no rows
      */
-    Optional<LoadScope> scope(Set<String> madeEmpty, CatalogState committed) {
+    Optional<LoadScope> scope(Set<String> madeEmpty) {
         checkCount();
         List<String> kept = targets.stream()
                 .filter(target -> LoadScope.written(target)
@@ -232,25 +231,7 @@ final class RepeatCheck {
                 .toList();
         return Optional.ofNullable(chain)
                 .map(ids ->
-                        ids.toCommit(List.copyOf(targets), leftEmpty, wording).naming(named))
-                .map(scope -> claim(scope, kept, committed));
-    }
-
-    private LoadScope claim(LoadScope scope, List<String> kept, CatalogState committed) {
-        List<String> filled = kept.stream()
-                .flatMap(target -> LoadScope.written(target).stream())
-                .filter(table -> targets.contains(LoadScope.table(table)))
-                .distinct()
-                .toList();
-        // The chain may have grown since it was found, by another attempt of this user's.
-        List<String> tables = LoadIdChain.of(loadId, user, wording, committed).unwritten(filled, committed);
-        if (LoadClaims.takenFrom(scope, tables, committed).orElse(null) instanceof String table) {
-            throw new SqlException(
-                    SqlState.WRONG_STATE,
-                    "Nothing was saved: another user has written \"%s\" under the load id \"%s\". If this repeats that load, it is saved already. If these are new rows, send them under another id."
-                            .formatted(table, loadId));
-        }
-        return scope.claiming(tables, committed);
+                        ids.toCommit(List.copyOf(targets), leftEmpty, wording).naming(named));
     }
 
     long bytes() {

@@ -80,7 +80,7 @@ public final class WriteSet implements AutoCloseable {
         this.scratch = scratch;
     }
 
-    /** At most one transaction ever writes to a table under a load id. */
+    /** At most one of this user's transactions ever writes to a table under a load id. */
     public void setLoadId(String loadId, long user) {
         load.setLoadId(loadId, user);
     }
@@ -331,7 +331,7 @@ public final class WriteSet implements AutoCloseable {
             // Until every node is upgraded, a commit cannot say that it has asked again.
             restoreLostCopies(Set.of(), node -> !upload.withdrawals().containsKey(node));
         }
-        Optional<LoadScope> scope = load.scope(madeEmpty(), catalog.local());
+        Optional<LoadScope> scope = load.scope(madeEmpty());
         scope.ifPresent(sent -> doubt = doubt(catalog, staging.upload(), sent));
         return new Command.CommitTransaction(
                 staging.upload(),

@@ -144,12 +144,6 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest) {
                 packs.stream().filter(pack -> pack.count(word, word) > 0).toList(), newest);
     }
 
-    boolean hasKeys(long user, String id) {
-        long word = firstWord(user, id);
-        return newest.values().ceilingKey("\0" + new UUID(word, 0)) instanceof String next && digest(next)[0] == word
-                || packs.stream().anyMatch(pack -> pack.count(word, word) > 0);
-    }
-
     long packedKeysOf(long user) {
         long first = firstWord(user, "") & USER_BITS;
         return packs.stream()

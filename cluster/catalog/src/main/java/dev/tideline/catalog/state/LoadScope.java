@@ -6,13 +6,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * A load id, with the user who gave it and the things that its transaction writes. The catalog remembers one key for
- * each of those targets, so the same id for another table is another load. Another user's write to the same table may be
- * a repeat or another load, so it is refused: see {@link LoadClaims}.
+ * each of those targets, so the same id from another user, or for another table, is another load.
  *
  * <p>It travels in a commit's load id, with zero characters between its parts. No id holds one, so it is never
  * mistaken for a bare id in an older log, and it needs no later revision: it works while some nodes are still down.
@@ -20,39 +18,20 @@ import java.util.stream.Stream;
  * @param targets {@link #table tables}, or any other words that say what a statement changes
  * @param notes words that are remembered with the id, and that only gateways look at
  * @param unless notes that must not be there yet, or the commit is refused: its gateway chose the id in their absence
- * @param claims the tables to {@linkplain LoadClaims claim}. Empty unless every node has the revision for that.
  * @param current false in the commits of a build that knew no notes, and for which a bare id covered everything
  */
 public record LoadScope(
-        String id,
-        long user,
-        List<String> targets,
-        List<String> notes,
-        List<String> unless,
-        List<String> claims,
-        boolean current) {
+        String id, long user, List<String> targets, List<String> notes, List<String> unless, boolean current) {
     private static final String CURRENT = "+";
     private static final String NOTE = "\1";
     private static final String UNLESS = "\3";
-    private static final String CLAIM = "\4";
-    private static final String DERIVED = "\2";
     private static final String SEPARATOR = "\0";
     private static final String TABLE = "table ";
     private static final String CREATION = "create table ";
     private static final String DROP = "drop table ";
 
     public LoadScope(String id, long user, List<String> targets) {
-        this(id, user, targets, List.of(), List.of(), List.of(), true);
-    }
-
-    /** An id that stands for a client's, which a guess has taken. */
-    public static String derived(String id, int number) {
-        return id + DERIVED + number;
-    }
-
-    /** The id as its client gave it. */
-    String given() {
-        return id.replaceFirst(DERIVED + "\\d+\\z", "");
+        this(id, user, targets, List.of(), List.of(), true);
     }
 
     /** The target of a statement that adds rows to this table. */
@@ -89,39 +68,31 @@ public record LoadScope(
         List<String> parts = List.of(loadId.split(SEPARATOR, -1));
         boolean current = parts.size() > 1 && parts.get(1).startsWith(CURRENT);
         if (parts.size() < 3 || !isNumber(parts.get(1).substring(current ? CURRENT.length() : 0))) {
-            return new LoadScope(loadId, 0, List.of(), List.of(), List.of(), List.of(), false);
+            return new LoadScope(loadId, 0, List.of(), List.of(), List.of(), false);
         }
         List<String> targets = new ArrayList<>();
         List<String> notes = new ArrayList<>();
         List<String> unless = new ArrayList<>();
-        List<String> claims = new ArrayList<>();
         for (String part : parts.subList(2, parts.size())) {
             if (current && part.startsWith(NOTE)) {
                 notes.add(part.substring(NOTE.length()));
             } else if (current && part.startsWith(UNLESS)) {
                 unless.add(part.substring(UNLESS.length()));
-            } else if (current && part.startsWith(CLAIM)) {
-                claims.add(part.substring(CLAIM.length()));
             } else {
                 targets.add(part);
             }
         }
-        return new LoadScope(parts.get(0), Long.parseLong(parts.get(1)), targets, notes, unless, claims, current);
+        return new LoadScope(parts.get(0), Long.parseLong(parts.get(1)), targets, notes, unless, current);
     }
 
     public String encode() {
-        List<String> parts = Stream.of(
-                        things().stream(),
-                        unless.stream().map(UNLESS::concat),
-                        claims.stream().map(CLAIM::concat))
-                .flatMap(Function.identity())
+        List<String> parts = Stream.concat(things().stream(), unless.stream().map(UNLESS::concat))
                 .toList();
         return id + SEPARATOR + (current ? CURRENT : "") + user + SEPARATOR + String.join(SEPARATOR, parts);
     }
 
     boolean isOvertakenIn(CatalogState state) {
-        return unless.stream().anyMatch(note -> hasNote(note, state))
-                || claims.stream().anyMatch(table -> LoadClaims.isClaimed(given(), table, state));
+        return unless.stream().anyMatch(note -> hasNote(note, state));
     }
 
     /** The targets that have been written under this id. One that was saved bare covers all that it may have written. */
@@ -166,14 +137,7 @@ public record LoadScope(
                 targets,
                 Stream.concat(notes.stream(), tableTargets.stream()).toList(),
                 unless,
-                claims,
                 current);
-    }
-
-    public LoadScope claiming(List<String> tables, CatalogState state) {
-        return Revisions.allHave(state, LoadClaims.REVISION)
-                ? new LoadScope(id, user, targets, notes, unless, tables, current)
-                : this;
     }
 
     /** Why a transaction that is a repeat only in part is refused. */
@@ -188,11 +152,6 @@ public record LoadScope(
         }
         LoadIds own = loads.under(user, id);
         LoadIds grown = loads;
-        // First, so that no claim outlasts the keys which show whose it is.
-        for (String table : claims) {
-            String claim = LoadClaims.key(given(), table, after);
-            grown = grown.contains(claim) ? grown : grown.plus(claim, clockMillis);
-        }
         for (String target : new LinkedHashSet<>(things())) {
             String key = key(target, after);
             grown = own.contains(key) ? grown : grown.plus(key, clockMillis);
@@ -225,7 +184,7 @@ public record LoadScope(
     }
 
     /** A table that is dropped and made again is another table. Keys are short, since thousands are kept unpacked. */
-    String key(String target, Tables tables) {
+    private String key(String target, Tables tables) {
         long table = written(target).map(tables.ids()::get).orElse(0L);
         return LoadIds.key(user, id, target + SEPARATOR + table);
     }

@@ -17,7 +17,7 @@ public final class Versions {
     public static final int OLDEST_DISK = 2;
 
     /** Rises when something is added to what is stored. See {@link Since}. */
-    public static final int REVISION = 5;
+    public static final int REVISION = 4;
 
     /** This revision came with a new {@link #WIRE}. No earlier build can join the cluster, so its additions wait for nobody. */
     public static final int REVISION_OF_WIRE = 3;

@@ -50,30 +50,13 @@ class LoadIdScopeTest extends SharedCluster {
         runAs("id_guest", "BEGIN; " + set + "ALTER USER id_guest PASSWORD 'p'; COMMIT");
         for (int repeat = 0; repeat < 2; repeat++) {
             runAs("id_writer", set + "INSERT INTO id_a VALUES (1)");
-            first.query(set + "INSERT INTO id_b VALUES (2)");
+            first.query(set + "INSERT INTO id_a VALUES (2)");
         }
         assertThat(rows()).containsExactly("1", "2");
     }
 
     @Test
-    void anotherUsersWriteToTheSameTableIsRefused() throws IOException, SQLException {
-        first.query("CREATE USER id_writer PASSWORD 'p' IN ROLE writer");
-        second.query(set + "BEGIN; INSERT INTO id_a VALUES (1)");
-        runAs("id_writer", set + "INSERT INTO id_a VALUES (1)");
-        assertThat(second.query("COMMIT")).containsPattern("error (55000|40001)");
-        assertThat(first.query(set + "INSERT INTO id_a VALUES (1)")).endsWith("error 55000, I");
-
-        first.query("RESET tideline.load_id; DROP USER id_writer");
-        assertThat(first.query(set + "INSERT INTO id_b VALUES (2); INSERT INTO id_a VALUES (3)"))
-                .endsWith("error 55000, I");
-        assertThat(rows()).containsExactly("1");
-
-        first.query("RESET tideline.load_id; DROP TABLE id_a; CREATE TABLE id_a (x INTEGER)");
-        assertThat(first.query(set + "INSERT INTO id_a VALUES (4)")).contains("INSERT 0 1");
-    }
-
-    @Test
-    @KnownIssue(name = "repeat-by-another-user-is-saved-again", failsWith = "error 55000")
+    @KnownIssue(name = "repeat-by-another-user-is-saved-again", failsWith = "saved twice")
     void theVerySameWriteIsARepeatWhoeverSendsIt() throws IOException, SQLException {
         first.query("CREATE USER id_writer PASSWORD 'p' IN ROLE writer");
         runAs("id_writer", set + "INSERT INTO id_a VALUES (1)");
