@@ -74,6 +74,8 @@ Neither changes the argument for the fence, which allows for lost disks and sile
 
 An independent tester showed that the earlier guard was blind once the voters had changed, and all nodes stopped as a fork. With real nodes, those that return now wait for the choice, and the restored three go on.
 
+A tester of this fix paused one side for six seconds while both waited under `--trust-disk`. The other side forgot it, and overrode. A voter that has once heard rivals now overrides no more until it is started again.
+
 **Limit.** By reading, and not run: voters whose group holds none of the restored ones hear no rival, and start by themselves. If their era is the higher, the restored voters then stop, and wait for the choice when they are started again.
 Their logs stay, but the other history is served meanwhile.
 

@@ -214,6 +214,12 @@ class ForkTest {
                                 cluster.node(voter).whyNotReady().contains("Voters [0, 1, 2] and voters [3, 4]")));
                 assertThatThrownBy(() -> cluster.node(0).read(Duration.ofSeconds(4)))
                         .isInstanceOf(SqlException.class);
+                if (trustDisk) {
+                    cluster.stop(3, 4);
+                    assertThatThrownBy(() -> cluster.node(0).read(Duration.ofSeconds(8)))
+                            .as("the silence of one side is no choice")
+                            .isInstanceOf(SqlException.class);
+                }
                 cluster.stopAll();
             }
 

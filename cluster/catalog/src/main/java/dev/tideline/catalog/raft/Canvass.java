@@ -60,6 +60,9 @@ final class Canvass {
     /** Replaced for each round of questions, so that a late answer to an earlier round is not counted. */
     private Map<Integer, VoterReport> round = new ConcurrentHashMap<>();
 
+    /** What it said on meeting rivals, or else null. That they fall silent is no choice, so it overrides no more. */
+    private String choiceNeeded;
+
     private Reports unconfirmed;
     private long beganNanos = System.nanoTime();
     private long insufficientNanos = beganNanos;
@@ -132,17 +135,18 @@ final class Canvass {
     /** Null if the voter must wait. */
     private Floor decide(Reports heard) throws IOException {
         Reports.Evidence evidence = heard.evidence();
-        boolean overriding = override && !heard.selfWasReplaced();
+        boolean overriding = override && choiceNeeded == null && !heard.selfWasReplaced();
         if (heard.anEarlierEraIsServing()) {
             run.markSuperseded();
             return waitBecause(SUPERSEDED);
         }
         if (heard.needAChoice()) {
-            return waitBecause(run.isSuperseded() ? SUPERSEDED : RIVALS.formatted(heard.rivals(), heard.inLatestEra()));
+            choiceNeeded = run.isSuperseded() ? SUPERSEDED : RIVALS.formatted(heard.rivals(), heard.inLatestEra());
+            return waitBecause(choiceNeeded);
         }
         if (evidence == Reports.Evidence.TOO_LITTLE && !overriding) {
             insufficientNanos = System.nanoTime();
-            return waitBecause(run.isSuperseded() ? SUPERSEDED : shortfall(heard));
+            return waitBecause(run.isSuperseded() ? SUPERSEDED : choiceNeeded != null ? choiceNeeded : shortfall(heard));
         }
         if (heard.logsAreEmpty() && oldClusters.anySeedKnowsOne()) {
             return waitBecause("will not found a new catalog: no voter has a log, but a cluster is known to exist, or"
