@@ -21,6 +21,7 @@ Tests: `NoWayBackTest.aBroadcastOfFewLongTextsThatProvesLargeAfterRowsHaveLeft`,
 **Replacements.** 2027-01-06. The widths left out `replace` and `regexp_replace`, as the README admitted. Each is now taken to match all of its text.
 That errs far on the large side, and so such a side is shuffled more often, though only in a query that is about to lose its way back.
 Tests: two more forms in that test of `NoWayBackTest`, and `UnforeseenSizesTest.soMayOneOfTextsThatReplaceHasMultiplied`.
+An independent tester found that this took `regexp_replace('', '^', …)` to be empty. It is now at least as long as its longest argument, as it was before, and a third form shows that.
 
 **Still open.** A width is an average, and no bound. It is too low if a `LIMIT` takes just the longest rows of a table, or if a long text is stored once for many rows.
 `UnforeseenSizesTest.soMayOneOfTextsWhoseLengthIsNotForeseen` shows the second, and is expected to fail.

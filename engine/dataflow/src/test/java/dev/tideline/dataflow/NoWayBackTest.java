@@ -51,6 +51,7 @@ class NoWayBackTest {
                 "SELECT x, 'No. ' || lpad(x::text, 500, '0') AS note FROM few",
                 "SELECT x, replace('................', '.', md5(x::text)) AS note FROM few",
                 "SELECT x, regexp_replace('................', '[.]', md5(x::text), 'g') AS note FROM few",
+                "SELECT x, regexp_replace('', '^', repeat(md5(x::text), 16)) AS note FROM few",
                 "SELECT x, upper(note) AS note FROM few"
             })
     void aBroadcastOfFewLongTextsThatProvesLargeAfterRowsHaveLeft(String notes) {

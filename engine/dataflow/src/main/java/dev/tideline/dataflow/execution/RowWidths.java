@@ -57,7 +57,7 @@ record RowWidths(PhysicalPlan plan) {
                     case REPEAT -> textBytes(arguments.getFirst(), input) * count(arguments.get(1));
                     case LPAD, RPAD -> count(arguments.get(1));
                     case REPLACE -> afterReplacing(arguments, leastLength(arguments.get(1)), input);
-                    case REGEXP_REPLACE -> afterReplacing(arguments, 1, input);
+                    case REGEXP_REPLACE -> Math.max(afterReplacing(arguments, 1, input), longest(arguments, input));
                     default -> longest(arguments, input);
                 };
         };
