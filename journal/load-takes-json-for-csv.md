@@ -6,7 +6,7 @@
 
 **Cause.** Whatever was not Parquet was taken for CSV.
 
-**Fix.** A file that is named as JSON is refused with `0A000`.
+**Fix.** A file that is named as JSON is refused with `0A000`. Under any other name a file is CSV, as before.
 
 **Test.** `LoadCommandTest.jsonIsNotTakenForCsv`.
 

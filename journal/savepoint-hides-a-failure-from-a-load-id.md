@@ -15,7 +15,7 @@ The first tester found two more. A repeat that rolled back the awaited write com
 The guard is passed on at every `ROLLBACK TO`, and a later `SET` lifts it. A block that has once claimed the id keeps its right to it, unless the awaited write may be saved, or has failed again in a way that may pass.
 
 **First attempts.** A third tester broke both. The id waited for the last write that failed instead of the first, so psql's `ON_ERROR_ROLLBACK` doubled a script's rows after an outage.
-And a note that was written after a second timeout took the id. `LoadIdTest` has both stories.
+And a note that was written after a second timeout took the id. A query's failure was also forgotten once the block wrote. `LoadIdTest` has these stories.
 
 **Test.** `LoadIdHistoriesTest` missed it since it had no savepoints. It now runs each history as three such drivers would, too. `LoadIdTest.aRepeatKeepsTheIdThoughItUndoesTheWriteThatFailed`, and in `LoadIdDefinitionsTest`, `norInsideOneThatWentBackTwice` and `settingTheIdAgainInsideTheBlockLiftsTheGuard`.
 
@@ -24,4 +24,5 @@ So does one outside a block, if only a query had failed, even though its block w
 
 ## What stays open
 A block may skip a bad write by `ROLLBACK TO`, and commit the rest. In its repeat that write does nothing, so it does not fail, and is not rolled back. The repeat then seems to write one table more, and gets `55000`.
+So can the repeat of a block that undid a write by choice, and then had a later one fail behind a savepoint. That one used to succeed.
 No fix was tried. `LoadIdDefinitionsTest.aBlockThatSkippedABadWriteIsRepeated` is expected to fail.

@@ -103,9 +103,6 @@ final class LoadIdClaim {
         if (claimed == null) {
             request.target().ifPresent(settings.loadId()::requireUnrelated);
         }
-        if (cleared != null && cleared.claimed() == null) {
-            cleared = null;
-        }
         if (takesId && claimed == null && !latest.isEmpty() && writes.statements() == 1) {
             caller.client()
                     .warn(
@@ -161,6 +158,7 @@ final class LoadIdClaim {
      */
     void rolledBack(SqlState why) {
         passOnGuard();
+        preferFailedWrite(why);
         awaitRepeatOfCleared();
         if (transaction.metSavedLoad() || inBlock.getAsBoolean() && (claimed != null || why != null)) {
             giveUp(why);
@@ -190,6 +188,7 @@ final class LoadIdClaim {
 
     /** @param why null unless the block had failed */
     void restore(Saved saved, SqlState why) {
+        preferFailedWrite(why);
         if (cleared == null && LoadId.mayPass(why)) {
             cleared = setback(why);
         }
@@ -208,6 +207,13 @@ final class LoadIdClaim {
 
     private Setback setback(SqlState why) {
         return new Setback(why, claimed, writes, unprepared, lastQuery);
+    }
+
+    /** A write tells more of what to wait for than a query that failed before it. */
+    private void preferFailedWrite(SqlState why) {
+        if (cleared != null && cleared.claimed() == null && claimed != null && LoadId.mayPass(why)) {
+            cleared = null;
+        }
     }
 
     private void awaitRepeatOfCleared() {

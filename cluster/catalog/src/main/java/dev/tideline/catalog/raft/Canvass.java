@@ -146,7 +146,8 @@ final class Canvass {
         }
         if (evidence == Reports.Evidence.TOO_LITTLE && !overriding) {
             insufficientNanos = System.nanoTime();
-            return waitBecause(run.isSuperseded() ? SUPERSEDED : choiceNeeded != null ? choiceNeeded : shortfall(heard));
+            return waitBecause(
+                    run.isSuperseded() ? SUPERSEDED : choiceNeeded != null ? choiceNeeded : shortfall(heard));
         }
         if (heard.logsAreEmpty() && oldClusters.anySeedKnowsOne()) {
             return waitBecause("will not found a new catalog: no voter has a log, but a cluster is known to exist, or"
