@@ -44,7 +44,7 @@ But promise 44 says that no node dies of a fault, so they stay among the known i
   It now halts: `RefusedThreadTest`.
 
 ## Texts of megabytes
-2027-01-06. **Open.** Found in an attack on f9857a22 with thirty shapes of statement over texts of 4 to 20 MB, four copies of each at once, on five nodes with `--memory 512m --cores 2`. This one halted a worker, once:
+2027-01-06. **Fixed for functions of text, and open for the join.** Found in an attack on f9857a22 with thirty shapes of statement over texts of 4 to 20 MB, four copies of each at once, on five nodes with `--memory 512m --cores 2`. This one halted a worker, once:
 
 ```sql
 CREATE TABLE big PARTITION BY HASH (x) PARTITIONS 16 AS
@@ -57,5 +57,16 @@ Each copy got its answer or 53200. The halt left no trace of its stack. Other no
 Ten copies at once of `SELECT length(t) FROM (SELECT t || t || t || t || t AS t FROM big ORDER BY 1) q`, two through each node, halted two nodes in one try. There the heap dumps show the cause.
 Long tasks are relieved by further threads, and four to six of them each held several copies of one text, as strings and as bytes. `RowByRow` makes those without asking `Headroom`, and between two checks they outgrew the reserve.
 
-Neither is fixed. `RowByRow` could claim room for a long row, but not around the growth of its result, since a claim inside another may wait for ever. That would leave the join, which did not halt a node again in ten more tries.
-Both depend on timing, so their only test is that of the halt itself, in `OpenHaltsTest`.
+Fifteen copies of `SELECT sum(length(t || t || t || t || t)) FROM big`, ten at a time, show it more simply: a node went down at the first try.
+
+**Fix.** A row with a third of a megabyte of text or more now claims three times that, up to a quarter of the heap, before it makes any copy. If no room comes, its query fails with 53200. Shorter rows claim nothing.
+An ordinary claim would not do. Whoever lacks room waits for those to end, so a claim inside another may wait for ever, and one slow pattern would hold up other queries.
+`Headroom.callSlow` keeps the room, but nobody waits for it: others collect garbage, and are refused in the end.
+
+**Test.** `RowByRowTest`. Its two cases with a full heap fail without the fix. On the same five nodes, no node halted in 13 crowds over `big`, which included these three statements.
+
+**Cost.** Fewer long rows are worked on at once, and garbage is collected more often for them. The sum alone took 4 to 7 s, against 4 s before. Ten at once all got their answer, in 55 s on four processors.
+The claim is a guess: `length` needs less, and may be refused on a crowded heap where it would have fitted.
+
+**Still open.** The join's halt was seen once and never again, so its cause is not known. The network thread still makes room for a message without asking `Headroom`, and such an allocation failed in these crowds too, though the node survived.
+`initcap` and texts beyond Latin-1 can take more than is claimed, and `GREATEST`, `LEAST` and `IN` claim nothing for their one copy of each value. The only test of all that is of the halt itself, in `OpenHaltsTest`.

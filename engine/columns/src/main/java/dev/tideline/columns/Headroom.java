@@ -11,7 +11,8 @@ import java.util.concurrent.locks.ReentrantLock;
  * only what threads allocate between two checks, and a few such steps together would use it up before any could pause.
  */
 public final class Headroom {
-    private static final long LARGE_BYTES = 1 << 20;
+    /** A step that allocates less never waits. */
+    public static final long LARGE_BYTES = 1 << 20;
 
     /** Work that has been stopped must still be able to send the short messages with which it cleans up. */
     private static final int LEAST_CHECKED_BYTES = 4 << 10;
@@ -28,10 +29,16 @@ public final class Headroom {
     /** Twice this may fit in neither generation beside a full pool, and a table that large is about to spill anyway. */
     private static final long MOST_DOUBLED_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
+    /** More than this is seldom free at once, and a guess that is too high should not refuse a step that would fit. */
+    private static final long MOST_GUESSED_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
     private static final int LONGEST_ARRAY = Integer.MAX_VALUE - 16;
 
     /** For steps under way, whose arrays the heap may not show yet. */
     private static final AtomicLong CLAIMED = new AtomicLong();
+
+    /** The part of that which is for slow steps. Nobody waits for those to end. */
+    private static final AtomicLong CLAIMED_FOR_SLOW_STEPS = new AtomicLong();
 
     /** One waiter at a time collects garbage. */
     private static final ReentrantLock TURN = new ReentrantLock();
@@ -49,6 +56,26 @@ public final class Headroom {
         } finally {
             CLAIMED.addAndGet(-bytes);
         }
+    }
+
+    /**
+     * As {@link #call}, for a step whose size is only a guess, and that may take minutes or ask for more room itself.
+     * Others leave it its room, but if they need that too they are refused in the end, so none can wait for ever. Work
+     * that cannot be stopped takes its chance.
+     */
+    public static <T, X extends Throwable> T callSlow(long guessedBytes, ScopedValue.CallableOp<T, X> step) throws X {
+        if (!Cancellation.isStoppable()) {
+            return step.call();
+        }
+        long bytes = Math.min(guessedBytes, MOST_GUESSED_BYTES);
+        return call(bytes, () -> {
+            CLAIMED_FOR_SLOW_STEPS.addAndGet(bytes);
+            try {
+                return step.call();
+            } finally {
+                CLAIMED_FOR_SLOW_STEPS.addAndGet(-bytes);
+            }
+        });
     }
 
     /**
@@ -88,7 +115,7 @@ public final class Headroom {
     private static void makeRoomAndClaim(long bytes) {
         int alarms = Cancellation.isStoppable() && bytes <= Heap.reserveBytes() ? MOST_ALARMS : 1;
         for (int collections = 1; ; collections++) {
-            while (CLAIMED.get() > 0) {
+            while (CLAIMED.get() > CLAIMED_FOR_SLOW_STEPS.get()) {
                 pause(LOOK_NANOS);
                 if (tryClaim(bytes)) {
                     return;
