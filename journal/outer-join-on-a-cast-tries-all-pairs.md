@@ -10,17 +10,22 @@ SELECT k FROM a WHERE NOT EXISTS (SELECT 1 FROM b WHERE b.code::int = a.k);
 
 **Cause.** A key that can fail [must not be worked out](rewriting-without-new-errors.md) if the other input is empty, since no pair would have tried it. An inner join drops its rows in that case. These joins must keep theirs, so they got no key.
 
-**Fix.** `KeysForOuterJoins` joins such an input with one row of the other, if there is any. A row's key is worked out only if there is one, and if the row meets the join's conditions on its own input. Otherwise it is NULL.
+**Fix.** `KeysForOuterJoins` works out a row's key only if the other input has a row, and if the row meets the join's conditions on its own input. Otherwise it is NULL. Of a whole table, the statistics say whether it has a row. Any other input is asked: the rows are joined with its `LIMIT 1`.
+
+**The first fix always asked**, and an independent tester of SQL found two regressions. That `LIMIT 1` is complete only when every partition has answered, so `big LEFT JOIN small ON big.k = small.code::int` held back the rows without a match, and a `LIMIT` did not end it. And each further `NOT EXISTS` doubled the reads of the large input: five took 15 times as long. Now the join keeps to all pairs rather than ask, if the input with the cast has about 1,000 rows or fewer, or if a `LIMIT` may end the query early.
 
 **Tests.** `KeysThatCanFailTest`. Some 13,000 random outer and anti joins on tables with bad codes were compared with f9857a22 and PostgreSQL. No answer changed and no error was new. A hundred errors went, for rows that a later condition rejects.
 
-**Cost.** The other input is read again, as far as its first row. If it is a join or has a `HAVING`, that can take as long as the input itself.
+**Cost.** An input that is asked is read again, as far as the first row of each split. If it is a join or has a `HAVING`, that can take as long as the input itself. In a row of `NOT EXISTS` over tables of more than 1,000 rows, each from the second on still doubles those reads.
 
 ## What stays open
+
+Where the left input is asked, the rows without a match wait for all its partitions. With one unreachable, they do not come before the `58000` (`KeysThatCanFailTest.aLargeInputDoesNotWaitForAFilteredOne`, which is expected to fail). All pairs sent them, but at over 1,000 comparisons for each. The cure is for a `LIMIT` beneath a join to be complete once it has its rows.
 
 These still try all pairs. Their answers are right. Cast the key in a subquery first, as in `LEFT JOIN (SELECT code::int AS k FROM b) c ON c.k = a.k`.
 
 - A condition before the equality reads both inputs, and so may be its guard (`KeysThatCanFailTest.itIsHashedBehindAGuardThatReadsBothInputs`, which is expected to fail).
   So may one that can fail on the input opposite a key that can fail.
+- The other input is more than a whole table, and the input with the cast is small or a `LIMIT` may end the query early.
 - The other input cannot safely be read again: it filters or joins a recursion or the rows of a `LIMIT`, or reads tables in over 32 places, as it does from the sixth such `NOT EXISTS` in a row.
 - The join reads the rows that a recursion has found so far.

@@ -1,5 +1,6 @@
 package dev.tideline.plan.rewrite;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
@@ -12,6 +13,7 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Bounds;
+import dev.tideline.plan.estimate.Estimates;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -25,11 +27,14 @@ import java.util.function.UnaryOperator;
  * a hash join. All pairs work out a row's key if the row meets its guards, and some row of the other input meets its own.
  * So does this, and gives the other rows NULL for a key: they match nothing, but may have to be kept.
  */
-record KeysForOuterJoins(Bounds bounds) {
+record KeysForOuterJoins(Bounds bounds, Estimates estimates) {
     private static final Set<JoinKind> KINDS = EnumSet.of(JoinKind.LEFT, JoinKind.FULL, JoinKind.ANTI);
 
     /** The copy that asks for any row may hold earlier copies, so a chain of joins could double the plan with each. */
     private static final int MOST_READS_COPIED = 32;
+
+    /** Asking the other input for a row reads it again, and waits for all of it. So few rows had better try all pairs. */
+    private static final int FEW_ROWS = 1000;
 
     /**
      * A join's conditions that read only one input.
@@ -44,7 +49,20 @@ record KeysForOuterJoins(Bounds bounds) {
 
     private record Keyed(Plan rows, int key) {}
 
-    Plan apply(Plan step) {
+    Plan apply(Plan plan) {
+        return apply(plan, false);
+    }
+
+    /** @param mayStopEarly whether a LIMIT above may be met before the plan has read all its input */
+    private Plan apply(Plan plan, boolean mayStopEarly) {
+        Cancellation.check();
+        boolean readsAll = plan instanceof Plan.Sort
+                || plan instanceof Plan.Grouped grouped && !grouped.calls().isEmpty();
+        boolean inputsMayStopEarly = plan instanceof Plan.Limit || mayStopEarly && !readsAll;
+        return withKeys(Plans.mapInputs(plan, input -> apply(input, inputsMayStopEarly)), mayStopEarly);
+    }
+
+    private Plan withKeys(Plan step, boolean mayStopEarly) {
         if (!(step instanceof Plan.Join join && triesAllPairs(join))) {
             return step;
         }
@@ -71,8 +89,8 @@ record KeysForOuterJoins(Bounds bounds) {
             if (onLeft(keys.getFirst(), leftWidth) && onRight(keys.getLast(), leftWidth)) {
                 Side left = side(join.left(), 0, guards, keys.getFirst());
                 Side right = side(join.right(), leftWidth, guards, keys.getLast());
-                Optional<Keyed> first = keyed(left, right);
-                Optional<Keyed> second = keyed(right, left);
+                Optional<Keyed> first = keyed(left, right, mayStopEarly);
+                Optional<Keyed> second = keyed(right, left, mayStopEarly);
                 List<Expression> residual = Lists.join(Lists.join(guards.safe(), guards.risky()), others);
                 return first.isEmpty() || second.isEmpty()
                         ? step
@@ -120,28 +138,52 @@ record KeysForOuterJoins(Bounds bounds) {
                 Expressions.remap(key, column -> column - from));
     }
 
-    /** Empty if the key can fail, and the other input cannot safely be read again. */
-    private Optional<Keyed> keyed(Side side, Side other) {
+    /** Empty if the key can fail, and the other input would have to be read again, but that is not safe or does not pay. */
+    private Optional<Keyed> keyed(Side side, Side other, boolean mayStopEarly) {
         if (!bounds.mayFail(side.rows(), side.key())) {
             return Optional.of(withKey(side.rows(), side.key()));
         }
         Plan any = PruneColumns.apply(Plans.select(
                 emptyAlike(Plans.filter(other.rows(), other.guards().safe())), List.of()));
-        if (!other.guards().risky().isEmpty()
+        if (!other.guards().risky().isEmpty()) {
+            return Optional.empty();
+        }
+        if (surelyHasARow(any)) {
+            return Optional.of(withGuardedKey(side.rows(), side, List.of()));
+        }
+        if (mayStopEarly
+                || estimates.rows(side.rows()) <= FEW_ROWS
                 || !Plans.hasOneAnswer(any)
                 || Askers.hasRecursion(any)
                 || Askers.reads(any) > MOST_READS_COPIED) {
             return Optional.empty();
         }
-        List<Expression> guards = new ArrayList<>(side.guards().safe());
-        guards.add(new Reference(Plans.width(side.rows()), Type.BOOLEAN));
-        guards.addAll(side.guards().risky());
+        Expression mark = new Reference(Plans.width(side.rows()), Type.BOOLEAN);
+        return Optional.of(withGuardedKey(withWhetherAny(side.rows(), any), side, List.of(mark)));
+    }
+
+    private boolean surelyHasARow(Plan plan) {
+        return switch (emptyAlike(plan)) {
+            case Plan.Scan scan ->
+                Bounds.statistics(bounds.snapshot(), scan)
+                        .filter(table -> table.rows() > 0)
+                        .isPresent();
+            case Plan.Rows listed -> !listed.rows().isEmpty();
+            default -> false;
+        };
+    }
+
+    /** @param marks further guards, which read the columns that {@code rows} adds to the side's own */
+    private static Keyed withGuardedKey(Plan rows, Side side, List<Expression> marks) {
+        List<Expression> guards = Lists.join(
+                Lists.join(side.guards().safe(), marks), side.guards().risky());
+        if (guards.isEmpty()) {
+            return withKey(rows, side.key());
+        }
         // An AND that is worked out as a value goes on past a NULL.
         Expression isTried = Expressions.and(Lists.map(guards, guard -> Expressions.test(Function.IS_TRUE, guard)));
         Type type = side.key().type();
-        return Optional.of(withKey(
-                withWhetherAny(side.rows(), any),
-                new Call(Function.CASE, List.of(isTried, side.key(), new Literal(null, type)), type)));
+        return withKey(rows, new Call(Function.CASE, List.of(isTried, side.key(), new Literal(null, type)), type));
     }
 
     /** The rows, with a last column that is true if the other plan has any row, and otherwise NULL. */

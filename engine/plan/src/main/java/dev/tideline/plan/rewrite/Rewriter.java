@@ -45,7 +45,7 @@ public final class Rewriter {
             plan = new OrderJoins(estimates).apply(plan);
         }
         plan = Plans.transformUp(plan, step -> KeysForProducts.apply(step, bounds));
-        plan = Plans.transformUp(plan, new KeysForOuterJoins(bounds)::apply);
+        plan = new KeysForOuterJoins(bounds, estimates).apply(plan);
         Plan usual = groupedEarlyUnlessItStreams(plan, snapshot, estimates);
         Plan sideBySide = Plans.transformUp(plan, CountsSideBySide::apply);
         if (!sideBySide.equals(plan)) {
