@@ -138,3 +138,8 @@ A first attempt let one failing outer row widen what all the others ask for, and
 A view under a join with a recursion is worked out in full if it has a window or a condition that can fail, and a later `NOT IN` does not guard its outputs. PostgreSQL leaves those to its plan.
 
 Of those 6,785 generated queries, most with outer joins, 226 still fail on a row that nobody asks for. None gave a wrong row.
+
+An independent tester of SQL found two among some 17,000 more that fail with 22012 where f9857a22 and PostgreSQL answer, against some 190 errors that went. Both need an empty table, so the fixes were kept.
+One is a `NOT EXISTS` over a join, whose correlation can fail on both sides, and whose nested subquery reads the empty table and so rejects every row. The careful plan now works out the join's condition to learn what to ask of that table.
+The other is a correlated `UNION ALL` under `LIMIT 1` for the empty table's rows, beneath a full join with an `INTERSECT` and an `EXISTS`. Its cause was not traced.
+Neither has a test, since an input that turns out empty may end its join before the other input fails.
