@@ -341,6 +341,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Workers that were cut off from their peers stalled a shuffle](cut-links-hang-shuffle.md)
 - [A node that missed its job was never polled](a-node-that-missed-its-job-is-never-polled.md)
 - [An old query sent more pings and complaints than rows](an-old-query-chatters.md), and so passed the simulation's limit on messages.
+- [A round of a dozen rows ran a hundred shards](rounds-ran-empty-shards.md), and passed that limit too.
 - [Readers gave up on a busy holder, and so kept it busy](readers-give-up-on-a-busy-holder.md)
 - [A relay that could not hear its gateway stalled the query](a-relay-that-cannot-hear-its-gateway.md)
 - [Nothing bounded work that was redone without end](work-that-is-redone-without-end.md)

@@ -28,5 +28,5 @@ still leave at once. A node that has answered every ping is asked once in a 128t
 **Cost.** A query finds a node that has just turned slow later, by up to a 128th of its age and at most 160 ms. The worst of those seeds still takes 18,518 messages for each node, mostly fetches of the
 few hundred bytes that its tiny memory allows, so the limit is not far off.
 
-**A later seed passes it.** Seed 97000009 of the sixteenth case of `faultsNeverChangeAnAnswer` fails for the limit, at f9857a22 too. With the limit lifted it ends rightly after 35 s, with 22,423 messages for each node (22,613 at f9857a22).
-Three quarters of them are fetches of about a kilobyte and their answers, one for one, and a twentieth are pings and theirs. The limit is unchanged.
+**A later seed passed it**, for [another reason](rounds-ran-empty-shards.md). Seed 97000009 of the sixteenth case of `faultsNeverChangeAnAnswer` failed for the limit, at f9857a22 too. With the limit lifted it ended rightly after 35 s, with 22,423 messages for each node (22,613 at f9857a22).
+Three quarters of them were fetches and their answers, and a twentieth were pings and theirs. The limit is unchanged.

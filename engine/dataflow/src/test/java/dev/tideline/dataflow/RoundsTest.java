@@ -164,6 +164,12 @@ class RoundsTest {
         LongStream.of(116, 119).parallel().forEach(seed -> play(seed, COUNTING, COUNTING));
     }
 
+    /** So did this one, whose rounds of a dozen rows each ran nearly all of 128 shards. */
+    @Test
+    void aRoundOfFewRowsRunsOnlyTheShardsThatTheyFallIn() {
+        play(97_000_009, COUNTING, COUNTING);
+    }
+
     /** The client has rows of several rounds when the node goes, so its part of each of them must be made again. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})

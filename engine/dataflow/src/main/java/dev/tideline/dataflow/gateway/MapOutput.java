@@ -2,6 +2,8 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.dataflow.protocol.TaskOutput;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,10 @@ final class MapOutput {
 
     private final Pass pass;
     private final TaskOutput piece;
+
+    /** Null unless the piece is sparse and feeds shards. A recursion keeps every round's pieces, so this replaces the histogram. */
+    private final BitSet occupied;
+
     private final List<Runnable> waitingForRemake = new ArrayList<>();
     private List<MapOutput> remade;
 
@@ -33,14 +39,23 @@ final class MapOutput {
     /** How many times running these rows have been made again on a node that is cut off. */
     private int futileMoves;
 
-    private MapOutput(Pass pass, TaskOutput piece) {
+    private MapOutput(Pass pass, TaskOutput piece, BitSet occupied) {
         this.pass = pass;
         this.piece = piece;
+        this.occupied = occupied;
     }
 
     /** Empty if the piece has no rows, since then there is nothing to fetch. */
     static Optional<MapOutput> of(Pass pass, TaskOutput piece) {
-        return piece.held().rows() == 0 ? Optional.empty() : Optional.of(new MapOutput(pass, piece));
+        TaskOutput.Held held = piece.held();
+        if (held.rows() == 0) {
+            return Optional.empty();
+        }
+        if (!held.isSparse() || !pass.feedsShards()) {
+            return Optional.of(new MapOutput(pass, piece, null));
+        }
+        TaskOutput lean = new TaskOutput(piece.splits(), held.withoutHistogram(), piece.readings());
+        return Optional.of(new MapOutput(pass, lean, held.occupiedBuckets()));
     }
 
     /** The same rows under fewer names: usually one for each holder, which is fetched and made again as a whole. */
@@ -50,11 +65,29 @@ final class MapOutput {
         Map<Pass, List<TaskOutput>> byPass = new LinkedHashMap<>();
         holdings.forEach(holding ->
                 byPass.computeIfAbsent(holding.pass, _ -> new ArrayList<>()).add(holding.piece));
+        Map<Long, MapOutput> sparse = new HashMap<>();
+        holdings.stream()
+                .filter(holding -> holding.occupied != null)
+                .forEach(holding -> sparse.put(holding.held().id(), holding));
         List<MapOutput> joined = new ArrayList<>();
         byPass.forEach((pass, pieces) -> TaskOutput.joined(
                         pieces, bytes / LOTS_PER_CORE / pass.query().cores(), pass.homeBuckets())
-                .forEach(piece -> joined.add(new MapOutput(pass, piece))));
+                .forEach(piece -> joined.add(new MapOutput(pass, piece, occupiedBy(piece.held(), sparse)))));
         return joined;
+    }
+
+    /** Null unless all that were joined are among the sparse pieces, which go by their ids. */
+    private static BitSet occupiedBy(TaskOutput.Held joined, Map<Long, MapOutput> sparse) {
+        BitSet occupied = new BitSet();
+        for (int at = 0; at < joined.pieces(); ) {
+            MapOutput part = sparse.get(joined.id() + at);
+            if (part == null) {
+                return null;
+            }
+            occupied.or(part.occupied);
+            at += part.held().pieces();
+        }
+        return occupied;
     }
 
     /** Where all these rows are best fetched now. */
@@ -71,6 +104,15 @@ final class MapOutput {
 
     TaskOutput.Held held() {
         return piece.held();
+    }
+
+    /** Sets every bucket in which it may have rows. */
+    void markBuckets(BitSet buckets) {
+        if (occupied == null) {
+            buckets.set(held().fromBucket(), held().toBucket());
+        } else {
+            buckets.or(occupied);
+        }
     }
 
     /** Where these rows are best fetched now. */

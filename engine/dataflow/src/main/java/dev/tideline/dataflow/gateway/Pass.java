@@ -373,6 +373,10 @@ public final class Pass {
         meter.attempted(counts);
     }
 
+    boolean feedsShards() {
+        return job.feedsShards();
+    }
+
     private void startRedos() {
         while (freeRedos > 0 && !waitingRedos.isEmpty()) {
             freeRedos--;

@@ -108,8 +108,7 @@ final class Sharding {
     /** Only those that these pieces may have rows for. */
     private BitSet shards(List<MapOutput> streamed) {
         BitSet occupied = new BitSet();
-        streamed.forEach(
-                piece -> occupied.set(piece.held().fromBucket(), piece.held().toBucket()));
+        streamed.forEach(piece -> piece.markBuckets(occupied));
         BitSet shards = new BitSet();
         for (int shard = 0; shard < count; shard++) {
             int start = shard * width(count);

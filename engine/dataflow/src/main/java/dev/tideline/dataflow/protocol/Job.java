@@ -2,6 +2,7 @@ package dev.tideline.dataflow.protocol;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.plan.Expression;
+import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,11 @@ public record Job(
     /** Whether a split is far cheaper where it ran in the last round, so that its replicas are best tried in order. */
     public boolean prefersFirstReplica() {
         return fragment.indexedInput().isPresent();
+    }
+
+    /** Whether it reads a recursion's found rows or indexed edges, so that its output may be read shard by shard. */
+    public boolean feedsShards() {
+        return fragment.indexedInput().isPresent() || fragment.source().operation() instanceof Operation.FoundRows;
     }
 
     /** Which of its fragment's rows a pass gives, where the parts of the inputs that it is given do not say that. */

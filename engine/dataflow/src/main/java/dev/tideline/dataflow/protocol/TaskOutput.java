@@ -42,7 +42,8 @@ public record TaskOutput(int[] splits, Content content, Readings readings) {
      * One piece that its maker keeps, or several with consecutive ids.
      *
      * @param fromBucket where its rows begin; they end before {@code toBucket}
-     * @param rowsByBucket over that range; empty unless some bucket has far more than its share, as a hot key's does
+     * @param rowsByBucket over that range; empty unless some bucket has far more than its share, as a hot key's does,
+     *     or the piece is sparse and {@linkplain Job#feedsShards feeds shards}
      * @param bytesByGrain at index n, the bytes on disk that can be read in 2^n equal ranges of hashes with no waste
      */
     public record Held(
@@ -71,6 +72,28 @@ public record TaskOutput(int[] splits, Content content, Readings readings) {
 
         public boolean isUneven() {
             return rowsByBucket.length > 0;
+        }
+
+        /** Whether so few rows leave most of so many buckets empty. */
+        public static boolean isSparse(long rows, int buckets) {
+            return 4 * rows <= buckets;
+        }
+
+        public boolean isSparse() {
+            return isSparse(rows, toBucket - fromBucket);
+        }
+
+        /** Every bucket that has rows, and perhaps more. The counts of joined pieces are rounded, and prove nothing. */
+        public BitSet occupiedBuckets() {
+            BitSet occupied = new BitSet();
+            for (int bucket = fromBucket; bucket < toBucket; bucket++) {
+                occupied.set(bucket, pieces > 1 || rowsIn(bucket) > 0);
+            }
+            return occupied;
+        }
+
+        public Held withoutHistogram() {
+            return new Held(node, id, pieces, rows, bytes, fromBucket, toBucket, new long[0], bytesByGrain);
         }
 
         /** An estimate, unless the piece is uneven. */

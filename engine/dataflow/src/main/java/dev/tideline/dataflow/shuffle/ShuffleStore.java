@@ -82,8 +82,12 @@ public final class ShuffleStore {
         unwanted.forEach(runs::drop);
     }
 
-    /** Makes a piece of some runs, at least one, and describes it for the gateway. */
-    public TaskOutput.Held hold(long id, List<Run> parts) {
+    /**
+     * Makes a piece of some runs, at least one, and describes it for the gateway.
+     *
+     * @param feedsShards if so, a sparse piece says which buckets it has rows in
+     */
+    public TaskOutput.Held hold(long id, List<Run> parts, boolean feedsShards) {
         pieces.put(id, List.copyOf(parts));
         long[] rowsByBucket = new long[Buckets.COUNT];
         long[] bytesByGrain = new long[0];
@@ -113,6 +117,7 @@ public final class ShuffleStore {
         boolean uneven = Arrays.stream(rowsByBucket).anyMatch(count -> count > crowded)
                 || parts.getFirst().index() instanceof HashIndex index
                         && index.keys().equals(Buckets.MARKED);
+        boolean counted = uneven || feedsShards && TaskOutput.Held.isSparse(rows, to - from);
         return new TaskOutput.Held(
                 host.self(),
                 id,
@@ -121,7 +126,7 @@ public final class ShuffleStore {
                 bytes,
                 from,
                 to,
-                Arrays.copyOfRange(rowsByBucket, from, uneven ? to : from),
+                Arrays.copyOfRange(rowsByBucket, from, counted ? to : from),
                 bytesByGrain);
     }
 

@@ -385,7 +385,6 @@ final class Driver {
     }
 
     private OutputBuffer newDraft() {
-        return new OutputBuffer(
-                taskQueue.fragment().job().output(), taskQueue.shuffleStore(), taskQueue.budget(), host.nanos());
+        return new OutputBuffer(taskQueue.fragment().job(), taskQueue.shuffleStore(), taskQueue.budget(), host.nanos());
     }
 }

@@ -2,6 +2,7 @@ package dev.tideline.dataflow.worker;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.Readings;
 import dev.tideline.dataflow.protocol.TaskOutput;
@@ -15,6 +16,7 @@ import java.util.function.LongSupplier;
 /** A piece in the making. A split enters it whole or not at all. */
 final class OutputBuffer {
     private final OutputSpec output;
+    private final boolean feedsShards;
     private final ShuffleStore store;
     private final MemoryBudget budget;
     private final List<Run> parts = new ArrayList<>();
@@ -24,8 +26,9 @@ final class OutputBuffer {
     private Collector collector;
     private Readings readings = Readings.NONE;
 
-    OutputBuffer(OutputSpec output, ShuffleStore store, MemoryBudget budget, long now) {
-        this.output = output;
+    OutputBuffer(Job job, ShuffleStore store, MemoryBudget budget, long now) {
+        this.output = job.output();
+        this.feedsShards = job.feedsShards();
         this.store = store;
         this.budget = budget;
         this.startedAt = now;
@@ -75,7 +78,8 @@ final class OutputBuffer {
             memory.close();
         } else {
             storeCollected();
-            content = parts.isEmpty() ? TaskOutput.Held.nothing(self) : store.hold(newId.getAsLong(), parts);
+            content =
+                    parts.isEmpty() ? TaskOutput.Held.nothing(self) : store.hold(newId.getAsLong(), parts, feedsShards);
         }
         return new TaskOutput(splits.stream().toArray(), content, readings);
     }
