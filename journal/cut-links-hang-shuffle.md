@@ -49,3 +49,14 @@ Of 40 new seeds for each case of `RoundsTest`, one [passed the limit on messages
 
 **Cost.** Up to four pings a second for each holder that is late. `Setback.Unreached` has a new component, which f9857a22 skips: it takes the report for a fetch that was given up, and only blames sooner.
 A link on which neither rows nor pings get through for 5 s now counts as cut in an old query too, and the node that is blamed does little more for that query.
+
+## Three cut links
+2027-01-06. Still open.
+
+**How it showed.** Found by an independent tester of queries under faults, on seven nodes with hedging off. Three links were cut, between different pairs of workers, and the gateway reached everyone.
+A recursion in rounds that takes under 7 s stood still for 300 s and more, with no `58000`, at f9857a22 too. No row was wrong. With hedging on and four links cut, it ended in 11 to 26 s, but once stood still for 90 s beside other queries.
+
+**Cause.** One end of each link is blamed, and those three can be all the replicas of a partition. Its piece is then made again on a blamed node time after time. The reader that cannot reach it is not blamed, so it keeps its splits, and waits out each fetch.
+Why the watchdog does not end the query has not been established.
+
+**Test.** `CutLinksTest.norDoThreeLinksWhoseEndsHoldAllOfAPartition` is expected to fail. In the simulation, none of 36 runs without hedging had ended 150 s after the cut. All 12 with hedging had, in 10 to 48 s.

@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +62,20 @@ class CutLinksTest {
     @CsvSource({"1, true", "2, true", "3, false", "6, false"})
     void norAnOldOne(long seed, boolean hedging) {
         assertEndsSoonAfterACut(seed, hedging, 60 * SECOND);
+    }
+
+    /** A known issue: skipped while the query stands still, and failing once it does not. Nodes 1 to 3 share a partition. */
+    @Test
+    void norDoThreeLinksWhoseEndsHoldAllOfAPartition() {
+        Trial trial = inRounds(1, 7);
+        Client client = startRecursion(trial, false, 60 * SECOND);
+
+        IntStream.of(1, 2, 3).forEach(node -> trial.cluster.node(node).cutLinkTo(node + 3));
+
+        assertThat(trial.cluster.runUntil(client::isOver, 150 * SECOND))
+                .as("It has ended. Make this an ordinary test, and remove its line in the README.")
+                .isFalse();
+        Assumptions.abort("Known issue cut-links-hang-shuffle: " + client.rows().size() + " rows of 40,400");
     }
 
     @Test
@@ -111,8 +126,12 @@ class CutLinksTest {
     }
 
     private static Trial inRounds(long seed) {
+        return inRounds(seed, 5);
+    }
+
+    private static Trial inRounds(long seed, int nodes) {
         Sizes sizes = new Sizes(20, 1000, 10, 0, 0, 0, 20, 1 << 20, new Memory(1 << 20, 1 << 20, 1 << 20, 4096));
-        return new Trial(new Dataset(), seed).table("t", 400, 16).onRing(sizes, 5, 1 << 30);
+        return new Trial(new Dataset(), seed).table("t", 400, 16).onRing(sizes, nodes, 1 << 30);
     }
 
     /** @param pauseNanos for which the workers stand still after its first rounds, which makes the query that much older */
