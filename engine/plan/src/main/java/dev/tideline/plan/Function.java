@@ -161,6 +161,9 @@ public enum Function {
      * passed. If true, it is an error to meet an hour that they skipped, or to cross a change into one that they repeated.
      */
     SHIFT_IN_ZONE,
-    /** A timestamp and such a region. The same timestamp, or an error if the clocks skipped or repeated it. */
+    /**
+     * A timestamp and such a region. The same timestamp, or an error if the clocks skipped or repeated it. A literal
+     * timestamp may come between the two, from which on a repeated one is no error.
+     */
     UNAMBIGUOUS,
 }

@@ -27,6 +27,9 @@ class SessionZoneTest extends SharedCluster {
             Europe/London; date_trunc('day', DATE '2020-10-25') + h * INTERVAL '1 hour' FROM generate_series(0, 23) h
             Europe/London; date_trunc('day', DATE '2020-03-29') + h * INTERVAL '1 hour' FROM generate_series(0, 23) h
             Europe/London; t - TIMESTAMP '2020-10-25' FROM (SELECT date_trunc('day', DATE '2020-10-25') + INTERVAL '1 hour') v (t)
+            Europe/London; t - TIMESTAMP '2020-10-25' FROM (SELECT date_trunc('day', DATE '2020-10-24') + INTERVAL '25 hours') v (t)
+            Europe/London; t - TIMESTAMP '1975-10-26' FROM (SELECT date_trunc('day', DATE '1975-10-26') + INTERVAL '150 minutes') v (t)
+            Europe/London; t - TIMESTAMP '2020-10-25' FROM (SELECT g + INTERVAL '7 hours' FROM generate_series(DATE '2020-10-24', DATE '2020-10-25', '18 hours') g) v (t)
             Europe/London; (WITH RECURSIVE back(t) AS (SELECT date_trunc('day', DATE '2020-10-26') UNION ALL SELECT t - INTERVAL '1 hour' FROM back WHERE t > '2020-10-25') SELECT count(*) FROM back)
             UTC; g FROM generate_series('2020-06-01 00:00+02', '2020-06-02', INTERVAL '1 day') g
             UTC; g FROM generate_series(DATE '2020-06-01', DATE '2020-06-02', '1 day') g WHERE g > '2020-06-01 01:00+02'
@@ -94,6 +97,10 @@ class SessionZoneTest extends SharedCluster {
             2020-03-29 00:00:00; (SPRING + (AUTUMN + INTERVAL '1 hour' - AUTUMN) - INTERVAL '1 hour')::timestamp::text
             11:00:00; (TIMESTAMP '2020-10-25 10:00' - AUTUMN)::text
             01:00:00; (least(TIMESTAMP '2020-10-25 01:30', AUTUMN + INTERVAL '1 hour') - AUTUMN)::text
+            07:30:00; (TIMESTAMP '2020-10-25 09:00' - CASE WHEN late THEN AUTUMN + INTERVAL '1 hour' ELSE t END)::text FROM (VALUES (false, TIMESTAMP '2020-10-25 01:30')) v (late, t)
+            09:00:00; (TIMESTAMP '2020-10-25 09:00' - CASE WHEN late THEN AUTUMN + INTERVAL '1 hour' ELSE t END)::text FROM (VALUES (true, TIMESTAMP '2020-10-25 01:30')) v (late, t)
+            07:30:00; (TIMESTAMP '2020-10-25 09:00' - t)::text FROM (SELECT least(TIMESTAMP '2020-10-25 01:30', AUTUMN + INTERVAL '1 day' - INTERVAL '1 second')) v (t)
+            07:30:00; (TIMESTAMP '2020-10-25 09:00' - t)::text FROM (SELECT greatest(TIMESTAMP '2020-10-25 01:30', g + INTERVAL '6 hours') FROM generate_series(DATE '2020-10-01', DATE '2020-10-02', '1 month') g) v (t)
             23:00:00; min(gap)::text FROM (SELECT g - lag(g) OVER (ORDER BY g) FROM generate_series(DATE '2020-03-01', DATE '2020-04-01', '1 day') g) v (gap)
             06:00:00; (g + INTERVAL '6 hours' - min(g))::text FROM (SELECT SPRING) v (g) GROUP BY g + INTERVAL '6 hours'
             23:00:00; (DATE '2020-03-30' - d)::text FROM (SELECT DATE '2020-03-29') a (d) JOIN (SELECT SPRING) b (d) USING (d)

@@ -48,7 +48,10 @@ final class ZoneFunctions {
         ZoneFunctions clocks = new ZoneFunctions(ZoneId.of((String) region.value()));
         return switch (call.function()) {
             case TO_UTC -> new LongMapping(arguments.getFirst(), reading -> plus(reading, -clocks.offset(reading)));
-            case UNAMBIGUOUS -> new LongMapping(arguments.getFirst(), clocks::unambiguous);
+            case UNAMBIGUOUS -> {
+                long repeatsPassFrom = call.arguments().get(1) instanceof Literal(Long from, Type _) ? from : Long.MAX_VALUE;
+                yield new LongMapping(arguments.getFirst(), reading -> reading < repeatsPassFrom || clocks.wasSkipped(reading) ? clocks.unambiguous(reading) : reading);
+            }
             default ->
                 clocks
                 .new Shift(

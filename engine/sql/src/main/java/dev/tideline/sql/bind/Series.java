@@ -75,7 +75,7 @@ final class Series {
                 ? counted(binding, start, stop, stride, type)
                 : stepped(bounds.relation().compute(ends), step, followsClocks);
         if (ofTimes && binding.zoned().giveZone(terms.subList(0, 2))) {
-            binding.zoned().addZoned(series.values().getFirst());
+            binding.zoned().addSeries(series.values().getFirst(), Interval.unpack(step.value()));
             binding.zoned().derive(series.values().getFirst(), followsClocks ? List.of() : written.subList(0, 1));
         }
         Result plain =

@@ -19,15 +19,17 @@ import java.util.function.UnaryOperator;
  * moment, in the hour that was skipped or repeated, that row is refused.
  */
 public final class ClockChanges {
-    private static final Set<Function> CHOICES = Set.of(Function.GREATEST, Function.LEAST, Function.COALESCE);
+    private static final Set<Function> CHOICES = Set.of(Function.CASE, Function.GREATEST, Function.LEAST, Function.COALESCE);
+    private static final Literal QUIET_SINCE = new Literal(QuietHours.SINCE.toEpochDay() * Interval.DAY, Type.TIMESTAMP);
 
     private final Optional<Literal> region;
     private final ZonedValues zoned;
     private final UnaryOperator<Expression> folder;
 
     ClockChanges(SessionZone zone, UnaryOperator<Expression> folder) {
-        this.region = zone.changingRegion().map(Literals::text);
-        this.zoned = new ZonedValues(region.isPresent());
+        Optional<String> name = zone.changingRegion();
+        this.region = name.map(Literals::text);
+        this.zoned = new ZonedValues(name);
         this.folder = folder;
     }
 
@@ -183,14 +185,23 @@ public final class ClockChanges {
             if (function == Function.SHIFT_IN_ZONE) {
                 return new Call(Function.ADD, List.of(moment(operands.getFirst()), composed(operands.get(1))), type);
             }
-            if (CHOICES.contains(function) && zoned.kind(time) == ZonedValues.Kind.SHIFTED) {
-                return new Call(function, operands.stream().map(this::moment).toList(), type);
+            if (CHOICES.contains(function) && hasHoursAdded(time)) {
+                // The conditions of a CASE are its only operands of another type.
+                return new Call(function, operands.stream().map(each -> each.type().equals(type) ? moment(each) : composed(each)).toList(), type);
             }
         }
         return inUtc(operand(time));
     }
 
+    private boolean hasHoursAdded(Expression time) {
+        return zoned.kind(time).compareTo(ZonedValues.Kind.ZONED) > 0;
+    }
+
     private Expression operand(Expression time) {
-        return zoned.kind(time) == ZonedValues.Kind.SHIFTED ? unambiguous(composed(time)) : composed(time);
+        return switch (zoned.kind(time)) {
+            case PLAIN, ZONED -> composed(time);
+            case QUIET -> new Call(Function.UNAMBIGUOUS, List.of(composed(time), QUIET_SINCE, region.orElseThrow()), Type.TIMESTAMP);
+            case SHIFTED -> unambiguous(composed(time));
+        };
     }
 }
