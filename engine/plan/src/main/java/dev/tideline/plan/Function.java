@@ -154,7 +154,10 @@ public enum Function {
     /** A text, a pattern and flags. The first group of the first match, or the match if there is no group, or NULL. */
     REGEXP_EXTRACT,
 
-    /** A timestamp, then the literal name of the region whose clocks showed it. */
+    /**
+     * A timestamp, then the literal name of the region whose clocks showed it. A literal TRUE between the two says that the
+     * result is only compared. It then cannot fail: one that is too late becomes the last timestamp.
+     */
     TO_UTC,
     /**
      * A timestamp, a number of microseconds, a literal truth and such a region. What its clocks showed once those had

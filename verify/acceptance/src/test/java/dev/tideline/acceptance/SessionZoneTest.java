@@ -72,6 +72,10 @@ class SessionZoneTest extends SharedCluster {
             181; Europe/London; d < '2023-07-01' AND date_trunc('day', d) + INTERVAL '1 hour' = d + INTERVAL '1 hour'
             365; Europe/London; date_trunc('day', d) + (t - date_trunc('day', d)) = t
             365; Europe/London; date_trunc('day', d) + INTERVAL '1 hour' - date_trunc('day', d) = INTERVAL '1 hour'
+            365; Europe/London; t > date_trunc('day', d) + (t - d::timestamp) / 10
+            363; Europe/London; EXISTS (SELECT 1 FROM generate_series(0, 23) h WHERE h > 8 AND d + h * INTERVAL '1 hour' = date_trunc('day', d) + h * INTERVAL '1 hour')
+            364; Europe/London; d + INTERVAL '1 hour' = date_trunc('day', d) + (t - d::timestamp) / 10
+            365; Europe/London; t > greatest(d + INTERVAL '90 minutes', date_trunc('day', d) + INTERVAL '1 hour') + INTERVAL '4 hours'
             365; Europe/London; 1 = ALL (SELECT count(*) OVER (ORDER BY date_trunc('day', d) RANGE BETWEEN CURRENT ROW AND '1 hour' FOLLOWING) FROM days)
             """)
     void aFilterKeepsTheDaysWhenTheClocksChange(String answer, String zone, String filter) throws SQLException {
@@ -117,6 +121,15 @@ class SessionZoneTest extends SharedCluster {
         String written = query.replace("SPRING", "date_trunc('day', DATE '2020-03-29')")
                 .replace("AUTUMN", "date_trunc('day', DATE '2020-10-25')");
         assertThat(select("Europe/London", written)).containsExactly(answer);
+    }
+
+    /** Trying all pairs would mean some 90 billion. */
+    @Test
+    void anOuterJoinToAGridOfHoursKeepsItsKey() throws SQLException {
+        assertThat(select("Europe/London", """
+                count(t) FROM generate_series(DATE '2001-01-01', DATE '2020-12-31', '1 day') g CROSS JOIN generate_series(0, 23) h
+                LEFT JOIN (SELECT TIMESTAMP '2020-06-01' + i % 24 * INTERVAL '1 hour' FROM generate_series(1, 500000) i) v (t)
+                ON t = g + h * INTERVAL '1 hour'""")).containsExactly("500000");
     }
 
     @Test

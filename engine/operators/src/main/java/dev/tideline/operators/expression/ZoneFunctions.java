@@ -47,7 +47,7 @@ final class ZoneFunctions {
         Literal region = (Literal) call.arguments().getLast();
         ZoneFunctions clocks = new ZoneFunctions(ZoneId.of((String) region.value()));
         return switch (call.function()) {
-            case TO_UTC -> new LongMapping(arguments.getFirst(), reading -> plus(reading, -clocks.offset(reading)));
+            case TO_UTC -> new LongMapping(arguments.getFirst(), call.arguments().contains(Expression.TRUE) ? clocks::inUtcOrLast : clocks::inUtc);
             case UNAMBIGUOUS -> {
                 long repeatsPassFrom = call.arguments().get(1) instanceof Literal(Long from, Type _) ? from : Long.MAX_VALUE;
                 yield new LongMapping(arguments.getFirst(), reading -> reading < repeatsPassFrom || clocks.wasSkipped(reading) ? clocks.unambiguous(reading) : reading);
@@ -96,6 +96,15 @@ final class ZoneFunctions {
             }
             return new LongVector(result, nulls, result.length);
         }
+    }
+
+    private long inUtc(long reading) {
+        return plus(reading, -offset(reading));
+    }
+
+    private long inUtcOrLast(long reading) {
+        long offset = offset(reading);
+        return offset < 0 && reading > Long.MAX_VALUE + offset ? Long.MAX_VALUE : reading - offset;
     }
 
     /** The plain sum stands if it means the right moment, even in a skipped hour. It then still equals a plain timestamp's. */

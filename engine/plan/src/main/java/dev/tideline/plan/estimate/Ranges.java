@@ -115,6 +115,7 @@ public final class Ranges {
                     TRANSLATE,
                     MD5 -> true;
             case BIT_AND, BIT_OR, BIT_XOR -> true;
+            case TO_UTC -> call.arguments().contains(Expression.TRUE);
             case SUBSTRING -> arguments[2].low() instanceof Long length && length >= 0;
             case SPLIT_PART -> !arguments[2].mayEqual(Range.exactly(0L));
             case TO_CHAR -> Monotonic.formattedTime(call).isPresent();

@@ -20,6 +20,7 @@ import java.util.function.UnaryOperator;
  */
 public final class ClockChanges {
     private static final Set<Function> CHOICES = Set.of(Function.CASE, Function.GREATEST, Function.LEAST, Function.COALESCE);
+    private static final Set<Function> COMPARISONS = Set.of(Function.EQUAL, Function.NOT_EQUAL, Function.LESS, Function.LESS_OR_EQUAL, Function.GREATER, Function.GREATER_OR_EQUAL, Function.NOT_DISTINCT);
     private static final Literal QUIET_SINCE = new Literal(QuietHours.SINCE.toEpochDay() * Interval.DAY, Type.TIMESTAMP);
 
     private final Optional<Literal> region;
@@ -159,8 +160,11 @@ public final class ClockChanges {
             return expression;
         }
         Cancellation.check();
-        if (function == Function.TO_UTC) {
+        if (function == Function.TO_UTC && !operands.contains(Expression.TRUE)) {
             return moment(operands.getFirst());
+        }
+        if (COMPARISONS.contains(function) && needMoments(operands)) {
+            return new Call(function, operands.stream().map(this::comparedMoment).toList(), type);
         }
         if (function != Function.SHIFT_IN_ZONE) {
             return new Call(function, operands.stream().map(this::composed).toList(), type);
@@ -174,6 +178,32 @@ public final class ClockChanges {
                     after(earlier.arguments().getFirst(), both, isStrict(operands) || isStrict(earlier.arguments())));
         }
         return after(operand(operands.getFirst()), composed(operands.get(1)), isStrict(operands));
+    }
+
+    /** Comparing moments spares a sum the check of its reading. That must not bring one on the other side. */
+    private boolean needMoments(List<Expression> compared) {
+        return compared.stream().anyMatch(this::mayBeRefused)
+                && compared.stream().allMatch(time -> isSum(time) || !hasHoursAdded(time));
+    }
+
+    /** The side that is not a sum must not become able to fail, or an outer join on an equality would try all pairs. */
+    private Expression comparedMoment(Expression time) {
+        return isSum(time)
+                ? moment(time)
+                : new Call(Function.TO_UTC, List.of(composed(time), Expression.TRUE, region.orElseThrow()), Type.TIMESTAMP);
+    }
+
+    private boolean mayBeRefused(Expression time) {
+        if (!isSum(time)) {
+            return false;
+        }
+        List<Expression> operands = ((Call) time).arguments();
+        Expression start = operands.getFirst();
+        return isStrict(operands) || (isSum(start) ? mayBeRefused(start) : hasHoursAdded(start));
+    }
+
+    private static boolean isSum(Expression time) {
+        return time instanceof Call call && call.function() == Function.SHIFT_IN_ZONE && !ZonedValues.addsNothing(call);
     }
 
     private static boolean isStrict(List<Expression> operandsOfShift) {
