@@ -298,7 +298,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [One ratio differed from itself](equal-ratios-compare-unequal.md): averages and quotients had 16, 18 or 20 digits.
 - [Powers of decimals lost a cent](powers-of-decimals-lose-a-cent.md): they were worked out in doubles.
 - [An offset beside now() was ignored](offset-in-a-time-literal-is-ignored.md): it is now refused wherever PostgreSQL might obey it.
-- [A series of dates ignored the time zone](series-of-dates-ignores-the-zone.md): and so did arithmetic on a truncated date. A first cure was undone, and a narrower one counts the hours that passed. Skipped hours and midnights stay open.
+- [A series of dates ignored the time zone](series-of-dates-ignores-the-zone.md): and so did arithmetic on a truncated date. A first cure was undone, and a narrower one counts the hours that passed. Skipped hours and midnights stay open, and so do stored sums and some refusals, which used to be right.
 - [Regular expressions extracted other text](regexp-extracts-other-text.md): RE2 takes the first alternative, and PostgreSQL the longest.
 - [Doubles stood in for two kinds of decimal](doubles-stand-in-for-decimals.md): `exp`, and literals of more than 38 digits.
 - [Tiny decimals lost digits, and huge ones overflowed](tiny-and-huge-decimals.md): an expression had one scale for all its rows.

@@ -42,3 +42,10 @@ Some of these forms also give no row before the recursion ends, and so never fil
 **Why it stays.** The join would have to be told to end without padding, on the gateway and on workers. That has not been tried, since a mistake there gives wrong rows, and here there are none. A cancel or a timeout ends the query.
 
 **Test.** `PromptLimitTest.aFullLimitEndsARecursionOnThePaddedSideOfAJoin` is expected to fail.
+
+### Before another recursion in a union
+
+2027-01-06. An independent tester found that `SELECT DISTINCT i FROM endless WHERE i = 2 UNION ALL SELECT n FROM finite LIMIT 1` had not ended after 20 s, where both are recursions and the first is large. PostgreSQL takes 0.3 s.
+f9857a22 does the same. It ends without the `DISTINCT`, or with `SELECT 0` as the second branch. The cause has not been traced, and no fix has been tried. A cancel or a timeout ends the query.
+
+**Test.** `PromptLimitTest.aFullLimitEndsADistinctRecursionThatAnotherRecursionFollows` is expected to fail.

@@ -49,8 +49,37 @@ Following it there would move every later day of a calendar off midnight. Zones 
 **Cost.** A refused row fails its query even if the hour made no difference to the answer, as in `t > day + n * INTERVAL '1 hour'` with `n` = 1 on the day when London's clocks go forward, or in `day + (t - day)` with `t` in the hour after that.
 A filter on such a sum of a column no longer skips segments, and a range join to a calendar takes up to twice as long. While builds are mixed, an earlier one refuses a query that uses the new functions.
 
+## The cure refused too much
+
+2027-01-06
+
+**How it showed.** An independent tester ran 141 analysts' queries over a year of hourly rows, beside PostgreSQL. In London the cure had taken 45 from wrong to right and none from right to wrong, but 7 from right to refused.
+- One ordinary row at 01:30 on the autumn Sunday failed `sum(done - CASE WHEN late THEN day + INTERVAL '1 day 8 hours' ELSE at END)`, and likewise with `greatest` or `least` in a subquery. So a constant number of hours could be refused after all.
+- `done > day + time_of_day`, and a join to a grid of `day + h * INTERVAL '1 hour'`, were refused over any whole year.
+
+**Causes.** A choice between a sum and a plain column was checked as if all its values were sums. And a comparison checked a sum's reading, though it needs only the moment.
+
+**Fix.** Each arm of a `CASE` goes to UTC by itself. A midnight plus constant hours that can end at no change of that zone's clocks since 2000 (`QuietHours`) is not checked for the repeated hour, even after a subquery.
+A comparison with a sum that would be checked compares the moments of both sides, as PostgreSQL does. A session in UTC gets the plans that it had.
+
+**Tests.** New rows of `SessionZoneTest.arithmeticCountsTheHoursThatPassed` and `aFilterKeepsTheDaysWhenTheClocksChange`. Of the 141, 47 now go from wrong to right in London and 2 from right to refused.
+Random expressions over the nights of the changes, compared with PostgreSQL, showed no refusal that had become a wrong answer.
+
+**Cost.** The tester measured more for the narrow cure than is said above. Some forms take 3 to 4 times as long, since an interval that varies by row is worked out three times: `day - extract(dow FROM d) * INTERVAL '1 day'` went from 0.41 to 1.27 s,
+a sum with `(n || ' days')::interval` from 1.6 to 4.3 s, and a join on `at - g BETWEEN …` from 0.21 to 0.82 s. Nine nested `day + (x - day)` fail with `53200`.
+While builds are mixed, 57 of the 141 are refused in such a zone. A comparison of moments converts its other side too, so a range join of 600,000 rows to a year's shifts went from 2.5 to 7.3 s.
+At first that conversion could overflow, which made an outer join to a grid of hours try all pairs: over 20 s instead of 0.35. It now cannot fail (`anOuterJoinToAGridOfHoursKeepsItsKey`).
+
 ## Still open
 
+These were right before the narrow cure, in a zone that changes its clocks. Each has a test in `SessionZoneTest` that is expected to fail.
+- **A stored sum.** A roster of `g + INTERVAL '22 hours'` and `g + INTERVAL '30 hours'`, saved by `CREATE TABLE AS`, has one shift of 7 hours and one of 9 a year when its columns are subtracted. Likewise a stored calendar's
+  `g + INTERVAL '12 hours'` differs from a live one's on two days. The stored readings are now PostgreSQL's, but a column does not remember that it had the zone, and the two errors used to cancel.
+  Remembering it would change the catalog's format. Storing the clock's sum would make the stored times wrong again, and unequal to the same query's.
+- **Varying hours that are not compared at once.** `max(day + minutes * INTERVAL '1 minute')` is refused if any row lands in a changed hour, though that row may not matter. So is such a sum that is selected, grouped or passed out of a subquery.
+- **A plain time that leaves a subquery in one column with sums.** Arithmetic on it is refused in the skipped hour. It is in the repeated one too, unless the sums are midnights plus quiet hours.
+
+The rest was wrong before too.
 A reading in a skipped hour is shown as it is, where PostgreSQL shows an hour later, and so it compares with the hour after it, and keeps that time when days are added. Two constant sums that fall in the two passes of a repeated hour are equal.
 A table stores the reading alone, where `CREATE TABLE AS` in PostgreSQL keeps the zone. In a zone that skips midnights, or that is given as a POSIX rule, all arithmetic still reads the clock.
-The cure is a type that holds a moment, to which the other operand of every comparison is converted. Two tests in `SessionZoneTest` are expected to fail.
+The cure is a type that holds a moment, to which the other operand of every comparison is converted. Two more tests in `SessionZoneTest` are expected to fail.

@@ -66,6 +66,34 @@ class PromptLimitTest {
         Assumptions.abort("Known issue a-limit-does-not-end-rounds: " + join + " ran on after its last row");
     }
 
+    /** A known issue, likewise. */
+    @Test
+    void aFullLimitEndsADistinctRecursionThatAnotherRecursionFollows() {
+        Trial trial = trial(4096);
+        Client client = trial.start(ENDLESS + """
+                , few(n) AS (SELECT 5 UNION ALL SELECT n + 1 FROM few WHERE n < 50)
+                SELECT DISTINCT hops FROM r WHERE hops = 2 UNION ALL SELECT n FROM few WHERE n < 0 LIMIT 1""", QueryOptions.DEFAULT);
+
+        assertThat(trial.cluster.runUntil(client::isOver, 9 * SECOND))
+                .as("This no longer shows. Make it an ordinary test, and remove its line in the README.")
+                .isFalse();
+        Assumptions.abort("Known issue a-limit-does-not-end-rounds: the union ran on, with rows " + client.rows());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT DISTINCT hops FROM r WHERE hops = 2 UNION ALL SELECT 0 LIMIT 1",
+                "SELECT DISTINCT hops FROM r WHERE hops = 2 LIMIT 1"
+            })
+    void aFullLimitEndsADistinctRecursionThatNoOtherFollows(String query) {
+        Trial trial = trial(4096);
+        Client client = trial.start(ENDLESS + query, QueryOptions.DEFAULT);
+
+        assertThat(trial.cluster.runUntil(client::isOver, 9 * SECOND)).isTrue();
+        assertThat(client.isFinal()).isTrue();
+    }
+
     private static Trial trial(long mostGatewayBytes) {
         Memory memory = new Memory(1 << 20, 1 << 20, 1 << 20, mostGatewayBytes);
         return new Trial().table("t", 400, 5).on(new Sizes(200, 1000, 1000, 8, 0, 10, 200, 20_000, memory));

@@ -146,6 +146,38 @@ class SessionZoneTest extends SharedCluster {
                 .containsExactly("23:00:00");
     }
 
+    @Test
+    @KnownIssue(name = "series-of-dates-ignores-the-zone", failsWith = "09:00:00")
+    void aStoredShiftShouldKeepItsLength() throws SQLException {
+        try (Connection connection = CLUSTER.connect(0)) {
+            connection.createStatement().execute("SET TIME ZONE 'Europe/London'");
+            connection.createStatement().execute("""
+                    CREATE TABLE night_roster AS SELECT g + INTERVAL '22 hours' AS starts, g + INTERVAL '30 hours' AS ends
+                    FROM generate_series(DATE '2020-03-28', DATE '2020-03-28', '1 day') g""");
+            assertThat(query(connection, "SELECT (ends - starts)::text FROM night_roster"))
+                    .containsExactly("08:00:00");
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "series-of-dates-ignores-the-zone", failsWith = "skipped")
+    void theLatestOfADaysHoursShouldBeAnswered() throws SQLException {
+        assertThat(
+                        select(
+                                "Europe/London",
+                                "max(date_trunc('day', DATE '2020-03-29') + h * INTERVAL '1 hour')::timestamp::text FROM generate_series(0, 12) h"))
+                .containsExactly("2020-03-29 13:00:00");
+    }
+
+    @Test
+    @KnownIssue(name = "series-of-dates-ignores-the-zone", failsWith = "showed twice")
+    void aPlainTimeAmongSumsWithVaryingHoursShouldNotBeRefused() throws SQLException {
+        assertThat(select("Europe/London", """
+                (TIMESTAMP '2020-10-25 09:00' - t)::text
+                FROM (SELECT greatest(TIMESTAMP '2020-10-25 01:30', date_trunc('month', DATE '2020-10-25') + h * INTERVAL '1 hour')
+                      FROM (VALUES (6)) v (h)) v (t)""")).containsExactly("07:30:00");
+    }
+
     private static List<String> select(String zone, String query) throws SQLException {
         try (Connection connection = CLUSTER.connect(0)) {
             connection.createStatement().execute("SET TIME ZONE '" + zone + "'");

@@ -47,10 +47,18 @@ final class ZoneFunctions {
         Literal region = (Literal) call.arguments().getLast();
         ZoneFunctions clocks = new ZoneFunctions(ZoneId.of((String) region.value()));
         return switch (call.function()) {
-            case TO_UTC -> new LongMapping(arguments.getFirst(), call.arguments().contains(Expression.TRUE) ? clocks::inUtcOrLast : clocks::inUtc);
+            case TO_UTC ->
+                new LongMapping(
+                        arguments.getFirst(),
+                        call.arguments().contains(Expression.TRUE) ? clocks::inUtcOrLast : clocks::inUtc);
             case UNAMBIGUOUS -> {
-                long repeatsPassFrom = call.arguments().get(1) instanceof Literal(Long from, Type _) ? from : Long.MAX_VALUE;
-                yield new LongMapping(arguments.getFirst(), reading -> reading < repeatsPassFrom || clocks.wasSkipped(reading) ? clocks.unambiguous(reading) : reading);
+                long repeatsPassFrom =
+                        call.arguments().get(1) instanceof Literal(Long from, Type _) ? from : Long.MAX_VALUE;
+                yield new LongMapping(
+                        arguments.getFirst(),
+                        reading -> reading < repeatsPassFrom || clocks.wasSkipped(reading)
+                                ? clocks.unambiguous(reading)
+                                : reading);
             }
             default ->
                 clocks

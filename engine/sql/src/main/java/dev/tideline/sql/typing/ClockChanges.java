@@ -19,9 +19,18 @@ import java.util.function.UnaryOperator;
  * moment, in the hour that was skipped or repeated, that row is refused.
  */
 public final class ClockChanges {
-    private static final Set<Function> CHOICES = Set.of(Function.CASE, Function.GREATEST, Function.LEAST, Function.COALESCE);
-    private static final Set<Function> COMPARISONS = Set.of(Function.EQUAL, Function.NOT_EQUAL, Function.LESS, Function.LESS_OR_EQUAL, Function.GREATER, Function.GREATER_OR_EQUAL, Function.NOT_DISTINCT);
-    private static final Literal QUIET_SINCE = new Literal(QuietHours.SINCE.toEpochDay() * Interval.DAY, Type.TIMESTAMP);
+    private static final Set<Function> CHOICES =
+            Set.of(Function.CASE, Function.GREATEST, Function.LEAST, Function.COALESCE);
+    private static final Set<Function> COMPARISONS = Set.of(
+            Function.EQUAL,
+            Function.NOT_EQUAL,
+            Function.LESS,
+            Function.LESS_OR_EQUAL,
+            Function.GREATER,
+            Function.GREATER_OR_EQUAL,
+            Function.NOT_DISTINCT);
+    private static final Literal QUIET_SINCE =
+            new Literal(QuietHours.SINCE.toEpochDay() * Interval.DAY, Type.TIMESTAMP);
 
     private final Optional<Literal> region;
     private final ZonedValues zoned;
@@ -164,7 +173,8 @@ public final class ClockChanges {
             return moment(operands.getFirst());
         }
         if (COMPARISONS.contains(function) && needMoments(operands)) {
-            return new Call(function, operands.stream().map(this::comparedMoment).toList(), type);
+            return new Call(
+                    function, operands.stream().map(this::comparedMoment).toList(), type);
         }
         if (function != Function.SHIFT_IN_ZONE) {
             return new Call(function, operands.stream().map(this::composed).toList(), type);
@@ -190,7 +200,10 @@ public final class ClockChanges {
     private Expression comparedMoment(Expression time) {
         return isSum(time)
                 ? moment(time)
-                : new Call(Function.TO_UTC, List.of(composed(time), Expression.TRUE, region.orElseThrow()), Type.TIMESTAMP);
+                : new Call(
+                        Function.TO_UTC,
+                        List.of(composed(time), Expression.TRUE, region.orElseThrow()),
+                        Type.TIMESTAMP);
     }
 
     private boolean mayBeRefused(Expression time) {
@@ -217,7 +230,12 @@ public final class ClockChanges {
             }
             if (CHOICES.contains(function) && hasHoursAdded(time)) {
                 // The conditions of a CASE are its only operands of another type.
-                return new Call(function, operands.stream().map(each -> each.type().equals(type) ? moment(each) : composed(each)).toList(), type);
+                return new Call(
+                        function,
+                        operands.stream()
+                                .map(each -> each.type().equals(type) ? moment(each) : composed(each))
+                                .toList(),
+                        type);
             }
         }
         return inUtc(operand(time));
@@ -230,7 +248,11 @@ public final class ClockChanges {
     private Expression operand(Expression time) {
         return switch (zoned.kind(time)) {
             case PLAIN, ZONED -> composed(time);
-            case QUIET -> new Call(Function.UNAMBIGUOUS, List.of(composed(time), QUIET_SINCE, region.orElseThrow()), Type.TIMESTAMP);
+            case QUIET ->
+                new Call(
+                        Function.UNAMBIGUOUS,
+                        List.of(composed(time), QUIET_SINCE, region.orElseThrow()),
+                        Type.TIMESTAMP);
             case SHIFTED -> unambiguous(composed(time));
         };
     }

@@ -32,14 +32,16 @@ final class QuietHours {
 
     private Stream<ZoneOffsetTransition> changes() {
         return Stream.iterate(
-                zone.getRules().nextTransition(SINCE.minusDays(1).atStartOfDay(zone).toInstant()),
+                zone.getRules()
+                        .nextTransition(SINCE.minusDays(1).atStartOfDay(zone).toInstant()),
                 change -> change != null && change.getDateTimeBefore().getYear() <= LAST_YEAR,
                 change -> zone.getRules().nextTransition(change.getInstant()));
     }
 
     /** In doubt are the first pass of a repeated hour, and the hour that skipped readings stand for. */
     private boolean canEndInDoubt(long micros, ZoneOffsetTransition change) {
-        Instant start = change.isGap() ? change.getInstant() : change.getInstant().plus(change.getDuration());
+        Instant start =
+                change.isGap() ? change.getInstant() : change.getInstant().plus(change.getDuration());
         Instant earliest = start.minus(micros, MICROS);
         Instant latest = earliest.plus(change.getDuration().abs()).minusNanos(1);
         return !LocalDate.ofInstant(latest, zone)

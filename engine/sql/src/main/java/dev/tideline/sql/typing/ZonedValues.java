@@ -49,7 +49,9 @@ public final class ZonedValues {
     /** The same for each column of a result. */
     public void deriveEach(List<? extends Expression> columns, List<TypedExpression> sources) {
         for (int index = 0; index < sources.size(); index++) {
-            derive(columns.get(index), sources.get(index) instanceof TypedExpression.Typed(Expression value) ? List.of(value) : List.of());
+            derive(
+                    columns.get(index),
+                    sources.get(index) instanceof TypedExpression.Typed(Expression value) ? List.of(value) : List.of());
         }
     }
 
@@ -136,7 +138,9 @@ public final class ZonedValues {
                 switch (call.function()) {
                     case CAST, DATE_TRUNC -> isMidnight(call.arguments().getLast());
                     // Hours are added to a value with the zone by SHIFT_IN_ZONE alone.
-                    case SHIFT -> isMidnight(call.arguments().getFirst()) && isZoned(call.arguments().getFirst());
+                    case SHIFT ->
+                        isMidnight(call.arguments().getFirst())
+                                && isZoned(call.arguments().getFirst());
                     default -> false;
                 };
         };
