@@ -15,7 +15,8 @@ The first tester found two more. A repeat that rolled back the awaited write com
 The guard is passed on at every `ROLLBACK TO`, and a later `SET` lifts it. A block that has once claimed the id keeps its right to it, unless the awaited write may be saved, or has failed again in a way that may pass.
 
 **First attempts.** A third tester broke both. The id waited for the last write that failed instead of the first, so psql's `ON_ERROR_ROLLBACK` doubled a script's rows after an outage.
-And a note that was written after a second timeout took the id. A query's failure was also forgotten once the block wrote. `LoadIdTest` has these stories.
+And a note that was written after a second timeout took the id. A query's failure was also forgotten once the block wrote.
+And if a block went on without its first write, and its `COMMIT` then failed, a repeat in which that write succeeded ran without the id. `LoadIdTest` has these stories.
 
 **Test.** `LoadIdHistoriesTest` missed it since it had no savepoints. It now runs each history as three such drivers would, too. `LoadIdTest.aRepeatKeepsTheIdThoughItUndoesTheWriteThatFailed`, and in `LoadIdDefinitionsTest`, `norInsideOneThatWentBackTwice` and `settingTheIdAgainInsideTheBlockLiftsTheGuard`.
 

@@ -173,6 +173,27 @@ class LoadIdTest implements Client {
         assertThat(committedIds).containsExactly("one");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRepeatHasTheIdWhetherOrNotItSkipsTheWriteThatTheFailedCommitHadSkipped(boolean skips) throws IOException {
+        run("BEGIN");
+        failsInASavepoint("COPY first");
+        send("COPY second", "b");
+        failure = SqlState.UNREACHABLE;
+        assertThatThrownBy(() -> run("COMMIT")).isInstanceOf(SqlException.class);
+        failure = null;
+
+        run("BEGIN");
+        if (skips) {
+            failsInASavepoint("COPY first");
+        } else {
+            send("COPY first", "a");
+        }
+        send("COPY second", "b");
+        run("COMMIT");
+        assertThat(committedIds).containsExactly("one");
+    }
+
     @Test
     void itWaitsAfterAQueryFailedThoughTheBlockWentOnToWrite() throws IOException {
         run("BEGIN", "SAVEPOINT s");
