@@ -12,7 +12,7 @@ That is a race if all start together, and no help if the seeds come first. So a 
 
 **Test.** `EmptySeedsTest` and `RenewedSeedsTest`.
 
-**Cost.** To found a new cluster at the addresses of an old one, its later nodes must be stopped or out of reach and, under `up`, their folders emptied.
+**Cost.** To found a new cluster at the addresses of an old one, its later nodes must be stopped or out of reach and, under `up`, their folders emptied. An independent tester kept a drained node's folder, and was told only to start the other nodes. The message now says how to start afresh too.
 
 **Still open.** Five empty seeds that are told nothing and hear nobody have just what they had on their first day, so no rule of theirs can tell the two apart. `RenewedSeedsTest.norDoSeedsThatAreToldNothing` is expected to fail.
 To found only when told to would close it, but would stop every existing script that sets up a cluster. To refuse a drain that leaves fewer than three of the first five would too, but their machines could then never be retired.

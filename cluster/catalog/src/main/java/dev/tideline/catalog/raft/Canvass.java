@@ -151,7 +151,8 @@ final class Canvass {
         }
         if (heard.logsAreEmpty() && oldClusters.anySeedKnowsOne()) {
             return waitBecause("will not found a new catalog: no voter has a log, but a cluster is known to exist, or"
-                    + " its segments do. Start its other nodes.");
+                    + " its segments do. Start its other nodes. Only to give up all its data and start afresh, stop"
+                    + " them all, empty every node's folder, drained ones too, and leave out --join-only.");
         }
         if (evidence == Reports.Evidence.THREE_CURRENT) {
             return heard.floor();
