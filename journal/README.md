@@ -162,7 +162,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A file that could not be read for a moment restarted its voter](scrubber-restarts-its-voter.md): with two others down, that stopped the cluster.
 - [A node whose joining an override gave up was refused for good](node-whose-joining-was-lost-is-refused.md): it remembered its number.
 - [Renewed seeds founded a second cluster](renewed-seeds-found-a-second-cluster.md): they asked only each other. Partly open.
-- [An override from a backup lost to an earlier override](override-from-a-backup-loses-to-an-earlier-one.md): both began from what their own disks knew.
+- [An override from a backup lost to an earlier override](override-from-a-backup-loses-to-an-earlier-one.md): both began from what their own disks knew. Partly open.
 
 ### The catalog's rules, and rights
 - [An odd password was an internal error](odd-password-is-an-internal-error.md): and any failure over HTTP was answered with 200.

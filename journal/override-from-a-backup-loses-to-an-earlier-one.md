@@ -1,6 +1,6 @@
 # An override from a backup lost to an earlier override
 
-2027-01-06. The [last section](#no-clock-chooses) replaces the rule that the later second wins, and mends what the others left open.
+2027-01-06. The [last section](#no-clock-chooses) replaces the rule that the later second wins, and mends most of what the others left open. **Partly open:** [two stops remain](#what-stays-open), which lose nothing.
 
 **How it showed.** Found by an independent tester of operations. A stopped cluster was backed up, and the override was later used twice. Then the backups were put back on three voters, which
 were started with the override and acknowledged a write. When the other two started, their history won, and the three set that write aside. Or all five stopped with `FORKED`.
@@ -70,20 +70,41 @@ To tell descent needs no new stored field. Every leadership already stamps its e
 report lists them. One log descends from another's override if it holds any leadership of that era. The eras' numbers alone would not do: behind a fast clock, two overrides from one backup get the same.
 
 **Fix for the stopped cluster.** A voter that is marked as superseded reports itself as a lost disk, which it is. Until it has its mark, those who hear three serving in an earlier era take it to be silent.
-Neither changes the argument for the fence, which allows for lost disks and silent voters. So the advice is now to move that one catalog aside, with no full restart, and a node that was missed can no longer win.
+Neither changes the argument for the fence, which allows for lost disks and silent voters. So the advice is now to move that one catalog aside, with no full restart unless the cluster [has stopped all the same](#what-stays-open), and a node that was missed can no longer win.
 
 An independent tester showed that the earlier guard was blind once the voters had changed, and all nodes stopped as a fork. With real nodes, those that return now wait for the choice, and the restored three go on.
 
 A tester of this fix paused one side for six seconds while both waited under `--trust-disk`. The other side forgot it, and overrode. A voter that has once heard rivals now overrides no more until it is started again.
 
-**Limit.** By reading, and not run: voters whose group holds none of the restored ones hear no rival, and start by themselves. If their era is the higher, the restored voters then stop, and wait for the choice when they are started again.
-Their logs stay, but the other history is served meanwhile.
-
 **Not done.** To count eras again, and read no clock. Two overrides from one backup would then share an era. The nodes of the first would stop the second as a fork, and one that was left running would be heeded.
 So `Canvass` still reads the clock, and a wrong one can still mean that an operator must move a folder aside.
 
 **Test.** `OverrideAndClocksTest`, `RivalsTest`, and in `ForkTest`: `theOperatorChoosesBetweenOverridesThatNeverSawEachOther`, `anOverrideThatDescendsFromAnotherNeedsNoChoice` and `aVoterRestartsBesideOneOfAnotherOverride`.
-`votersFromALaterEraDoNotOverruleThreeThatAreServing` used to see two superseded voters hold up an override of all five. The other three now go on, and it checks their tables.
+`votersFromALaterEraDoNotOverruleThreeThatAreServing` used to see two superseded voters hold up an override of all five. The other three now go on, and it checks their tables. It starts the two alone first, to see that they still ignore the flag.
+
+The test of the choice hung on a busy machine, as that tester found: it started five voters in turn with the flag, and the first overrode before the other side was up. It now starts them without, and then restarts
+one at a time with it. `OverrideAndClocksTest` now waits until both sides are named in full.
 
 **Cost.** With right clocks too, a restore across an override waits for an operator if the other voters first return in a full restart. So may an override that was stopped before its first entry reached three voters.
 Of an earlier build's leaderships only the last is known to be of its era, so such a log may be taken for a rival when it is none. An earlier build's report names no leaderships, and is judged by its number as before.
+
+## What stays open
+
+An independent tester of the last fix showed both with real nodes. Each needs a wrong clock at an override, and neither loses a write.
+
+**A voter that restarts beside two superseded ones can still stop the cluster.** With seven nodes, three restored voters were serving, two were superseded, and two ordinary nodes still had bookmarks of the other override.
+One of the three was restarted. It heard of two lost disks, so it asked the other seeds (`OtherSeeds`), and took their bookmarks for commits that no log holds. Writes got `58000`. It keeps those answers, as does each voter that
+starts beside it, so to move the catalogs aside node by node cures nothing. A full restart after that does.
+
+The fix had hidden this from its own test, which empties the ordinary node first. `ForkTest.aVoterRestartsBesideAnOrdinaryNodeOfAnotherOverrideToo` does not. It is expected to fail, and checks the cure.
+
+Tried on paper: to ignore a seed's bookmark of a later era. But three old disks beside two empty ones look the same, and that bookmark is all that keeps them from going on without saved writes.
+
+**If every restored voter had been replaced since its backup, all nodes can stop as forked.** The tester had eight nodes, and drained the first three after the earlier override. The other five then returned while the restored three were serving.
+
+- With right clocks the three went on. The two founders among the five waited for the choice, and the other three caught up. After a full restart all waited for it.
+- With a fast clock at the earlier override, all eight stopped with `FORKED`, and after a restart asked the operator to choose.
+
+The five are a whole group of voters, and their logs name none of the three, so they hear no rival and elect a leader. By reading, they could also serve their own history, while only the three stop;
+no run showed that. To ask beyond a voter's own group would change the argument for the fence, and was not tried.
+`ForkTest.restoredVotersGoOnWhenThoseThatReplacedThemReturnFromALaterEra` is expected to fail. With real nodes, moving the five catalogs aside and overriding again brought all eight back with the restored history.

@@ -16,7 +16,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** More disks go bad than the fence can bear, so the catalog forks. A node that saw the other history must notice. */
 class ForkTest {
     private static final int LOST_VERSIONS = 20;
+    private static final String KNOWN_ISSUE = "Known issue override-from-a-backup-loses-to-an-earlier-one: ";
+    private static final String NO_LONGER_SHOWS =
+            "This no longer shows. Make it an ordinary test, and remove its line in the README.";
 
     @TempDir
     Path directory;
@@ -152,8 +157,13 @@ class ForkTest {
             cluster.start(3);
             assertAdviceToMoveAside(cluster, 3);
             cluster.stopAll();
-            IntStream.range(0, 5).forEach(voter -> cluster.start(voter, true));
-            cluster.awaitReady(0, 1, 2);
+
+            // Alone at first: once the other three serve in a new era, these two may catch up.
+            IntStream.of(3, 4).forEach(voter -> cluster.start(voter, true));
+            assertAdviceToMoveAside(cluster, 3, 4);
+            assertServesNothing(cluster.node(3), Duration.ofSeconds(4));
+            assertAdviceToMoveAside(cluster, 3, 4);
+            overrideWithThreeVoters(cluster);
             assertThat(cluster.tables(0)).containsExactlyInAnyOrder("acknowledged", "after");
             cluster.stopAll();
             cluster.wipe(3);
@@ -186,6 +196,67 @@ class ForkTest {
         }
     }
 
+    /** A known issue: skipped while the voter stays out, and failing once it comes back. The cure must work. */
+    @Test
+    void aVoterRestartsBesideAnOrdinaryNodeOfAnotherOverrideToo() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
+            returnTwoVotersFromALaterEra(cluster);
+            cluster.start(5);
+            cluster.stop(0);
+            cluster.start(0);
+            ReplicatedCatalog restarted = cluster.node(0);
+            await(() -> restarted.canVote() || restarted.whyNotReady().contains("no log holds all"));
+            assertThat(restarted.canVote()).as(NO_LONGER_SHOWS).isFalse();
+
+            cluster.stopAll();
+            cluster.wipe(3);
+            cluster.wipe(4);
+            cluster.wipe(5);
+            assertThat(cluster.startAll().tables(5)).containsExactly("acknowledged");
+            Assumptions.abort(KNOWN_ISSUE + "the voter stayed out");
+        }
+    }
+
+    /** A known issue: skipped while the restored voters stop, and failing once the others wait instead. */
+    @Test
+    void restoredVotersGoOnWhenThoseThatReplacedThemReturnFromALaterEra() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 8).startAll()) {
+            cluster.stopAll();
+            IntStream.range(0, 5).forEach(voter -> keep(cluster, voter, "first"));
+            overrideWithThreeVoters(cluster);
+            cluster.create(0, "acknowledged");
+            cluster.stopAll();
+            IntStream.range(0, 3).forEach(voter -> keep(cluster, voter, "serving"));
+
+            IntStream.range(0, 3).forEach(voter -> putBack(cluster, voter, "first"));
+            cluster.replaceVoterAfter = Duration.ofSeconds(2);
+            overrideWithThreeVoters(cluster);
+            cluster.start(3, 4, 5, 6, 7);
+            cluster.awaitReady(3, 4, 5, 6, 7);
+            IntStream.range(0, 3).forEach(cluster::stopUntilReplaced);
+            cluster.create(3, "lost");
+            cluster.awaitReady(3, 4, 5, 6, 7);
+            cluster.stopAll();
+            IntStream.of(3, 4).forEach(voter -> keep(cluster, voter, "fast"));
+
+            cluster.replaceVoterAfter = Duration.ofHours(1);
+            IntStream.range(0, 3).forEach(voter -> putBack(cluster, voter, "serving"));
+            IntStream.of(3, 4).forEach(voter -> putBack(cluster, voter, "first"));
+            cluster.start(0, 1, 2, 3, 4);
+            cluster.awaitReady(0, 1, 2, 3, 4);
+            cluster.stop(3, 4);
+            IntStream.of(3, 4).forEach(voter -> putBack(cluster, voter, "fast"));
+            cluster.start(3, 4, 5, 6, 7);
+            BooleanSupplier stopped = () -> cluster.node(0).whyNotReady().contains("has stopped");
+            await(() -> stopped.getAsBoolean()
+                    || IntStream.range(3, 8)
+                            .allMatch(voter -> cluster.node(voter).whyNotReady().contains("would replace theirs")));
+            assertThat(stopped.getAsBoolean()).as(NO_LONGER_SHOWS).isTrue();
+            assertThat(cluster.disk(0).resolve("raft-damaged")).doesNotExist();
+            Assumptions.abort(KNOWN_ISSUE + "the restored voters stopped");
+        }
+    }
+
     /** The same folders result if the two overrides are made in the other order, and a clock is wrong. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
@@ -207,21 +278,23 @@ class ForkTest {
             cluster.stopAll();
             IntStream.range(0, 3).forEach(voter -> putBack(cluster, voter, "lower"));
 
-            for (boolean trustDisk : new boolean[] {false, true}) {
-                IntStream.range(0, 5).forEach(voter -> cluster.start(voter, trustDisk));
-                await(() -> IntStream.range(0, 5)
-                        .allMatch(voter ->
-                                cluster.node(voter).whyNotReady().contains("Voters [0, 1, 2] and voters [3, 4]")));
-                assertThatThrownBy(() -> cluster.node(0).read(Duration.ofSeconds(4)))
-                        .isInstanceOf(SqlException.class);
-                if (trustDisk) {
-                    cluster.stop(3, 4);
-                    assertThatThrownBy(() -> cluster.node(0).read(Duration.ofSeconds(8)))
-                            .as("the silence of one side is no choice")
-                            .isInstanceOf(SqlException.class);
-                }
-                cluster.stopAll();
+            cluster.start(0, 1, 2, 3, 4);
+            awaitAllNamingTheSides(cluster);
+            assertServesNothing(cluster.node(0), Duration.ofSeconds(4));
+
+            // One at a time, so that the other side is answering before the flag's three seconds begin.
+            for (int voter = 0; voter < 5; voter++) {
+                cluster.stop(voter);
+                cluster.start(voter, true);
+                awaitAllNamingTheSides(cluster);
             }
+            assertServesNothing(cluster.node(0), Duration.ofSeconds(4));
+            awaitAllNamingTheSides(cluster);
+
+            // The silence of one side is no choice.
+            cluster.stop(3, 4);
+            assertServesNothing(cluster.node(0), Duration.ofSeconds(8));
+            cluster.stopAll();
 
             for (int voter : keepLowerEra ? new int[] {3, 4} : new int[] {0, 1, 2}) {
                 cluster.wipe(voter);
@@ -282,6 +355,17 @@ class ForkTest {
                     || cluster.node(0).whyNotReady().contains("given up")
                     || Files.exists(cluster.disk(0).resolve("raft-damaged")));
         }
+    }
+
+    private static void awaitAllNamingTheSides(CatalogCluster cluster) {
+        for (int voter = 0; voter < 5; voter++) {
+            ReplicatedCatalog node = cluster.node(voter);
+            await(() -> node.whyNotReady().contains("Voters [0, 1, 2] and voters [3, 4]"));
+        }
+    }
+
+    private static void assertServesNothing(ReplicatedCatalog node, Duration within) {
+        assertThatThrownBy(() -> node.read(within)).isInstanceOf(SqlException.class);
     }
 
     private static void assertAdviceToMoveAside(CatalogCluster cluster, int... voters) {

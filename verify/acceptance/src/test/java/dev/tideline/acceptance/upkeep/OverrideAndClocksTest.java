@@ -1,13 +1,14 @@
 package dev.tideline.acceptance.upkeep;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -44,7 +45,10 @@ class OverrideAndClocksTest {
                     .as("voters that gave up the acknowledged write")
                     .isEmpty();
             assertThat(restart.get()).as("serving").isFalse();
-            assertThatThrownBy(() -> cluster.connect(0)).hasMessageContaining("Voters [0, 1, 2] and voters [3, 4]");
+            // It names the voters that it has heard so far.
+            while (!refusal(cluster).contains("Voters [0, 1, 2] and voters [3, 4]")) {
+                Thread.sleep(100);
+            }
 
             cluster.kill(0, 1, 2, 3, 4);
             for (int node : List.of(3, 4)) {
@@ -53,6 +57,10 @@ class OverrideAndClocksTest {
             cluster.restart();
             assertThat(cluster.query(4, "SELECT count(*) FROM acknowledged")).containsExactly("0");
         }
+    }
+
+    private static String refusal(TestCluster cluster) {
+        return assertThrows(SQLException.class, () -> cluster.connect(0)).getMessage();
     }
 
     private static List<Integer> haveSetAside(TestCluster cluster) {
