@@ -66,7 +66,8 @@ An ordinary claim would not do. Whoever lacks room waits for those to end, so a 
 **Test.** `RowByRowTest`. Its two cases with a full heap fail without the fix. On the same five nodes, no node halted in 13 crowds over `big`, which included these three statements.
 
 **Cost.** Fewer long rows are worked on at once, and garbage is collected more often for them. The sum alone took 4 to 7 s, against 4 s before. Ten at once all got their answer, in 55 s on four processors.
-The claim is a guess: `length` needs less, and may be refused on a crowded heap where it would have fitted.
+The claim is a guess, so a row may be refused on a crowded heap where it would have fitted. An independent tester saw three slow searches at once over texts of 15 MB refuse each other on such nodes.
+A function whose value is no text now claims one copy, not three: `aSearchClaimsNoRoomForAText`.
 
 **Still open.** The join's halt was seen once and never again, so its cause is not known. The network thread still makes room for a message without asking `Headroom`, and such an allocation failed in these crowds too, though the node survived.
 `initcap` and texts beyond Latin-1 can take more than is claimed, and `GREATEST`, `LEAST` and `IN` claim nothing for their one copy of each value. The only test of all that is of the halt itself, in `OpenHaltsTest`.

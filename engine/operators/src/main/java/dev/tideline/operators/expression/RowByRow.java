@@ -18,7 +18,7 @@ final class RowByRow extends Evaluator {
 
     private static final int MOST_ADDED_CHARACTERS = 1 << 22;
 
-    /** The arguments as strings, and a value as long as they are, both as a string and encoded. */
+    /** The arguments as strings, and a value as long as they are, both as a string and encoded. Other values take none. */
     private static final int COPIES_OF_TEXT = 3;
 
     private final Type type;
@@ -40,9 +40,10 @@ final class RowByRow extends Evaluator {
         VectorBuilder result = new VectorBuilder(type);
         Object[] values = new Object[vectors.length];
         long characters = 0;
+        int copies = type.layout() == Type.Layout.TEXT ? COPIES_OF_TEXT : 1;
         for (int row = 0; row < vectors[0].size(); row++) {
             Cancellation.check();
-            long copiedBytes = COPIES_OF_TEXT * textBytes(vectors, row);
+            long copiedBytes = copies * textBytes(vectors, row);
             if (copiedBytes < Headroom.LARGE_BYTES) {
                 Object value = compute(body, vectors, row, values);
                 characters += length(value);

@@ -47,6 +47,11 @@ class RowByRowTest {
         assertSucceeds("roomForOne");
     }
 
+    @Test
+    void aSearchClaimsNoRoomForAText() throws Exception {
+        assertSucceeds("search");
+    }
+
     private static void assertSucceeds(String heap) throws Exception {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -78,6 +83,9 @@ class RowByRowTest {
         if (arguments[0].equals("noRoom")) {
             fillUntilFree(30);
             assertRefused(() -> RowByRow.apply(Type.TEXT, RowByRowTest::neverReached, text));
+        } else if (arguments[0].equals("search")) {
+            fillUntilFree(75);
+            Cancellation.run(() -> {}, () -> RowByRow.apply(Type.BOOLEAN, _ -> Headroom.call(25 * MEGABYTE, () -> 1L), text));
         } else {
             // Of this, 10 MB are a survivor space, 36 MB are claimed and 12 MB are the argument.
             fillUntilFree(75);
