@@ -17,11 +17,11 @@ The guard is passed on at every `ROLLBACK TO`, and a later `SET` lifts it. A blo
 **First attempts.** A third tester broke both. The id waited for the last write that failed instead of the first, so psql's `ON_ERROR_ROLLBACK` doubled a script's rows after an outage.
 And a note that was written after a second timeout took the id. A query's failure was also forgotten once the block wrote.
 And if a block went on without its first write, and its `COMMIT` then failed, a repeat in which that write succeeded ran without the id. `LoadIdTest` has these stories.
+Then a write outside a block ran without the id, after a block in which only an optional query had failed. It now takes the id as a guess, which leaves it to the real block too: `afterAQueryTimedOutBehindASavepointNeitherALoneWriteNorTheBlockIsLostOrDoubled`.
 
 **Test.** `LoadIdHistoriesTest` missed it since it had no savepoints. It now runs each history as three such drivers would, too. `LoadIdTest.aRepeatKeepsTheIdThoughItUndoesTheWriteThatFailed`, and in `LoadIdDefinitionsTest`, `norInsideOneThatWentBackTwice` and `settingTheIdAgainInsideTheBlockLiftsTheGuard`.
 
 **Cost.** After such a block, a write in other words runs without the id, with a warning, as it does where there is no savepoint.
-So does one outside a block, if only a query had failed, even though its block was then committed empty.
 
 ## What stays open
 A block may skip a bad write by `ROLLBACK TO`, and commit the rest. In its repeat that write does nothing, so it does not fail, and is not rolled back. The repeat then seems to write one table more, and gets `55000`.

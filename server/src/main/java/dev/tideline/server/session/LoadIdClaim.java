@@ -220,7 +220,16 @@ final class LoadIdClaim {
     }
 
     private void awaitRepeatOfCleared() {
-        if (cleared != null) {
+        if (cleared == null) {
+            return;
+        }
+        LoadId id = settings.loadId();
+        boolean wentOn = whole || writes.statements() > 0;
+        if (wentOn && cleared.claimed() == null && id.wouldWaitAfter(cleared.why())) {
+            // The query may not have mattered, so a write outside a block may be the load too.
+            id.failedEarly(cleared.unprepared(), cleared.lastQuery(), false, cleared.why());
+            id.awaitUnknown();
+        } else {
             awaitRepeat(cleared, false);
         }
     }

@@ -195,17 +195,6 @@ class LoadIdTest implements Client {
     }
 
     @Test
-    void itWaitsAfterAQueryFailedThoughTheBlockWentOnToWrite() throws IOException {
-        run("BEGIN", "SAVEPOINT s");
-        session.statementFailed(SqlState.CANCELLED);
-        run("ROLLBACK TO s");
-        send("COPY first", "a");
-        run("ROLLBACK");
-        send("COPY note", "b");
-        assertThat(committedIds).isEmpty();
-    }
-
-    @Test
     void anIdThatIsSetAfterTheFailureStays() throws IOException {
         run("BEGIN");
         failsInASavepoint("COPY first");

@@ -245,6 +245,23 @@ class LoadIdDefinitionsTest extends SharedCluster {
         assertThat(session.query("INSERT INTO made_a VALUES (0 + 1)")).endsWith("INSERT 0 0, I");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"COMMIT", "INSERT INTO made_a VALUES (1); ROLLBACK"})
+    void afterAQueryTimedOutBehindASavepointNeitherALoneWriteNorTheBlockIsLostOrDoubled(String end)
+            throws IOException, SQLException {
+        String query = "SELECT count(*) FROM generate_series(1, 100000000000) g WHERE g % 7 < 7";
+        session.query(set);
+        assertThat(session.query("BEGIN; SAVEPOINT s; SET LOCAL statement_timeout = 50; " + query)).contains("57014");
+        session.query("ROLLBACK TO s; " + end);
+        session.query("INSERT INTO made_a VALUES (100)");
+        session.query(set + "INSERT INTO made_a VALUES (100)");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            session.query(set + "BEGIN; SAVEPOINT s; SET LOCAL statement_timeout = 50; " + query);
+            session.query("ROLLBACK TO s; INSERT INTO made_a VALUES (1); COMMIT");
+        }
+        assertThat(CLUSTER.query(0, "SELECT x FROM made_a ORDER BY x")).containsExactly("1", "100");
+    }
+
     /** What pandas sends outside {@code engine.begin()}. */
     @Test
     @KnownIssue(name = "pandas-commits-before-its-rows", failsWith = "Expected size: 1 but was: 2")
