@@ -85,7 +85,8 @@ class RowByRowTest {
             assertRefused(() -> RowByRow.apply(Type.TEXT, RowByRowTest::neverReached, text));
         } else if (arguments[0].equals("search")) {
             fillUntilFree(75);
-            Cancellation.run(() -> {}, () -> RowByRow.apply(Type.BOOLEAN, _ -> Headroom.call(25 * MEGABYTE, () -> 1L), text));
+            Cancellation.run(
+                    () -> {}, () -> RowByRow.apply(Type.BOOLEAN, _ -> Headroom.call(25 * MEGABYTE, () -> 1L), text));
         } else {
             // Of this, 10 MB are a survivor space, 36 MB are claimed and 12 MB are the argument.
             fillUntilFree(75);

@@ -7,6 +7,7 @@ import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,12 @@ class KeysThatCanFailTest extends SharedCluster {
                 "INSERT INTO few_bays VALUES ('2', true), ('n/a', false)",
                 "CREATE TABLE no_bays (k INT)",
                 "CREATE VIEW sound_bays AS SELECT code FROM coded_bays WHERE ok");
+    }
+
+    /** Another test of the shared cluster lists all its views. */
+    @AfterAll
+    static void dropViews() throws SQLException {
+        CLUSTER.execute(0, "DROP TABLE all_bays CASCADE");
     }
 
     @ParameterizedTest

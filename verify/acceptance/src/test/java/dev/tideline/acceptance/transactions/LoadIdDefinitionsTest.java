@@ -251,7 +251,8 @@ class LoadIdDefinitionsTest extends SharedCluster {
             throws IOException, SQLException {
         String query = "SELECT count(*) FROM generate_series(1, 100000000000) g WHERE g % 7 < 7";
         session.query(set);
-        assertThat(session.query("BEGIN; SAVEPOINT s; SET LOCAL statement_timeout = 50; " + query)).contains("57014");
+        assertThat(session.query("BEGIN; SAVEPOINT s; SET LOCAL statement_timeout = 50; " + query))
+                .contains("57014");
         session.query("ROLLBACK TO s; " + end);
         session.query("INSERT INTO made_a VALUES (100)");
         session.query(set + "INSERT INTO made_a VALUES (100)");
