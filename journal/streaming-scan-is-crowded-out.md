@@ -51,3 +51,18 @@ Tests: `RowsInHandTest`, and `LargeRunsTest.fetchedRowsAreChargedUntilTheyAreOnD
 
 The cost is that a full gateway turns more pieces away, which are made again: about twice as many in this crowd.
 On four shared cores its rounds took 40 to 72 s, against 42 to 54 before, and up to 118 s beside other heavy work. One round of a dozen took 189 s, with every answer whole. Its logs were not kept, and it did not come again.
+
+## Later: long joins stopped every other query
+2027-01-06. A regression of that fix, found by an independent tester of it. Twelve long joins ran on a 512 MB gateway, each with a piece of 7 MB in hand, and other queries crowded its heap for six seconds.
+From then on, even a lookup of one row got no answer there until the joins had ended.
+
+The pieces in hand kept the pool above its lowered mark, and they also used up the sixteenth that pieces may always take.
+Now a query that has been at one piece for over five seconds is left out of that sixteenth: its pieces do not count against others, and it takes no more of them without room.
+And any query may hold a thousandth of the pool in pieces, so a few rows never wait. The lookup takes 0.4 s again.
+
+To leave out every piece in hand would have been simpler, but a slow disk would again let each query of a crowd take one.
+With a quarter of a second for each write, the most that a full collection left was 209 MB without this change and 210 with it, in runs of one to two minutes. No query got 53200 in the latter.
+
+Tests: `RowsInHandTest.aQueryThatIsLongAtOnePieceDoesNotStopAnother` and `aFewRowsDoNotWaitForAPieceInHand`.
+
+The cost: on a full gateway, a larger piece may wait five seconds for each that a long join takes up, and each such join may hold a piece beyond the pool.

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow;
 
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,7 @@ import dev.tideline.dataflow.simulation.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -56,5 +58,38 @@ class RowsInHandTest {
 
         assertThat(clients).allMatch(client -> client.isFinal() && client.rows().size() == rows);
         assertThat(held.getMax()).isBetween(POOL * 3 / 4, POOL * 15 / 16);
+    }
+
+    @Test
+    void aQueryThatIsLongAtOnePieceDoesNotStopAnother() {
+        assertThat(isAnsweredBesideAPieceInHand(20_000, 30 * SECOND)).isTrue();
+    }
+
+    @Test
+    void aFewRowsDoNotWaitForAPieceInHand() {
+        assertThat(isAnsweredBesideAPieceInHand(10, 500 * MILLISECOND)).isTrue();
+    }
+
+    @Test
+    void manyRowsWaitForAPieceThatHasJustBeenTakenUp() {
+        assertThat(isAnsweredBesideAPieceInHand(20_000, 500 * MILLISECOND)).isFalse();
+    }
+
+    /** The pool is full, and the simulation goes on from within another query's work on a large piece. */
+    private static boolean isAnsweredBesideAPieceInHand(int rows, long withinNanos) {
+        Trial trial =
+                new Trial().table("large", 40_000, 1).table("other", rows, 1).on(Sizes.USUAL, 2, POOL, _ -> List.of(1));
+        SimulatedNode gateway = trial.cluster.node(0);
+        gateway.occupy(POOL);
+        AtomicBoolean answered = new AtomicBoolean();
+        gateway.spills().beforeEachWrite(() -> {
+            gateway.spills().beforeEachWrite(() -> {});
+            Client other = trial.start("SELECT x FROM other", QueryOptions.DEFAULT);
+            trial.cluster.runUntil(other::isOver, withinNanos);
+            answered.set(other.isFinal() && other.rows().size() == rows);
+        });
+
+        assertThat(trial.answer("SELECT x FROM large").size()).isEqualTo(40_000);
+        return answered.get();
     }
 }

@@ -2,6 +2,8 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.dataflow.host.Durations;
 import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -19,6 +21,10 @@ public final class GatewayRoom {
 
     /** Pieces may take this part of the pool however full it is, so that what others hold never stops a query's rows. */
     private static final int PIECES_SHARES = 16;
+    /** A query that has been at one piece for this long may be at it for hours, so it is left out of that part. */
+    private static final long LONG_MERGE = 5 * Durations.SECOND;
+    /** A query may always hold this part of the pool in pieces, so that a few rows need not compete with large ones. */
+    private static final int FEW_ROWS_SHARES = 1024;
 
     /** Longer than any pause between a query's runs. One that has been turned back for this long keeps its place in line. */
     private static final long LONG_WAIT = 6 * Durations.SECOND;
@@ -50,6 +56,7 @@ public final class GatewayRoom {
     private final LinkedHashMap<RunningQuery, Holder> holders = new LinkedHashMap<>();
 
     private final AtomicLong unmergedBytes = new AtomicLong();
+    private final Map<Query, Long> mergingSince = new ConcurrentHashMap<>();
 
     public GatewayRoom(long poolBytes) {
         this.poolBytes = poolBytes;
@@ -59,8 +66,28 @@ public final class GatewayRoom {
         unmergedBytes.addAndGet(bytes);
     }
 
-    boolean hasRoomForPiece(long bytes, long freeBytes) {
-        return bytes <= freeBytes || unmergedBytes.get() <= poolBytes / PIECES_SHARES;
+    void beginMerge(Query query) {
+        mergingSince.put(query, query.nanos());
+    }
+
+    void endMerge(Query query) {
+        mergingSince.remove(query);
+    }
+
+    boolean hasRoomForPiece(Query query, long bytes) {
+        if (bytes <= query.budget().freeOnNode() || query.unmergedBytes() + bytes <= poolBytes / FEW_ROWS_SHARES) {
+            return true;
+        }
+        long now = query.nanos();
+        long stalledBytes = mergingSince.keySet().stream()
+                .filter(other -> isInLongMerge(other, now))
+                .mapToLong(Query::unmergedBytes)
+                .sum();
+        return !isInLongMerge(query, now) && unmergedBytes.get() - stalledBytes <= poolBytes / PIECES_SHARES;
+    }
+
+    private boolean isInLongMerge(Query query, long now) {
+        return now - mergingSince.getOrDefault(query, now) > LONG_MERGE;
     }
 
     /** Counts more bytes for the query, and returns whether those that came before it leave room for them. */

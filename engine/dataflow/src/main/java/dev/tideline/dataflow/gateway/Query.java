@@ -406,7 +406,7 @@ public final class Query {
     boolean hasRoomFor(TaskOutput piece) {
         if (piece.content() instanceof TaskOutput.Sent sent
                 && sent.bytes() > 0
-                && !gatewayRoom.hasRoomForPiece(sent.bytes(), budget.freeOnNode())) {
+                && !gatewayRoom.hasRoomForPiece(this, sent.bytes())) {
             watchdog.forgive();
             return false;
         }
@@ -443,9 +443,11 @@ public final class Query {
     private void runHolding(long bytes, Runnable event) {
         RevocableMemory inHand = budget.revocable();
         inHand.resize(bytes);
+        gatewayRoom.beginMerge(this);
         try {
             event.run();
         } finally {
+            gatewayRoom.endMerge(this);
             inHand.resize(0);
             countUnmerged(-bytes);
         }
@@ -459,6 +461,10 @@ public final class Query {
                 gatewayRoom.countUnmerged(bytes);
             }
         }
+    }
+
+    long unmergedBytes() {
+        return unmergedBytes.get();
     }
 
     /** Whether it waits for its client or its own operators, and not for its workers. */
