@@ -51,12 +51,19 @@ Of 40 new seeds for each case of `RoundsTest`, one [passed the limit on messages
 A link on which neither rows nor pings get through for 5 s now counts as cut in an old query too, and the node that is blamed does little more for that query.
 
 ## Three cut links
-2027-01-06. Still open.
+2027-01-06
 
 **How it showed.** Found by an independent tester of queries under faults, on seven nodes with hedging off. Three links were cut, between different pairs of workers, and the gateway reached everyone.
 A recursion in rounds that takes under 7 s stood still for 300 s and more, with no `58000`, at f9857a22 too. No row was wrong. With hedging on and four links cut, it ended in 11 to 26 s, but once stood still for 90 s beside other queries.
 
 **Cause.** One end of each link is blamed, and those three can be all the replicas of a partition. Its piece is then made again on a blamed node time after time. The reader that cannot reach it is not blamed, so it keeps its splits, and waits out each fetch.
-Why the watchdog does not end the query has not been established.
 
-**Test.** `CutLinksTest.norDoThreeLinksWhoseEndsHoldAllOfAPartition` is expected to fail. In the simulation, none of 36 runs without hedging had ended 150 s after the cut. All 12 with hedging had, in 10 to 48 s.
+**Fix.** Once a piece has landed on a cut-off node three times running, the readers that cannot reach that node count as unfit too, and their splits go to others (`UnfitNodes.mustHold`). What they hold stays where it is.
+Making the piece on another of its replicas would not do, since each has a reader that cannot reach it.
+
+**Tests.** `CutLinksTest.norDoThreeLinksWhoseEndsHoldAllOfAPartition`, and two in `UnfitNodesTest`. In the simulation, with three or four links cut, none of 36 runs without hedging had ended after 150 s. Now all end in 9 to 21 s. Twelve with hedging took 10 to 48 s, and now take 10 to 21 s.
+On seven real nodes and a very busy machine, where the recursion took 41 s unharmed, it ended rightly in 93 s with three links cut and 76 s with four, once each.
+
+**Cost.** Up to three more nodes, or a quarter of all if that is more, do little for the rest of that query.
+
+**Not established.** Why the watchdog did not end the stalled query. Beyond that many cut-off nodes or readers, a query may still stall so.

@@ -20,7 +20,6 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,18 +63,16 @@ class CutLinksTest {
         assertEndsSoonAfterACut(seed, hedging, 60 * SECOND);
     }
 
-    /** A known issue: skipped while the query stands still, and failing once it does not. Nodes 1 to 3 share a partition. */
-    @Test
-    void norDoThreeLinksWhoseEndsHoldAllOfAPartition() {
+    /** Nodes 1 to 3 are blamed, and share a partition. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 60 * SECOND})
+    void norDoThreeLinksWhoseEndsHoldAllOfAPartition(long ageNanos) {
         Trial trial = inRounds(1, 7);
-        Client client = startRecursion(trial, false, 60 * SECOND);
+        Client client = startRecursion(trial, false, ageNanos);
 
         IntStream.of(1, 2, 3).forEach(node -> trial.cluster.node(node).cutLinkTo(node + 3));
 
-        assertThat(trial.cluster.runUntil(client::isOver, 150 * SECOND))
-                .as("It has ended. Make this an ordinary test, and remove its line in the README.")
-                .isFalse();
-        Assumptions.abort("Known issue cut-links-hang-shuffle: " + client.rows().size() + " rows of 40,400");
+        assertEnds(trial, client, 30 * SECOND);
     }
 
     @Test

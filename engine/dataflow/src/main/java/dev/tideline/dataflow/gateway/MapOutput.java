@@ -162,6 +162,9 @@ final class MapOutput {
     private void backOffIfFutile(MapOutput part) {
         part.isRemake = true;
         part.futileMoves = part.isCutOff() ? futileMoves + 1 : 0;
+        if (part.futileMoves > MOST_FUTILE_MOVES) {
+            pass.query().mustHold(part.held().node());
+        }
         if (isRemake || part.held().node() == held().node()) {
             part.toleratedUntil = 2 * pass.query().ageNanos();
         }

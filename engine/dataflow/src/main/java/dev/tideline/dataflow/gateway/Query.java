@@ -506,9 +506,19 @@ public final class Query {
                                 .toList());
         };
         if (isNews) {
-            // Relays must hear of it.
-            List.copyOf(coordinators).forEach(StageScheduler::rerouted);
+            tellRelaysWhoIsUnfit();
         }
+    }
+
+    /** A piece has been made again and again on nodes that are cut off, and stays on this one. */
+    void mustHold(int holder) {
+        if (unfit.mustHold(holder)) {
+            tellRelaysWhoIsUnfit();
+        }
+    }
+
+    private void tellRelaysWhoIsUnfit() {
+        List.copyOf(coordinators).forEach(StageScheduler::rerouted);
     }
 
     /** While this holds no more work is handed out, so a slow client slows only its own query. */

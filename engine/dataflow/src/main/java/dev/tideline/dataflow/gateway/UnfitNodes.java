@@ -25,6 +25,9 @@ final class UnfitNodes {
 
     private final Set<Integer> diskless = new TreeSet<>();
     private final Set<Integer> cutOff = new TreeSet<>();
+    /** Those that were cut off, and yet had to keep a piece, since no fit node could make it. */
+    private final Set<Integer> indispensable = new TreeSet<>();
+
     private final Set<Integer> all = new TreeSet<>();
 
     UnfitNodes(int gateway, int nodeCount) {
@@ -60,13 +63,28 @@ final class UnfitNodes {
         if (!isNews) {
             return false;
         }
-        Set<Integer> before = Set.copyOf(all);
         List<Integer> blamed = blamed();
         cutOff.clear();
         blamed.stream().limit(mostCutOff).forEach(cutOff::add);
+        return recount();
+    }
+
+    /** A piece cannot leave this cut-off node, so those that cannot fetch it must give way. Returns whether that changes who is unfit. */
+    boolean mustHold(int holder) {
+        return indispensable.add(holder) && recount();
+    }
+
+    private boolean recount() {
+        Set<Integer> before = Set.copyOf(all);
         all.clear();
         all.addAll(diskless);
         all.addAll(cutOff);
+        indispensable.stream()
+                .flatMap(holder -> strangers.get(holder).stream())
+                .filter(reader -> reader != gateway && !isCutOff(reader))
+                .distinct()
+                .limit(mostCutOff)
+                .forEach(all::add);
         return !all.equals(before);
     }
 

@@ -25,4 +25,22 @@ class UnfitNodesTest {
 
         assertThat(unfit.all()).hasSize(2).containsAnyOf(2, 3).containsAnyOf(1, 4);
     }
+
+    @Test
+    void aReaderGivesWayToAHolderThatMustKeepItsPiece() {
+        List.of(1, 2, 3).forEach(holder -> unfit.unreached(holder + 3, List.of(holder)));
+        assertThat(unfit.all()).containsExactly(1, 2, 3);
+
+        assertThat(unfit.mustHold(2)).isTrue();
+        assertThat(unfit.all()).containsExactly(1, 2, 3, 5);
+        assertThat(unfit.isCutOff(5)).as("its own pieces may stay").isFalse();
+    }
+
+    @Test
+    void butNeverTheGatewayNorMoreThanAFew() {
+        List.of(0, 2, 3, 4, 5, 6).forEach(reader -> unfit.unreached(reader, List.of(1)));
+
+        unfit.mustHold(1);
+        assertThat(unfit.all()).containsExactly(1, 2, 3, 4);
+    }
 }
