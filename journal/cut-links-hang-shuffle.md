@@ -66,4 +66,5 @@ On seven real nodes and a very busy machine, where the recursion took 41 s unhar
 
 **Cost.** Up to three more nodes, or a quarter of all if that is more, do little for the rest of that query.
 
-**Not established.** Why the watchdog did not end the stalled query. Beyond that many cut-off nodes or readers, a query may still stall so.
+**What stays open.** With four such links among nine nodes, the simulated recursion has not ended after 150 s (`CutLinksTest.norDoFourLinks`, expected to fail). The likely cause is that no more than three nodes are blamed, or a quarter of all if that is more.
+No fix was tried, since that limit keeps a busy network from getting every node blamed. Why the watchdog did not end the tester's stalled query has not been established.
