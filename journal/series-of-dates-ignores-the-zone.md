@@ -47,7 +47,7 @@ Following it there would move every later day of a calendar off midnight. Zones 
 **Test.** `SessionZoneTest.arithmeticCountsTheHoursThatPassed`, and the refusals beside it.
 
 **Cost.** A refused row fails its query even if the hour made no difference to the answer, as in `t > day + n * INTERVAL '1 hour'` with `n` = 1 on the day when London's clocks go forward, or in `day + (t - day)` with `t` in the hour after that.
-A filter on such a sum of a column no longer skips segments, and a range join to a calendar takes up to twice as long. While builds are mixed, an earlier one refuses a query that uses the new functions.
+A range join to a calendar takes up to twice as long. While builds are mixed, an earlier one refuses a query that uses the new functions.
 
 ## The cure refused too much
 
@@ -69,6 +69,7 @@ Random expressions over the nights of the changes, compared with PostgreSQL, sho
 a sum with `(n || ' days')::interval` from 1.6 to 4.3 s, and a join on `at - g BETWEEN …` from 0.21 to 0.82 s. Nine nested `day + (x - day)` fail with `53200`.
 While builds are mixed, 57 of the 141 are refused in such a zone. A comparison of moments converts its other side too, so a range join of 600,000 rows to a year's shifts went from 2.5 to 7.3 s.
 At first that conversion could overflow, which made an outer join to a grid of hours try all pairs: over 20 s instead of 0.35. It now cannot fail (`anOuterJoinToAGridOfHoursKeepsItsKey`).
+A later tester found that a join from a small calendar did the same, since the sum itself was never known to be safe. `ZoneRanges` now bounds it, to within two days (`soDoesOneFromASmallCalendar`).
 
 ## Still open
 
@@ -80,6 +81,7 @@ These were right before the narrow cure, in a zone that changes its clocks. Each
 - **A plain time that leaves a subquery in one column with sums.** Arithmetic on it is refused in the skipped hour. It is in the repeated one too, unless the sums are midnights plus quiet hours.
 
 The rest was wrong before too.
-A reading in a skipped hour is shown as it is, where PostgreSQL shows an hour later, and so it compares with the hour after it, and keeps that time when days are added. Two constant sums that fall in the two passes of a repeated hour are equal.
+A reading in a skipped hour is shown as it is, where PostgreSQL shows an hour later, and so it compares with the hour after it, and keeps that time when days are added. Two constant sums that fall in the two passes of a repeated hour are equal,
+and a varying one that leaves a subquery in the first pass, without having crossed a change, equals the plain time of the second.
 A table stores the reading alone, where `CREATE TABLE AS` in PostgreSQL keeps the zone. In a zone that skips midnights, or that is given as a POSIX rule, all arithmetic still reads the clock.
 The cure is a type that holds a moment, to which the other operand of every comparison is converted. Two more tests in `SessionZoneTest` are expected to fail.

@@ -133,6 +133,25 @@ class SessionZoneTest extends SharedCluster {
     }
 
     @Test
+    void soDoesOneFromASmallCalendar() throws SQLException {
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE zoned_calendar AS SELECT DATE '2023-01-01' + i AS d FROM generate_series(0, 364) i",
+                "CREATE TABLE zoned_noons AS SELECT d + INTERVAL '12 hours' AS t, d FROM zoned_calendar");
+        String join = """
+                SELECT count(t) FROM zoned_calendar c
+                LEFT JOIN zoned_noons n ON t = date_trunc('day', c.d) + INTERVAL '12 hours' AND n.d <> '2023-05-05'""";
+        try (Connection connection = CLUSTER.connect(0)) {
+            connection.createStatement().execute("SET TIME ZONE 'Europe/London'");
+            assertThat(query(connection, join)).containsExactly("362");
+            assertThat(String.join("\n", query(connection, "EXPLAIN " + join)))
+                    .as("a condition in brackets is tried on all pairs")
+                    .contains("join on ")
+                    .doesNotContain("join on (");
+        }
+    }
+
+    @Test
     @KnownIssue(name = "series-of-dates-ignores-the-zone", failsWith = "00:00:00")
     void aMidnightThatWasSkippedShouldBeOneOClock() throws SQLException {
         assertThat(select("America/Santiago", "date_trunc('day', DATE '2023-09-03')::timestamp::text"))

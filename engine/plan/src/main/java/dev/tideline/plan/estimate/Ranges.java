@@ -87,11 +87,17 @@ public final class Ranges {
                         : ExactRanges.of(call, arguments, nullable, mayFail);
             case DATE_TRUNC -> truncated(first.low(), arguments[1]);
             case EXTRACT -> extracted(first.low(), arguments[1], mayFail);
-            default ->
-                neverFails(call, arguments)
-                        ? new Range(null, null, all(arguments, Range::hasValues), nullable, mayFail)
-                        : Range.ANY.withMayFail(true);
+            case TO_UTC, SHIFT_IN_ZONE ->
+                ZoneRanges.of(call, arguments, nullable, mayFail)
+                        .orElse(unbounded(call, arguments, nullable, mayFail));
+            default -> unbounded(call, arguments, nullable, mayFail);
         };
+    }
+
+    private static Range unbounded(Call call, Range[] arguments, boolean nullable, boolean mayFail) {
+        return neverFails(call, arguments)
+                ? new Range(null, null, all(arguments, Range::hasValues), nullable, mayFail)
+                : Range.ANY.withMayFail(true);
     }
 
     /** All of these also give NULL if, and only if, an argument is NULL. */
