@@ -49,7 +49,6 @@ final class Canvass {
     private final OtherSeeds otherSeeds;
     private final Address address;
     private final Duration patienceForSeeds;
-    private final boolean override;
 
     /** Read once, so that a floor which is set again stays in its era. */
     private final Instant started = Instant.now();
@@ -60,7 +59,7 @@ final class Canvass {
     /** Replaced for each round of questions, so that a late answer to an earlier round is not counted. */
     private Map<Integer, VoterReport> round = new ConcurrentHashMap<>();
 
-    /** What it said on meeting rivals, or else null. That they fall silent is no choice, so it overrides no more. */
+    /** What it said on meeting rivals, or else null. */
     private String choiceNeeded;
 
     private Reports unconfirmed;
@@ -70,13 +69,7 @@ final class Canvass {
     private volatile String waiting;
     private volatile Map<Integer, Address> asked = Map.of();
 
-    Canvass(
-            RaftRun run,
-            Transport transport,
-            Calls calls,
-            LocalCatalog copy,
-            VoterSettings settings,
-            boolean override) {
+    Canvass(RaftRun run, Transport transport, Calls calls, LocalCatalog copy, VoterSettings settings) {
         this.run = run;
         this.transport = transport;
         this.copy = copy;
@@ -84,12 +77,15 @@ final class Canvass {
         this.otherSeeds = new OtherSeeds(calls, settings.seeds());
         this.address = settings.address();
         this.patienceForSeeds = settings.replaceVoterAfter();
-        this.override = override;
     }
 
     /** For whom this voter waits, and what an operator can do about it. Null if it does not wait. */
     String waiting() {
         return run.fence.hasCaughtUp() ? null : waiting;
+    }
+
+    boolean hasHeardRivals() {
+        return choiceNeeded != null;
     }
 
     /** All that may be voters, by any log or bookmark that it has heard of. */
@@ -103,7 +99,7 @@ final class Canvass {
     }
 
     /** Call it again and again until the voter has caught up. */
-    void step() throws IOException {
+    void step(boolean override) throws IOException {
         if (!passed(beganNanos, Duration.ZERO)) {
             return;
         }
@@ -113,7 +109,7 @@ final class Canvass {
         } catch (ServerNotReadyException logIsChanging) {
             return;
         }
-        if (decide(heard) instanceof Floor floor) {
+        if (decide(heard, override) instanceof Floor floor) {
             run.setFloor(floor, heard.catalog());
             beganNanos = System.nanoTime() + FLOOR_LIFE.toNanos();
             insufficientNanos = beganNanos;
@@ -133,9 +129,9 @@ final class Canvass {
     }
 
     /** Null if the voter must wait. */
-    private Floor decide(Reports heard) throws IOException {
+    private Floor decide(Reports heard, boolean override) throws IOException {
         Reports.Evidence evidence = heard.evidence();
-        boolean overriding = override && choiceNeeded == null && !heard.selfWasReplaced();
+        boolean overriding = override && !heard.selfWasReplaced();
         if (heard.anEarlierEraIsServing()) {
             run.markSuperseded();
             return waitBecause(SUPERSEDED);

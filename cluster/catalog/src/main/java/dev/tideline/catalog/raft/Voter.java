@@ -221,7 +221,7 @@ public final class Voter implements AutoCloseable {
         RaftRun started = start();
         try {
             run = started;
-            canvass = new Canvass(started, transport, calls, copy, settings, override);
+            canvass = new Canvass(started, transport, calls, copy, settings);
             var scrubber = new LogScrubber(started, disk);
             while (started.failure() == null && isWanted()) {
                 if (VoterReport.areOthers(started.catalogOfLog(), accepted)) {
@@ -231,9 +231,10 @@ public final class Voter implements AutoCloseable {
                 scrubber.stepIfDue();
                 started.electionTimeout.step();
                 if (!started.fence.hasCaughtUp()) {
-                    canvass.step();
+                    canvass.step(override);
                     started.checkCaughtUp();
-                    override &= !started.fence.hasCaughtUp();
+                    // That rivals fall silent is no choice between them.
+                    override &= !started.fence.hasCaughtUp() && !canvass.hasHeardRivals();
                 }
                 if (!pause(started.fence.hasCaughtUp() ? TICK_MILLIS : FENCED_TICK_MILLIS)) {
                     return;

@@ -88,8 +88,7 @@ public final class Ranges {
             case DATE_TRUNC -> truncated(first.low(), arguments[1]);
             case EXTRACT -> extracted(first.low(), arguments[1], mayFail);
             case TO_UTC, SHIFT_IN_ZONE ->
-                ZoneRanges.of(call, arguments, nullable, mayFail)
-                        .orElse(unbounded(call, arguments, nullable, mayFail));
+                ZoneRanges.of(call, arguments, nullable, mayFail).orElse(unbounded(call, arguments, nullable, mayFail));
             default -> unbounded(call, arguments, nullable, mayFail);
         };
     }
