@@ -74,7 +74,8 @@ Neither changes the argument for the fence, which allows for lost disks and sile
 
 An independent tester showed that the earlier guard was blind once the voters had changed, and all nodes stopped as a fork. With real nodes, those that return now wait for the choice, and the restored three go on.
 
-A tester of this fix paused one side for six seconds while both waited under `--trust-disk`. The other side forgot it, and overrode. A voter that has once heard rivals now overrides no more until it is started again.
+A tester of this fix paused one side for six seconds while both waited under `--trust-disk`. The other side forgot it, and overrode. A voter that has once heard rivals now overrides no more until its process is started again.
+At first it forgot them when Raft alone started again, as after a disk error. A tester showed that on real nodes, and that it now holds; no test in the project restarts Raft there.
 
 **Not done.** To count eras again, and read no clock. Two overrides from one backup would then share an era. The nodes of the first would stop the second as a fork, and one that was left running would be heeded.
 So `Canvass` still reads the clock, and a wrong one can still mean that an operator must move a folder aside.

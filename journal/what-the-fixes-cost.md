@@ -55,6 +55,17 @@ The same again, at 524f22f2. The gap is wider than before, and we did not look f
 These were not measured: a query of over 128 stages runs 16 at a time, nodes that work on queries together keep a third connection,
 [several `string_agg` calls](lists-do-not-line-up.md) keep about 35 more bytes for each row, and [a union under `LIMIT 1`](default-wins-under-limit-one.md) runs its branches one after another.
 
+## With the last fixes
+The same again, at 5a74b65c. The ranges overlap in all but two rows. We do not know why the gap is narrower than it was.
+
+| ms | 82c65289 | 5a74b65c | medians |
+|---|---|---|--:|
+| freight mix, healthy: typical query | 20.6, 20.0, 20.7 | 21.7, 21.3, 22.0 | 1.05 |
+| its tail | 52.8, 41.6, 45.6 | 49.3, 41.2, 45.9 | 1.01 |
+| with a slow node and failing tasks: typical query | 18.3, 18.0, 15.6 | 17.5, 18.1, 21.1 | 1.01 |
+| its tail | 40.1, 42.3, 33.4 | 36.1, 41.5, 47.6 | 1.03 |
+| an `INSERT` of one row | 12.7, 12.3, 11.6 | 13.9, 13.4, 12.9 | 1.08 |
+
 ## Upgrading
 - It takes one full stop, since `WIRE` is 8. Folders of 43ed0e0 and 82c65289 open in place (`OldFolderTest`), and [there is no way back](last-release-opens-upgraded-folders.md) but a copy of them.
 - `load` must be of the nodes' build.

@@ -33,9 +33,6 @@ final class LoadId {
     /** Whether the owner got as far as its commit, so that a repeat has no more writes than it had. */
     private boolean ownerIsWhole;
 
-    /** A digest of a first write that failed, and that a block left out to commit the rest, or else zero. */
-    private long skippedFirst;
-
     /** Whether the owner has had 40003. */
     private boolean ownerMayBeSaved;
 
@@ -102,7 +99,7 @@ final class LoadId {
             return false;
         }
         if (owner != null) {
-            return owner.first() == writes.first() || skippedFirst == writes.first() || ownerGuessed && ranAwaitedQuery;
+            return owner.first() == writes.first() || ownerGuessed && ranAwaitedQuery;
         }
         if (outlivedGuess != 0) {
             return ranAwaitedQuery;
@@ -227,11 +224,6 @@ final class LoadId {
             awaitsBlock = inBlock;
             awaitedQuery = query;
         }
-    }
-
-    /** Should the commit fail, a repeat may begin with this write again, and succeed in it. */
-    void commitsWithout(WriteDigest failed) {
-        skippedFirst = failed.first();
     }
 
     /** The next transaction that adds rows then takes the id as a guess. */

@@ -121,9 +121,6 @@ final class LoadIdClaim {
     void beforeCommit(boolean takesId) {
         whole = true;
         claim(takesId && writes.statements() > 0);
-        if (claimed != null && cleared != null && cleared.claimed() == claimed) {
-            claimed.commitsWithout(cleared.writes());
-        }
         if (claimed != null || settings.loadId() != restored) {
             cleared = null;
         }

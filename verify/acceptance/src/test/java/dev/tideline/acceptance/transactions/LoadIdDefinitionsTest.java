@@ -16,6 +16,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Blocks under a load id that make tables and views on their way. */
 class LoadIdDefinitionsTest extends SharedCluster {
+    private static final String TIMES_OUT = """
+            BEGIN; SAVEPOINT s; SET LOCAL statement_timeout = 50;
+            SELECT count(*) FROM generate_series(1, 100000000000) g WHERE g % 7 < 7""";
+
     private final String set = "SET tideline.load_id = '" + UUID.randomUUID() + "'; ";
     private WireSession session;
 
@@ -249,18 +253,31 @@ class LoadIdDefinitionsTest extends SharedCluster {
     @ValueSource(strings = {"COMMIT", "INSERT INTO made_a VALUES (1); ROLLBACK"})
     void afterAQueryTimedOutBehindASavepointNeitherALoneWriteNorTheBlockIsLostOrDoubled(String end)
             throws IOException, SQLException {
-        String query = "SELECT count(*) FROM generate_series(1, 100000000000) g WHERE g % 7 < 7";
         session.query(set);
-        assertThat(session.query("BEGIN; SAVEPOINT s; SET LOCAL statement_timeout = 50; " + query))
-                .contains("57014");
+        assertThat(session.query(TIMES_OUT)).contains("57014");
         session.query("ROLLBACK TO s; " + end);
         session.query("INSERT INTO made_a VALUES (100)");
         session.query(set + "INSERT INTO made_a VALUES (100)");
         for (int attempt = 0; attempt < 2; attempt++) {
-            session.query(set + "BEGIN; SAVEPOINT s; SET LOCAL statement_timeout = 50; " + query);
-            session.query("ROLLBACK TO s; INSERT INTO made_a VALUES (1); COMMIT");
+            session.query(set + TIMES_OUT);
+            assertThat(session.query("ROLLBACK TO s; INSERT INTO made_a VALUES (1); COMMIT"))
+                    .endsWith("COMMIT, I");
         }
         assertThat(CLUSTER.query(0, "SELECT x FROM made_a ORDER BY x")).containsExactly("1", "100");
+    }
+
+    @Test
+    @KnownIssue(name = "savepoint-hides-a-failure-from-a-load-id", failsWith = "Expected size: 1 but was: 2")
+    void norIsABlockThatThenLeavesTheQueryOut() throws IOException, SQLException {
+        session.query("CREATE TABLE made_b (x INTEGER)");
+        session.query(set);
+        session.query(TIMES_OUT);
+        session.query("ROLLBACK TO s; COMMIT");
+        session.query("INSERT INTO made_b VALUES (100)");
+        String block = "BEGIN; INSERT INTO made_a VALUES (1); COMMIT";
+        session.query(block);
+        session.query(set + block);
+        assertThat(CLUSTER.query(0, "SELECT x FROM made_a")).hasSize(1);
     }
 
     /** What pandas sends outside {@code engine.begin()}. */
