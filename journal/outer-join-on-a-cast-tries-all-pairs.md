@@ -29,3 +29,12 @@ These still try all pairs. Their answers are right. Cast the key in a subquery f
 - The other input is more than a whole table, and the input with the cast is small or a `LIMIT` may end the query early.
 - The other input cannot safely be read again: it filters or joins a recursion or the rows of a `LIMIT`, or reads tables in over 32 places, as it does from the sixth such `NOT EXISTS` in a row.
 - The join reads the rows that a recursion has found so far.
+
+## A fuzzed query got slower
+Seed 580293812 of `QueryFuzzTest` passed its limit of 120 s in a long run on a busy machine. It has two correlated `IN` subqueries, and ran on shrunken sizes with failing tasks. When it ends, its answer is right.
+Played alone, the test took 19 to 36 s in six runs before 8a430388, and 39 to 146 s in seven since, of which one timed out again. So that commit is the likely cause, though we did not find out how.
+It stays, since trying all pairs never ends at real sizes. No fix was tried, and no test shows it, since it depends on the machine's speed.
+
+```sh
+./tideline test -pl verify/acceptance -am -Dtest=QueryFuzzTest -Dsurefire.failIfNoSpecifiedTests=false -Dfuzz.firstSeed=580293812 -Dfuzz.count=1
+```
