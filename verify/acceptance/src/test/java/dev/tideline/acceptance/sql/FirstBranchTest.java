@@ -38,7 +38,7 @@ class FirstBranchTest extends SharedCluster {
         CLUSTER.execute(0, "CREATE TABLE agreed_rates AS SELECT 1 AS lane, 10 AS rate");
         CLUSTER.execute(
                 0,
-                "CREATE TABLE listed_rates AS SELECT * FROM (VALUES (1, 'n/a'), (2, '20'), (5, '?')) v (lane, rate)");
+                "CREATE TABLE quoted_rates AS SELECT * FROM (VALUES (1, 'n/a'), (2, '20'), (5, '?')) v (lane, rate)");
         CLUSTER.execute(
                 0, "CREATE TABLE old_rates AS SELECT * FROM (VALUES (1, '?'), (2, '?'), (3, '30')) v (lane, rate)");
     }
@@ -61,7 +61,7 @@ class FirstBranchTest extends SharedCluster {
 
     private static List<String> ratesUpTo(int lane, String correlation) throws SQLException {
         return CLUSTER.query(0, """
-                WITH rates AS (SELECT lane, rate FROM agreed_rates UNION ALL SELECT lane, rate::int FROM listed_rates
+                WITH rates AS (SELECT lane, rate FROM agreed_rates UNION ALL SELECT lane, rate::int FROM quoted_rates
                                UNION ALL SELECT lane, rate::int FROM old_rates)
                 SELECT coalesce((SELECT rate FROM rates WHERE %s LIMIT 1), 0)
                 FROM generate_series(1, %d) asked ORDER BY asked""".formatted(correlation, lane));
