@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each decision: the problem, the options and their numbers, and what we guessed wrong. Most figures were taken on a busy
-machine, so trust their ratios. [The architecture](../docs/architecture.md) says what is there now; this says why.
+machine, so trust their ratios. [The architecture](../docs/internals/architecture.md) says what is there now; this says why.
 
 ## The goal
 - [The main job](the-main-job.md): why the number is p99 time to the final answer, and why it takes a cluster.
@@ -140,7 +140,7 @@ machine, so trust their ratios. [The architecture](../docs/architecture.md) says
 - [Attacking the frontiers](attacking-the-frontiers.md): no row left too soon, but tied rows were numbered twice after starting over, and three queries hung or stalled.
 
 ## Bugs
-One entry for each: how it showed, its cause, the fix, its test and its cost. Those still open are also in [the known issues](../README.md#known-issues).
+One entry for each: how it showed, its cause, the fix, its test and its cost. Those still open are also in [the known issues](../docs/operate/known-issues.md).
 [What the fixes cost](what-the-fixes-cost.md) has the sum.
 
 ### The catalog's log and its voters

@@ -1,7 +1,7 @@
 # A budget for false alarms
 
 2027-01-05. This adds to [Throttled, or only collecting](throttled-or-collecting.md), and settles the last question of [A crowd, and a full pool](a-crowd-and-a-full-pool.md).
-The rules are in [The shuffle](../docs/shuffle.md#a-slow-or-lost-holder), and the final figures in [the benchmarks](../docs/benchmarks.md#slow-and-failing-machines-and-other-sizes).
+The rules are in [The shuffle](../docs/internals/shuffle.md#a-slow-or-lost-holder), and the final figures in [the benchmarks](../docs/evidence/benchmarks.md#slow-and-failing-machines-and-other-sizes).
 
 We drew each node's processor time and collections at 20 ms steps, beside the scheduler's decisions. `-Dtideline.log=DEBUG` now logs those, with the reason for giving a holder up.
 Unless it says otherwise, a figure is one run on eight pinned one-core nodes, on a busy machine.

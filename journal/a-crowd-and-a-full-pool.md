@@ -1,6 +1,6 @@
 # A crowd, and a full pool
 
-*2027-01-05. Replaces the figures under "On real nodes" in [A pool, and operators that spill](a-pool-and-operators-that-spill.md). The rules are in [Memory](../docs/memory.md). Its last section is replaced by [Heavy queries take turns](heavy-queries-take-turns.md).*
+*2027-01-05. Replaces the figures under "On real nodes" in [A pool, and operators that spill](a-pool-and-operators-that-spill.md). The rules are in [Memory](../docs/internals/memory.md). Its last section is replaced by [Heavy queries take turns](heavy-queries-take-turns.md).*
 
 Unless it says otherwise, each figure is one run on eight pinned one-core nodes of 2 GB, with the large set-up at a tenth of its size, on a busy machine. Differences under 15% are noise.
 

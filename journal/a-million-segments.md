@@ -31,7 +31,7 @@ blocks of 256 ids instead, at 12 bytes a segment, and a changed block takes in i
 
 ## What it measured
 
-[docs/scale.md](../docs/scale.md) has the table. The first run pruned by evaluating the general interval arithmetic for every
+[docs/scale.md](../docs/evidence/scale.md) has the table. The first run pruned by evaluating the general interval arithmetic for every
 segment of a page that its summaries left open: 58 ms for one week of 90 days, and 94 ms for a condition that opens every
 page, against 21 ms for a full scan (on a very busy machine). `Sieve` now compares a column's bounds with a constant directly.
 

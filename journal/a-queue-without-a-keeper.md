@@ -4,7 +4,7 @@
 
 ## The problem
 
-On 16 one-core machines, 400 clients got 8 queries a second where one client got 20 ([docs/scale.md](../docs/scale.md)). Nothing limited how many ran.
+On 16 one-core machines, 400 clients got 8 queries a second where one client got 20 ([docs/scale.md](../docs/evidence/scale.md)). Nothing limited how many ran.
 And a user who opened 400 connections got 400 shares.
 
 ## Options

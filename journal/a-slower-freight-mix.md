@@ -1,7 +1,7 @@
 # A slower freight mix
 
 Between 023b783 and 398d077, more than a hundred commits added catalog pages, rosters, a query queue, read-ahead and memory charging.
-On an idle machine the mix's tail then rose by 18% ([the figures](../docs/benchmarks.md)).
+On an idle machine the mix's tail then rose by 18% ([the figures](../docs/evidence/benchmarks.md)).
 A check on a busy machine had shown nothing, and could not have. [A second look](#a-second-look) found two newer causes and removed them. **The first is still not cured.**
 
 ## What we know

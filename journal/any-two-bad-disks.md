@@ -1,6 +1,6 @@
 # Any two bad disks
 
-2027-01-05. This replaces the rule of "three of the four others" in [the fence](the-fence.md). [Restarts](../docs/restarts.md#why-this-is-safe) has the argument as it now stands.
+2027-01-05. This replaces the rule of "three of the four others" in [the fence](the-fence.md). [Restarts](../docs/operate/restarts.md#why-this-is-safe) has the argument as it now stands.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Auditing the new stages
 
-2027-01-05. An independent review, after the last changes to sorts, recursion, spilling and writes. [The guarantees](../docs/guarantees.md) have the faults and the counts.
+2027-01-05. An independent review, after the last changes to sorts, recursion, spilling and writes. [The guarantees](../docs/evidence/testing.md) have the faults and the counts.
 
 ## How
 The drill's windows have no ties that a retry could break another way, and it stores no such result. So a script of the reviewer's own, which is not kept, ran beside it. It asked 21 queries
@@ -22,6 +22,6 @@ No wrong row, and no lost write.
 | With a threshold of zero for broadcasts, a starting node logs a division by zero in `MapOutput.joined`, before it serves. It seems to be the warm-up, on a node that knows no members yet. | Mended in 054410c. No client met it. |
 | Proposals, and a far node's shared reads, have no checksum of their own, though the page on restarts said that all messages naming a version do. They carry no hash, so they cannot pass for a fork. | The page is corrected. Without TLS, only TCP's checksum guards them. |
 
-[The previous review's](attacking-restarts-and-transactions.md) three changes to the catalog were read against [the argument](../docs/restarts.md#why-this-is-safe), and hold. The new wait only ever
+[The previous review's](attacking-restarts-and-transactions.md) three changes to the catalog were read against [the argument](../docs/operate/restarts.md#why-this-is-safe), and hold. The new wait only ever
 weakens the evidence. Any bookmark at all is later than every change of voters made under format 2, so the older rule takes over from there. A number that a log gives for an address is right
 however old the log, since members are never renumbered.

@@ -1,7 +1,7 @@
 # Bounds while a total waits
 
 2027-01-05. A sum behind a barrier showed nothing until its last partition came, even when 794 of 800 were in and the order of the leaders was
-long settled. Now the shell and the console show [bounds](../docs/console.md#bounds) that the final values are certain to lie within.
+long settled. Now the shell and the console show [bounds](../docs/use/console.md#bounds) that the final values are certain to lie within.
 
 ## Choices
 **Certain bounds, not estimates.** Scaling the total so far by the share of rows read would be tighter, and would be wrong on skewed or clustered data,

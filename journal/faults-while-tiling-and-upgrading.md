@@ -10,14 +10,14 @@
 | README 2 | Early rows are true, and in the final result. | kept |
 | README 3 | An acknowledged write has three copies, and survives any two crashes. | kept |
 | README 4 | An unreachable partition is an explicit error, and so is overflow. | kept |
-| [contract](../docs/contract.md) | A query holds every write acknowledged or seen before it began. Snapshots have one order. A refused write is not saved. | kept |
-| [transactions](../docs/transactions.md) | A block is saved whole or not at all, and sees its own writes. `REPEATABLE READ` keeps its snapshot. A load id commits once. | kept |
-| [restarts](../docs/restarts.md) | Any two old or empty disks are safe, and nodes that cannot be sure wait. | kept |
-| [storage](../docs/storage.md) | Workers store each row once, however tasks are retried. Stand-ins take a slow node's files, which move home later. | kept |
+| [contract](../docs/evidence/contract.md) | A query holds every write acknowledged or seen before it began. Snapshots have one order. A refused write is not saved. | kept |
+| [transactions](../docs/use/transactions.md) | A block is saved whole or not at all, and sees its own writes. `REPEATABLE READ` keeps its snapshot. A load id commits once. | kept |
+| [restarts](../docs/operate/restarts.md) | Any two old or empty disks are safe, and nodes that cannot be sure wait. | kept |
+| [storage](../docs/internals/storage.md) | Workers store each row once, however tasks are retried. Stand-ins take a slow node's files, which move home later. | kept |
 | storage | Lost and damaged copies are made again, and unneeded files deleted, with no operator. | kept |
-| [tiles](../docs/tiles.md) | A crash leaves the parts or the merged segment. Nothing is tiled while a node cannot read tiles. | kept |
-| [key ranges](../docs/key-ranges.md) | A range has all the rows of its keys, and is counted once. | kept |
-| [operations](../docs/operations.md#upgrade) | Old folders open in place. | kept |
+| [tiles](../docs/internals/tiles.md) | A crash leaves the parts or the merged segment. Nothing is tiled while a node cannot read tiles. | kept |
+| [key ranges](../docs/internals/key-ranges.md) | A range has all the rows of its keys, and is counted once. | kept |
+| [operations](../docs/operate/operations.md#upgrade) | Old folders open in place. | kept |
 | operations | While builds are mixed, a query with a new step or field fails with `0A000`. | **broken**, and mended |
 | operations | While builds are mixed, whatever both can do keeps working. | **broken**; this upgrade now takes a full stop |
 

@@ -5,7 +5,7 @@ A query takes 10 to 100 ms, and a slow node is stopped for 95 ms at a time. So a
 false hedge is not free: the victim's whole undelivered piece is done again, and then thrown away.
 
 All figures here are from 16 one-core nodes with 100 million rows in each event table, on a machine whose other cores were busy. Differences
-under 20% are noise. [The benchmarks](../docs/benchmarks.md) have quiet ones.
+under 20% are noise. [The benchmarks](../docs/evidence/benchmarks.md) have quiet ones.
 
 ## First rule: late, by the pace of its peers (`first-version`)
 A node was hedged once it took 1.5x the median pace, plus 8 ms, plus an eighth of the job's age, which is about what a redo costs. On the freight mix with

@@ -27,5 +27,5 @@ the pages that only it has are counted. What they share is skipped by identity.
 
 That costs a user who holds two or more older snapshots on a node one pass over the tables for each new version. One who keeps very many across loads now gets 53200, before the heap fills.
 
-**What is not counted.** [The limit](../docs/limits.md#connections) leaves each user one snapshot for nothing, so very many users together can keep more. That has not been made to fill a heap.
+**What is not counted.** [The limit](../docs/operate/limits.md#connections) leaves each user one snapshot for nothing, so very many users together can keep more. That has not been made to fill a heap.
 Nor does it count what queries have unpacked from a snapshot's pages, which is [dropped when the heap needs the room](unpacked-statistics-fill-a-gateway.md).

@@ -2,7 +2,7 @@
 
 2027-01-05
 
-A limit should be no tighter than PostgreSQL's where that has one, and far above honest use where it has none. An independent review held [each](../docs/limits.md) to that, and added those that the page lacked.
+A limit should be no tighter than PostgreSQL's where that has one, and far above honest use where it has none. An independent review held [each](../docs/operate/limits.md) to that, and added those that the page lacked.
 
 | limit | was | is | why |
 |---|---|---|---|

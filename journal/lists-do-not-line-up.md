@@ -16,6 +16,6 @@ characters of the first call's text, and then a digest of all the texts. A call 
 **Cost.** Such calls hash their texts, and each holds about 35 bytes more for a row, and those 32 characters. Only the first list is still in alphabetical order.
 
 **`arg_min` and `arg_max` are left as they are, and break no promise.** Over the rows (a, 2) and (b, 1) with equal times, `arg_min(name, at), arg_min(pieces, at)` gives `a` and 1, from different rows.
-But PostgreSQL has no such functions, so their meaning is ours, and [the SQL page](../docs/sql.md) gives it: each call settles a tie by its own value. `arg_min` takes the least of the tied values and `arg_max` the greatest.
+But PostgreSQL has no such functions, so their meaning is ours, and [the SQL page](../docs/use/sql.md) gives it: each call settles a tie by its own value. `arg_min` takes the least of the tied values and `arg_max` the greatest.
 That depends only on the set of rows, so one node gives the same as any number, in any order of arrival. `BuiltInsTest` compares them with a plain evaluation of that rule (`Reference`).
 It can still surprise. For several columns of one row, use `DISTINCT ON` or `row_number()`.

@@ -20,7 +20,7 @@ not write a snapshot, since an idle node already uses half of so small a heap. T
 
 **Tests.** `CatalogBudgetTest.tablesOfManyPartitionsFillTheCatalogAndTheClusterStillWritesAndRestarts` and `BudgetTest`.
 
-**Cost.** [The limits](../docs/limits.md#the-catalog). Two new commands and a field of `Member`, all of revision 2. One more commit when a node first starts, or changes its memory.
+**Cost.** [The limits](../docs/operate/limits.md#the-catalog). Two new commands and a field of `Member`, all of revision 2. One more commit when a node first starts, or changes its memory.
 
 **A cost found by an independent review, and mended.** On nodes of 512 MB, one COPY into all 800 partitions of a table of 1,500 columns got `53200`: as objects, its segments' statistics took
 nearly half of the heap, and the limit is a third. A segment of 64 columns or more now keeps them packed (`PackedStatistics`), in about a sixth of that, and counts for what it takes. Nothing is dropped, and no format changes.

@@ -42,4 +42,4 @@ digest did not, except in the tenth of a second after a commit, and was removed 
 We did not time the change on 16 nodes when we made it. An alternating run later found the mix a fifth slower than before that day's work, with about
 1.2 ms more before every scan's first row. The gateway's profile put most of that in walking 800 pages to number, make and order the units. A whole table's
 list of segments lasts until its next commit, so its units and their order are now kept with it. They hold no rows, and depend on nothing in the query but
-the order. A pruned scan still makes its own. [The benchmarks](../docs/benchmarks.md) say how much of the loss came back.
+the order. A pruned scan still makes its own. [The benchmarks](../docs/evidence/benchmarks.md) say how much of the loss came back.

@@ -28,7 +28,7 @@ Now they too say what to do, and the instructions name every node.
 
 **Cost.** The operator must move such a voter's `catalog/` aside. Until then its report raises the floor of any other voter that restarts, which may stop the cluster.
 
-**Left open.** If the other voters first return when those three are not serving, as in a full restart, the higher number wins: the three move their logs to `catalog/raft-damaged/`. So [the instructions](../docs/restarts.md#the-override) say to move the other nodes' catalogs aside, if the aim is to give up every write since the backups.
+**Left open.** If the other voters first return when those three are not serving, as in a full restart, the higher number wins: the three move their logs to `catalog/raft-damaged/`. So [the instructions](../docs/operate/restarts.md#the-override) say to move the other nodes' catalogs aside, if the aim is to give up every write since the backups.
 An independent tester showed the loss with real nodes whose clocks were an hour off, and that this step prevents it.
 `OverrideAndClocksTest` showed it. It sets no clock: it makes the two overrides in the opposite order, which leaves the same folders, and that is why no rule can choose rightly.
 A rule could refuse to choose, and stop whenever a history has been through an era that the winning one has not. That was not built. It would stop every honest restore across an override as well,

@@ -7,7 +7,7 @@ And `to_sql` with its default `index=True` got `0A000`, after `if_exists='replac
 
 **Cause.** Our guide said that `to_sql` is one transaction. It is only inside `engine.begin()`. Elsewhere pandas commits the `DROP`, the `CREATE` and the rows apart, with PostgreSQL too, and the id went to the first, as the contract says.
 
-**Fix.** [The guide](../docs/clients.md) shows how to make them one, and says that there is no `CREATE INDEX`. The system is unchanged, so the other way still doubles.
+**Fix.** [The guide](../docs/use/clients.md) shows how to make them one, and says that there is no `CREATE INDEX`. The system is unchanged, so the other way still doubles.
 Keeping the id past a block that only creates tables would break promise 30: it would cover a second transaction, and could drop that one's new rows as a repeat.
 
 **Test.** `ToolsTest` runs the guide's example twice. `LoadIdDefinitionsTest.aFrameIsSavedOnceThoughItsTableIsCommittedFirst` is expected to fail.

@@ -12,4 +12,4 @@ looking up a column can be cancelled, and the search for rare forms sees only th
 
 **Test.** `StatementsTest.absurdNumbersNamesColumnsAndBracketsAreRefusedAtOnce`. `HostileQueries` makes each shape.
 
-**Cost.** None within [the limits](../docs/limits.md).
+**Cost.** None within [the limits](../docs/operate/limits.md).

@@ -16,4 +16,4 @@
 
 **Tests.** `CatalogBudgetTest.aBlockCannotChangeAPasswordWithoutEnd`, `BudgetTest` and `SubmissionTest.largeCommandsThatCrowdEachOtherOutStartOver`.
 
-**Cost.** [Limits](../docs/limits.md#the-catalog) on one transaction. Many very large commits at once take turns.
+**Cost.** [Limits](../docs/operate/limits.md#the-catalog) on one transaction. Many very large commits at once take turns.

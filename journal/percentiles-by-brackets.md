@@ -1,6 +1,6 @@
 # Percentiles: rule most values out, and sort the rest
 
-*2027-01-05. It replaces the percentiles of [Windows from merges](windows-from-merges.md). The rules are in [Size and skew](../docs/size-and-skew.md#percentiles).*
+*2027-01-05. It replaces the percentiles of [Windows from merges](windows-from-merges.md). The rules are in [Size and skew](../docs/internals/size-and-skew.md#percentiles).*
 
 ## The problem
 A percentile was lowered to a count of equal values, a running total over them, and a MIN. If values hardly repeat, every one is hashed, shuffled, shuffled again by ranges,

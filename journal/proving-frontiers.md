@@ -1,7 +1,7 @@
 # Proving frontiers, and checking the physical plan
 
 2027-01-05. This replaces what [Proving the plan rules](proving-the-plan-rules.md) and [Proving the ledger](proving-the-ledger.md) say of seals.
-[The page](../docs/proofs.md) says what is proved now.
+[The page](../docs/evidence/proofs.md) says what is proved now.
 
 ## The problem
 The proofs stopped short of the code that decides, in two ways.

@@ -2,7 +2,7 @@
 
 > What this says of seals and of the physical plan was replaced by [Proving frontiers](proving-frontiers.md).
 
-2027-01-05. This extends [Proving the plan rules](proving-the-plan-rules.md). [The page](../docs/proofs.md) says what is proved now.
+2027-01-05. This extends [Proving the plan rules](proving-the-plan-rules.md). [The page](../docs/evidence/proofs.md) says what is proved now.
 
 ## The problem
 The failure that we fear most is a row counted twice, and the theorem about it, `ledger_counts_once`, was about a ledger that we do not run. It took one split

@@ -1,6 +1,6 @@
 # Ranges of keys
 
-2027-01-05. This lifts the limits of [Joins within partitions](joins-within-partitions.md). [The page](../docs/key-ranges.md) says how it works now.
+2027-01-05. This lifts the limits of [Joins within partitions](joins-within-partitions.md). [The page](../docs/internals/key-ranges.md) says how it works now.
 [Seals through joins](seals-through-joins.md) later added steps over joins, and a filter between the sides of a pass.
 
 ## The problem

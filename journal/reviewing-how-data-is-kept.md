@@ -1,7 +1,7 @@
 # Reviewing how data is kept
 
 Someone who wrote none of it read what had changed in the catalog, storage and sessions since 023b783, and widened the drill.
-The drill found nothing, on 8 nodes or on 48 ([the figures](../docs/guarantees.md)). Reading found the first five of these, and each was shown by a test before it was fixed.
+The drill found nothing, on 8 nodes or on 48 ([the figures](../docs/evidence/testing.md)). Reading found the first five of these, and each was shown by a test before it was fixed.
 
 ## What broke
 

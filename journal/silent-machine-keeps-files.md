@@ -9,6 +9,6 @@ refuses connections, the files of its open blocks stay, and so does every file t
 **Cause.** It is the price of [keeping a paused gateway's snapshots and blocks](paused-gateway-loses-its-snapshot.md). Before that fix they went after five minutes.
 
 **Why it stays.** Promise 35 says that those files are never deleted if the gateway is only paused or cut off, and the other nodes see exactly the same in both cases. After seven minutes they must break one promise
-or risk the other. Keeping files costs bounded room, whereas deleting them fails a user's transaction. An operator who knows that the machine is gone can [drain it](../docs/operations.md).
+or risk the other. Keeping files costs bounded room, whereas deleting them fails a user's transaction. An operator who knows that the machine is gone can [drain it](../docs/operate/operations.md).
 
 **Test.** `SilentGatewayTest.theFilesOfAMachineThatIsSwitchedOffShouldGoWithinSevenMinutes` is expected to fail.

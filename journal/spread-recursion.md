@@ -13,7 +13,7 @@ A recursion closed on the gateway, which had to hold every edge. On a 2 GB node,
   an index. Not built: a scan through a key filter proved cheap enough, with each worker using a fifth of the gateway's CPU time.
 - **Follow edges on the worker while they stay local.** A node holds 3/16 of the partitions, so by arithmetic that saves a fifth of the hops. Not built.
 - **Waves.** The gateway keeps the found set, and each batch of new rows is an ordinary job that carries its rows to their partitions. Workers keep
-  nothing, so the ledger, retries, hedges and relays apply unchanged. Built, beside the first design. [How it runs](../docs/recursion.md).
+  nothing, so the ledger, retries, hedges and relays apply unchanged. Built, beside the first design. [How it runs](../docs/use/recursion.md).
 
 ## Both designs, measured
 Sixteen one-core 2 GB nodes, unpinned, sharing 15 processors with much other work (the machine's load was 40 to 90). Trust only large ratios. The

@@ -1,7 +1,7 @@
 # The drill: checking promises from outside
 
 The promises are about what a client sees, so the checker sees only that. It was written from the contract, and the engine was read afterwards,
-only to plant bugs. [The guarantees](../docs/guarantees.md) have the counts. The local machine was busy throughout.
+only to plant bugs. [The guarantees](../docs/evidence/testing.md) have the counts. The local machine was busy throughout.
 
 ## Which snapshot did a query read?
 An exact answer means nothing until we know which writes it should hold. We weighed three ways, and built the last two.

@@ -8,7 +8,7 @@ many names meant two or three things: there were three `Runs`, three `Peers` and
 
 ## What we did
 One mechanical commit, before any other work branched off, moved the modules into `engine/`, `cluster/` and `verify/` and renamed the classes. A unit of work became a split.
-[The glossary](../docs/glossary.md) keeps the few words that are ours. Journal entries from before this date use the old words.
+[The glossary](../docs/internals/glossary.md) keeps the few words that are ours. Journal entries from before this date use the old words.
 
 We considered renaming as each part was redesigned, which would have spared touching code that was about to be deleted. But several changes were about to run side by side,
 and each would then have had to merge the others' renames.

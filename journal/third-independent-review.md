@@ -36,7 +36,7 @@ With one partition held back, each query released as many rows on 96 nodes as on
 A wrong guess: the first margin queries passed without using a margin. The accidental range seal above had taken them over, which is how it was found.
 
 ## Still open
-- Reading the streaming rules against the engine found more waits that could be shorter. They are now [listed](../docs/proofs.md#where-it-waits-longer-than-it-must).
+- Reading the streaming rules against the engine found more waits that could be shorter. They are now [listed](../docs/evidence/proofs.md#where-it-waits-longer-than-it-must).
   The one that analysts will meet is `GROUP BY day ORDER BY day`.
 - Whether the heap was full is still a guess made after the fact. A collection in between, or a survivor space that has grown, can hide it.
 - Relays do not charge the pieces that they gather to any budget.

@@ -3,7 +3,7 @@
 2027-01-05
 
 ## The problem
-Sixteen nodes should be 1.7 times as fast as eight. At 91acfa45 all 35 queries missed that: from 0.95x to 1.57x, and typically 1.3x ([the figures](../docs/benchmarks.md#twice-the-nodes)).
+Sixteen nodes should be 1.7 times as fast as eight. At 91acfa45 all 35 queries missed that: from 0.95x to 1.57x, and typically 1.3x ([the figures](../docs/evidence/benchmarks.md#twice-the-nodes)).
 We expected to find serial work and idle nodes. But most queries kept both clusters 80 to 95% busy, so the same work was costing about 1.4 times the processor time.
 That held even for groupings that send no rows. Compiling took 1 to 17% of the time on sixteen nodes, a few points more than on eight, which is not enough.
 
@@ -24,7 +24,7 @@ Eight cores nearly saturate the memory. A node streams much through it: every ne
 By that measure 14 of 17 queries reach 1.7x, and the median is 1.87x. It is a control and not the target. It also makes the twins share a disk, which flatters `create_table_as`.
 
 The real test is on separate machines, and we expected it to agree with `twins`. On one set of one-core VMs it did not: 1 of 30 queries reached 1.7x, and the geometric mean was 1.34x.
-On a fresh set, 7 of 10 did, where the same ten had had 1.36x and now had 1.72x ([the figures](../docs/benchmarks.md#twice-the-nodes)). There the processor time of a query was the same at both sizes within a tenth,
+On a fresh set, 7 of 10 did, where the same ten had had 1.36x and now had 1.72x ([the figures](../docs/evidence/benchmarks.md#twice-the-nodes)). There the processor time of a query was the same at both sizes within a tenth,
 but for the sort (19% more) and `many_groups` (11%). So the work divides, and what is lost is waiting, most of all in queries of under a second. In shuffles the VMs' hosts took back a tenth or more of each
 processor, and their tunnels used as much again. The first set may have had busier hosts, but we recorded nothing there that would show it. One trial on such VMs settles nothing.
 

@@ -8,7 +8,7 @@
 long states aside and merge them at the end, which is right only if the laws hold.
 
 **Fix.** `FoldedInOrder` merges one row at a time into the state so far, and refuses to merge two states. The aggregate keeps the laws that were proved of it, and only
-the prover makes any. Past 2,000 digits it fails with 53200, as [the guide](../docs/aggregates.md) says. A `DOUBLE PRECISION` state never gets there.
+the prover makes any. Past 2,000 digits it fails with 53200, as [the guide](../docs/use/aggregates.md) says. A `DOUBLE PRECISION` state never gets there.
 
 **Test.** `GroupingTest.anUnprovedStateThatGrowsLongIsNeverMergedInStretches`.
 

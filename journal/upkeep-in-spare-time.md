@@ -58,6 +58,6 @@ Idle repair only doubled. It lasts four seconds, and we think that the one core 
 - Compaction still rests for a fixed share of its time.
 
 ## The catalog
-[Scale](../docs/scale.md#the-segments-of-60-tb) has the figures for 360,000 segments. Memory, commits, planning and restarts needed nothing. Two things did:
+[Scale](../docs/evidence/scale.md#the-segments-of-60-tb) has the figures for 360,000 segments. Memory, commits, planning and restarts needed nothing. Two things did:
 - The benchmark had stopped working when the catalog began to refuse replicas that are not members, and nobody had run it since.
 - `system.storage`, the console and the leader's `/metrics` took 2.3 s, ranking nodes again for each segment. Judging each place once made it 0.2 s.

@@ -3,7 +3,7 @@
 2027-01-05
 
 An independent review listed every fault, exception and doubt that these pages and the documents admitted at 82c65289, and some small differences from PostgreSQL. Here each is judged against
-[the contract](../docs/contract.md) and the four promises. A caveat in the documents excuses nothing. A test that is named beside an open bug is expected to fail.
+[the contract](../docs/evidence/contract.md) and the four promises. A caveat in the documents excuses nothing. A test that is named beside an open bug is expected to fail.
 "Not tested" means that we have only the earlier admission, or a reading of the code.
 
 ## Data
@@ -74,7 +74,7 @@ An independent review listed every fault, exception and doubt that these pages a
 | TPC-DS at scale 10, where 13 queries once ran out of memory, has not been run. | It still has not. Any 53200 there would be a bug. |
 
 ## Security
-[Security](../docs/security.md) and [Limits](../docs/limits.md) admit that parallel guesses pass the throttle, that user names can be told, that a flood can displace logins from its own address, that a weak cluster secret
+[Security](../docs/operate/security.md) and [Limits](../docs/operate/limits.md) admit that parallel guesses pass the throttle, that user names can be told, that a flood can displace logins from its own address, that a weak cluster secret
 can be guessed offline, that any certificate of the authority is a node and none can be revoked, that a Parquet file can exhaust `load`, and that roles cover all tables. All that is still so. The contract promises
 none of the opposite. Roles had only been read, and attacking them found [two](dropped-user-comes-back-as-admin.md) [bugs](revoked-reader-still-reads.md), which are fixed.
 
@@ -98,9 +98,9 @@ none of the opposite. Roles had only been read, and attacking them found [two](d
 ## Three more, judged on 2027-01-06
 | what was admitted | verdict |
 |---|---|
-| While the catalog cannot be reached, `status` gets `58000` unless it logs in as `tideline`. | No broken promise. It exits with 1, and its message is true: the node "cannot reach three of the catalog's voters". [Security](../docs/security.md) said at 82c65289 that other users log in only while the catalog can be read, so that a password that was changed works nowhere. |
+| While the catalog cannot be reached, `status` gets `58000` unless it logs in as `tideline`. | No broken promise. It exits with 1, and its message is true: the node "cannot reach three of the catalog's voters". [Security](../docs/operate/security.md) said at 82c65289 that other users log in only while the catalog can be read, so that a password that was changed works nowhere. |
 | Sessions that replace the same view side by side are checked again until they win or time out. | No broken promise. One of them always wins, and the contract would allow the others `40001`. Twenty sessions replaced one view ten times each, on five nodes that shared three busy cores. None failed; the median took 1.2 s and the slowest 18 s. |
-| A node of 512 MB holds only about 30,000 prepared statements for one user. | No broken promise. It is a [limit](../docs/limits.md#connections) with an explicit `53200`, which keeps one user from halting the node, and it grows with the memory. |
+| A node of 512 MB holds only about 30,000 prepared statements for one user. | No broken promise. It is a [limit](../docs/operate/limits.md#connections) with an explicit `53200`, which keeps one user from halting the node, and it grows with the memory. |
 
 ## What the fixes left
 - A sorted subquery lost its order in `UNION ALL`: [since fixed](order-is-lost-in-union-all.md).

@@ -11,7 +11,7 @@ So it is for a write that another statement follows in the same query string, or
 **The attempt.** A write's `CommandComplete` was held back until the commit, and later replies waited behind it, in memory and then on disk. An undone write got no tag.
 A client that sent a Flush and waited had its writes so far committed, and so had psql before a second `COPY`, since neither goes on without the tag.
 
-**Why it was undone.** It broke two other [promises](../docs/promises.md), and did more harm than the bug.
+**Why it was undone.** It broke two other [promises](../docs/evidence/promises.md), and did more harm than the bug.
 - Statements before one Sync were no longer all or nothing. Half of a pipeline stayed saved where PostgreSQL rolls it back, so a client that ran it again after the error would double those rows.
 - A query after a write stopped streaming, and needed the gateway's disk.
 - The replies were no longer PostgreSQL's, which clients, and an independent check of the promises, expect.

@@ -13,7 +13,7 @@
   <logger name="dev.tideline" level="${tideline.log:-INFO}"/>
   <!--
     tideline.queryLog=DEBUG logs every query on its gateway alone. Off for the same reasons. Turn it on to keep a record
-    of what was asked. Nothing was measured, and no journal entry covers it: see docs/operations.md.
+    of what was asked. Nothing was measured, and no journal entry covers it: see docs/operate/operations.md.
   -->
   <logger name="dev.tideline.server.system.QueryLog" level="${tideline.queryLog:-${tideline.log:-INFO}}"/>
   <root level="WARN">

@@ -20,11 +20,11 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         description = {
             "Runs one node in the foreground. The same command on every machine forms the cluster.",
-            "Off loopback it needs a secret or certificates, and a password: see docs/security.md."
+            "Off loopback it needs a secret or certificates, and a password: see docs/operate/security.md."
         })
 final class NodeCommand implements Callable<Integer> {
     static final String TRUST_DISK =
-            "Vote without waiting for absent voters. Saved writes that only they hold are lost; see docs/restarts.md.";
+            "Vote without waiting for absent voters. Saved writes that only they hold are lost; see docs/operate/restarts.md.";
 
     @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Holds this node's data.")
     private Path directory;
@@ -72,7 +72,7 @@ final class NodeCommand implements Callable<Integer> {
     /**
      * Brings the catalog back when a voter that it waits for is gone for good. Off because saved writes that none of
      * the started voters holds are lost. Give it only as a last resort, for one start, by the steps in
-     * docs/restarts.md. It has no gain to measure. journal/any-two-bad-disks.md says why voters wait, and
+     * docs/operate/restarts.md. It has no gain to measure. journal/any-two-bad-disks.md says why voters wait, and
      * journal/chaining-versions.md what the override does.
      */
     @Option(names = "--trust-disk", description = TRUST_DISK)

@@ -6,7 +6,7 @@ import java.util.Optional;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Option;
 
-/** The options of {@code node} that docs/security.md explains. */
+/** The options of {@code node} that docs/operate/security.md explains. */
 final class ProtectionOptions {
     /**
      * A secret, here or in TIDELINE_SECRET, turns on TLS and passwords. Off because the operator must make it, and a
@@ -22,7 +22,7 @@ final class ProtectionOptions {
 
     /**
      * Keeps strangers from being the admin. Off only so that a cluster on loopback needs no set-up; give it on real
-     * machines. No gain was measured. See docs/security.md, and journal/tls-on-one-core.md for why loopback is then no
+     * machines. No gain was measured. See docs/operate/security.md, and journal/tls-on-one-core.md for why loopback is then no
      * exception.
      */
     @Option(

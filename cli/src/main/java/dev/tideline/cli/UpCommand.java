@@ -50,7 +50,7 @@ final class UpCommand implements Callable<Integer> {
     /**
      * Keeps nodes off each other's processors, as separate machines would be. Off because it needs spare processors for
      * every node. Give it when measuring. Its gain was not measured, and it has no journal entry of its own;
-     * docs/benchmarks.md has the runs that use it.
+     * docs/evidence/benchmarks.md has the runs that use it.
      */
     @Option(
             names = "--pin",

@@ -50,7 +50,7 @@ final class FolderVersion {
             Files.move(folder.resolve(PREFIX + found.getFirst()), mark, StandardCopyOption.ATOMIC_MOVE);
         } else {
             throw new IOException(
-                    "%s is in disk format %s, and this build reads formats %d to %d. Nothing was changed; see docs/operations.md."
+                    "%s is in disk format %s, and this build reads formats %d to %d. Nothing was changed; see docs/operate/operations.md."
                             .formatted(folder, String.join(" and ", found), Versions.OLDEST_DISK, Versions.DISK));
         }
         try (FileChannel names = FileChannel.open(folder)) {

@@ -107,7 +107,7 @@ final class NodeFolder {
         }
         if (hasData() && !otherOwners().isEmpty()) {
             throw new TakenException(
-                    "%s belongs to another node: it has %s, not %s. Nothing was changed; see docs/restarts.md."
+                    "%s belongs to another node: it has %s, not %s. Nothing was changed; see docs/operate/restarts.md."
                             .formatted(folder, otherOwners().getFirst(), ownMark));
         }
         FolderVersion.check(folder);

@@ -37,7 +37,7 @@ record Provenance(Path folder, boolean holdsSegments) {
         }
         if (holdsSegments && !marks.isEmpty()) {
             throw new IllegalStateException(
-                    "%s holds segments of another catalog: it has %s, not %s. No segment was changed; see docs/restarts.md."
+                    "%s holds segments of another catalog: it has %s, not %s. No segment was changed; see docs/operate/restarts.md."
                             .formatted(folder, marks.getFirst(), own));
         }
         try (FileChannel names = FileChannel.open(folder)) {

@@ -15,7 +15,7 @@ import java.util.List;
  *     one would orphan them
  * @param hasServed whether this node has ever served from this disk
  * @param catalog the identity of the catalog that lists this node's files, or 0 if it has none or does not know
- * @param trustDisk the operator's override: vote without hearing from enough other voters first (docs/restarts.md)
+ * @param trustDisk the operator's override: vote without hearing from enough other voters first (docs/operate/restarts.md)
  * @param replaceVoterAfter how long a voter may be useless before another node takes its place
  * @param snapshotEvery log entries between snapshots
  */

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Voters that come back with the wrong disk. docs/restarts.md tells the same stories. */
+/** Voters that come back with the wrong disk. docs/operate/restarts.md tells the same stories. */
 class RestartTest {
     /** Longer than the fence waits for more reports, with an election on top. */
     private static final Duration LONG_ENOUGH = Duration.ofSeconds(6);

@@ -45,7 +45,7 @@ public record Protection(
             if (!isLoopback(host) && !insecure) {
                 throw new IllegalArgumentException("This node would listen on " + host + " with no protection."
                         + " Give it --secret-file, or --certificate, --key and --authority; or say --insecure."
-                        + " See docs/security.md.");
+                        + " See docs/operate/security.md.");
             }
             return new Keys(Optional.empty(), password);
         }

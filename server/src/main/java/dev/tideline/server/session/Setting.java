@@ -25,7 +25,7 @@ enum Setting {
     /**
      * "all" gives a conventional engine to compare with, in which every exchange waits for all its input. Off because
      * rows then wait for the slowest partition, and it gained no speed: with one node slow, the first row took 18.9 ms
-     * against 12.9, and the last 20.9 against 20.2 (docs/benchmarks.md). Turn it on to compare, or where a known issue
+     * against 12.9, and the last 20.9 against 20.2 (docs/evidence/benchmarks.md). Turn it on to compare, or where a known issue
      * in the README says so. It has no journal entry of its own; journal/spread-recursion.md times a recursion under
      * it.
      */
@@ -61,20 +61,20 @@ enum Setting {
     /**
      * Ends a session that idles in a block, and so frees the old files and lists of segments that it keeps, and any
      * drain that it holds up. Off as in PostgreSQL, since the block's work is lost. Set it for clients that may leave a
-     * block open. The gain was not measured. It has no journal entry of its own: see docs/transactions.md, and
+     * block open. The gain was not measured. It has no journal entry of its own: see docs/use/transactions.md, and
      * journal/idle-sessions-fill-a-gateway.md for what such sessions keep.
      */
     IDLE_IN_TRANSACTION_TIMEOUT("idle_in_transaction_session_timeout", "0", Setting::checkDuration),
     /**
      * "repeatable read" gives all of a block's queries one snapshot. Off as in PostgreSQL, and because an open block
      * then keeps every file that is dropped or merged meanwhile. Turn it on for reports whose queries must agree. The
-     * gain was not measured. No journal entry weighs the levels: see docs/transactions.md.
+     * gain was not measured. No journal entry weighs the levels: see docs/use/transactions.md.
      */
     DEFAULT_ISOLATION("default_transaction_isolation", "read committed", Setting::checkIsolation),
     /**
      * Refuses writes, which guards against one made by mistake. Off as in PostgreSQL, so that a session can write. Turn
      * it on for sessions that only report. No gain was measured, and no journal entry weighs it: see
-     * docs/transactions.md.
+     * docs/use/transactions.md.
      */
     DEFAULT_READ_ONLY("default_transaction_read_only", "off", Setting::checkSwitch),
     /**

@@ -39,7 +39,7 @@ public final class Main implements Callable<Integer> {
 
     /**
      * Puts spills and large recursions under the faults too. Off because they need much more data, such as 4.2 million
-     * edges (docs/guarantees.md). Turn it on after a change to shuffles, spilling or recursion. Its gain was not
+     * edges (docs/evidence/testing.md). Turn it on after a change to shuffles, spilling or recursion. Its gain was not
      * measured; journal/faults-while-tiling-and-upgrading.md has runs with it.
      */
     @Option(names = "--heavy", description = "Also asks queries that spill, and large recursions.")

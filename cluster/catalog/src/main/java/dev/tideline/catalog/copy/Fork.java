@@ -34,12 +34,12 @@ public record Fork(Position ours, Position theirs, boolean stray) {
 
     public String explanation() {
         if (stray) {
-            return "its voters now keep another catalog, founded at the same addresses. See docs/restarts.md.";
+            return "its voters now keep another catalog, founded at the same addresses. See docs/operate/restarts.md.";
         }
         return oursWasGivenUp()
                 ? "it holds commits that the cluster has since given up by an operator's override. Start it again."
                 : ("the catalog has FORKED: one history has reached %s and another %s, and neither contains the other."
-                                + " They will not be joined. Keep all the nodes' folders, and see docs/restarts.md.")
+                                + " They will not be joined. Keep all the nodes' folders, and see docs/operate/restarts.md.")
                         .formatted(ours, theirs);
     }
 }

@@ -3,7 +3,7 @@ package dev.tideline.catalog.fence;
 /**
  * Keeps a voter that has just started from breaking promises that its disk may have forgotten. Every
  * start is treated alike, since an old disk looks as healthy as any. The models in src/test/spin
- * check this package, and docs/restarts.md is the story.
+ * check this package, and docs/operate/restarts.md is the story.
  */
 public final class Fence {
     private volatile Floor floor;

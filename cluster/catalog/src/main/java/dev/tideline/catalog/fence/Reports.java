@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /**
  * What a starting voter has heard, and whether that is enough. Three voters held each commit, and any two disks may be
- * old or empty, so it must be sure to have heard a holder with a good disk. docs/restarts.md has the argument.
+ * old or empty, so it must be sure to have heard a holder with a good disk. docs/operate/restarts.md has the argument.
  */
 public record Reports(int self, VoterReport own, Map<Integer, VoterReport> others) {
     private static final int MAJORITY = 3;

@@ -222,7 +222,7 @@ final class Canvass {
     }
 
     private Floor waitBecause(String why) {
-        waiting = "Node %d %s See docs/restarts.md.".formatted(transport.self(), why);
+        waiting = "Node %d %s See docs/operate/restarts.md.".formatted(transport.self(), why);
         if (passed(nagNanos, Duration.ZERO) && passed(beganNanos, FIRST_NAG)) {
             nagNanos = System.nanoTime() + NAG_EVERY.toNanos();
             LOG.warn(

@@ -99,7 +99,7 @@ public final class Voter implements AutoCloseable {
     public void checkReadable() {
         if (unreadable != null) {
             throw new IllegalStateException(
-                    "Node %d cannot read what its catalog has committed: %s. Use the build that wrote %s; see docs/restarts.md."
+                    "Node %d cannot read what its catalog has committed: %s. Use the build that wrote %s; see docs/operate/restarts.md."
                             .formatted(transport.self(), unreadable.getMessage(), settings.directory()));
         }
     }

@@ -122,7 +122,7 @@ public final class Rollbacks {
         if (Files.exists(store.setAsideFolder()) && !unknown.isEmpty()) {
             Intake.sync(store.setAsideFolder());
             LOG.warn(
-                    "The catalog has gone back, and does not know {} files. They are kept in {}; see docs/restarts.md",
+                    "The catalog has gone back, and does not know {} files. They are kept in {}; see docs/operate/restarts.md",
                     unknown.size(),
                     store.setAsideFolder());
         }

@@ -4,7 +4,7 @@ import dev.tideline.columns.Since;
 
 /**
  * The versions of what a build writes. Records {@linkplain Codec grow} under the same numbers. {@code FormatsTest} fails
- * on any other change, and docs/operations.md says what a new number costs.
+ * on any other change, and docs/operate/operations.md says what a new number costs.
  */
 public final class Versions {
     /** Messages between nodes. Every connection begins with it, and both ends must have the same. */

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Measures caution: of the queries that have certain rows while segments are held, how many send them all? It fails only
- * if a row was sent that was not certain. docs/proofs.md has the command and the last figures.
+ * if a row was sent that was not certain. docs/evidence/proofs.md has the command and the last figures.
  */
 class CautionTest {
     private static final int RANDOM_PLANS = 600;

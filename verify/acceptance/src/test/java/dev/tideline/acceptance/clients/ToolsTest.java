@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The tools that analysts already have, each the real one, over TLS and with a password. Holds docs/clients.md to its word. */
+/** The tools that analysts already have, each the real one, over TLS and with a password. Holds docs/use/clients.md to its word. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ToolsTest {
     /** Its three rows are certain at once, and it then counts on, slowly, and is never final. A client that shows them shows rows early. */

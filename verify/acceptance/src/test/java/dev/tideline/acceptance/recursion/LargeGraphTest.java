@@ -75,7 +75,7 @@ class LargeGraphTest {
         }
     }
 
-    /** Prints the times, healthy and slow by turns, that docs/recursion.md reports. */
+    /** Prints the times, healthy and slow by turns, that docs/use/recursion.md reports. */
     @Test
     @Tag("long")
     void oneNodeInSixteenIsTwentyTimesSlow() throws SQLException {

@@ -19,7 +19,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
-/** What docs/operations.md tells an operator to do, done under load. */
+/** What docs/operate/operations.md tells an operator to do, done under load. */
 class OperationsTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 

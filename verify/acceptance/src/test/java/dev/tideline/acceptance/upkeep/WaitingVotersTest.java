@@ -14,7 +14,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** What an operator sees when a voter is missing after a full stop, and the way out. docs/restarts.md tells it too. */
+/** What an operator sees when a voter is missing after a full stop, and the way out. docs/operate/restarts.md tells it too. */
 class WaitingVotersTest {
     @Test
     void aNodeThatWaitsForTheVotersLogsNoFailureOfItsOwn() throws Exception {

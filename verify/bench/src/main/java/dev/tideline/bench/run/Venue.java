@@ -35,7 +35,7 @@ public final class Venue {
     /**
      * Keeps nodes off each other's cores, as separate machines would be. Off because it needs spare cores for every
      * node. Give it for figures that are to be compared. Its gain was not measured, and it has no journal entry of its
-     * own; docs/benchmarks.md has the runs that use it.
+     * own; docs/evidence/benchmarks.md has the runs that use it.
      */
     @Option(
             names = "--pin",
