@@ -26,7 +26,7 @@ public final class Revisions {
             return Optional.empty();
         }
         int needed = Entry.COMMANDS.revisionNeeded(command);
-        return needed == Versions.REVISION_OF_WIRE ? Optional.empty() : refusal(state, needed);
+        return needed <= Versions.REVISION_OF_WIRE ? Optional.empty() : refusal(state, needed);
     }
 
     static Optional<Outcome> refusal(CatalogState state, int needed) {
