@@ -90,8 +90,6 @@ SELECT 123::numeric(2,-1)
 SELECT '10:00'::time
 SELECT time '10:00'
 SELECT time with time zone '10:00'
-SELECT timestamp with time zone '2020-01-01'
-SELECT timestamptz '2020-01-01'
 SELECT timestamp(0) '2020-01-01'
 SELECT double precision '1.5'
 SELECT numeric(3,1) '1.55'

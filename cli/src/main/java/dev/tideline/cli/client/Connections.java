@@ -37,7 +37,7 @@ public final class Connections {
         Properties properties = new Properties();
         properties.setProperty("user", user(uri));
         properties.setProperty("password", password(uri));
-        // The driver sends this machine's zone, under which now() would be refused.
+        // The driver sends this machine's zone. A command must mean the same on every machine.
         properties.setProperty("options", "-c TimeZone=UTC");
         properties.setProperty("sslmode", sslMode(uri));
         properties.setProperty("channelBinding", needsBinding(uri) ? "require" : "prefer");

@@ -3,6 +3,7 @@ package dev.tideline.cli.files;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.server.copy.RecordBatches;
 import dev.tideline.server.copy.RecordReader;
 import dev.tideline.sql.Statement.CopyFormat;
@@ -33,7 +34,7 @@ final class CsvFiles {
         }
         FileColumns.Reading reading = hasHeader ? columns.byName(first, out) : columns.byPosition(first.size(), out);
         try (InputStream in = open(file)) {
-            new RecordBatches(new RecordReader(in, FORMAT), reading.mapping(), file.toString())
+            new RecordBatches(new RecordReader(in, FORMAT), reading.mapping(), file.toString(), Zone.UTC)
                     .readAll(hasHeader, reading.out());
         }
     }

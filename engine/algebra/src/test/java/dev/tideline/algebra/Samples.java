@@ -56,7 +56,7 @@ final class Samples {
             case BOOLEAN -> (long) random.nextInt(2);
             case SMALLINT -> integer(BigInteger.ONE.shiftLeft(15), true).longValueExact();
             case INTEGER, DATE -> integer(BigInteger.ONE.shiftLeft(31), true).longValueExact();
-            case BIGINT, TIMESTAMP ->
+            case BIGINT, TIMESTAMP, TIMESTAMPTZ ->
                 integer(BigInteger.ONE.shiftLeft(63), true).longValueExact();
             case DECIMAL -> {
                 BigInteger unscaled = integer(BigInteger.TEN.pow(type.precision()), false);

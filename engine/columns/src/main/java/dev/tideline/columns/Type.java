@@ -16,7 +16,10 @@ public record Type(Kind kind, int precision, int scale) {
         INTERVAL,
         /** A decimal whose scale varies by value, as that of a quotient does. See {@link Numerics}. */
         @Since(3)
-        NUMERIC
+        NUMERIC,
+        /** A moment, as microseconds since 1970 in UTC. A {@link Zone} gives its local time. */
+        @Since(5)
+        TIMESTAMPTZ
     }
 
     /** How values are held in a {@link Vector}, and boxed outside one. Segments store the position: add at the end. */
@@ -43,6 +46,7 @@ public record Type(Kind kind, int precision, int scale) {
     public static final Type DATE = new Type(Kind.DATE, 0, 0);
     public static final Type TIMESTAMP = new Type(Kind.TIMESTAMP, 0, 0);
 
+    public static final Type TIMESTAMPTZ = new Type(Kind.TIMESTAMPTZ, 0, 0);
     public static final Type REAL = new Type(Kind.REAL, 0, 0);
     public static final Type INTERVAL = new Type(Kind.INTERVAL, 0, 0);
 
@@ -56,7 +60,7 @@ public record Type(Kind kind, int precision, int scale) {
 
     public Layout layout() {
         return switch (kind) {
-            case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP -> Layout.LONG;
+            case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> Layout.LONG;
             case DECIMAL -> precision <= MAX_LONG_PRECISION ? Layout.LONG : Layout.WIDE;
             case DOUBLE, REAL -> Layout.DOUBLE;
             case INTERVAL -> Layout.WIDE;
@@ -66,6 +70,11 @@ public record Type(Kind kind, int precision, int scale) {
 
     public boolean isInteger() {
         return kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
+    }
+
+    /** Whether it is a date or a timestamp of either kind. */
+    public boolean isTime() {
+        return kind == Kind.DATE || kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
     }
 
     public boolean isNumeric() {

@@ -20,10 +20,6 @@ public final class Casts {
         Type to = call.type();
         return (isExact(from) && (isExact(to) || to.kind() == Type.Kind.DOUBLE))
                 || (from.equals(Type.REAL) && to.equals(Type.DOUBLE))
-                || (isTime(from) && isTime(to));
-    }
-
-    private static boolean isTime(Type type) {
-        return type.kind() == Type.Kind.DATE || type.kind() == Type.Kind.TIMESTAMP;
+                || (from.isTime() && to.isTime());
     }
 }

@@ -42,7 +42,7 @@ public final class ExpressionText {
         String text = ValueText.format(literal.type(), literal.value());
         return switch (literal.type().kind()) {
             case BOOLEAN -> Expressions.isTrue(literal) ? "TRUE" : "FALSE";
-            case TEXT, DATE, TIMESTAMP, INTERVAL -> "'" + text.replace("'", "''") + "'";
+            case TEXT, DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> "'" + text.replace("'", "''") + "'";
             default -> text;
         };
     }

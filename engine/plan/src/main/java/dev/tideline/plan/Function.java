@@ -34,7 +34,7 @@ public enum Function {
     /** A DIVIDE that gives a NUMERIC, rounded at a place that the dividend's own digits have no say in. So it keeps order. */
     ORDERLY_DIVIDE,
 
-    /** Converts its argument to the call's type. */
+    /** Converts its argument to the call's type. A TIMESTAMPTZ is converted in UTC: other zones have functions of their own. */
     CAST,
     /**
      * A CAST to a 38-digit decimal of no smaller scale, for a value that is only compared with one of that type. It cannot
@@ -65,6 +65,7 @@ public enum Function {
     MAKE_INTERVAL,
     /** The interval of so many microseconds, with its whole days taken out. */
     ELAPSED,
+    /** Two local times, then whether the first is the earlier. In a repeated hour the times themselves do not say. */
     AGE,
     /** A timestamp plus an interval. */
     SHIFT,
@@ -155,18 +156,16 @@ public enum Function {
     REGEXP_EXTRACT,
 
     /**
-     * A timestamp, then the literal name of the region whose clocks showed it. A literal TRUE between the two says that the
-     * result is only compared. It then cannot fail: one that is too late becomes the last timestamp.
+     * A TIMESTAMPTZ, then the name of a zone. Gives what its clocks showed. Clocks are put back, so neither this nor any
+     * other function of a zone keeps order.
      */
-    TO_UTC,
-    /**
-     * A timestamp, a number of microseconds, a literal truth and such a region. What its clocks showed once those had
-     * passed. If true, it is an error to meet an hour that they skipped, or to cross a change into one that they repeated.
-     */
+    TO_LOCAL,
+    /** A TIMESTAMP, then the name of the zone whose clocks showed it. Gives the moment. */
+    TO_MOMENT,
+    /** A TIMESTAMPTZ, an interval and a zone. Months and days are added on the zone's clocks, and the rest as time that passes. */
     SHIFT_IN_ZONE,
-    /**
-     * A timestamp and such a region. The same timestamp, or an error if the clocks skipped or repeated it. A literal
-     * timestamp may come between the two, from which on a repeated one is no error.
-     */
-    UNAMBIGUOUS,
+    /** A TIMESTAMPTZ, a literal number of microseconds and a zone. Takes off what the local time has beyond a multiple of those. */
+    TRUNCATE_IN_ZONE,
+    /** A TIMESTAMPTZ or a text, then a zone. Converts it to the other. */
+    CAST_IN_ZONE,
 }

@@ -106,11 +106,8 @@ final class Parameters {
     /** @param occurrence counts the {@code $n} in the text, from zero */
     TypedExpression term(int occurrence) {
         int index = index(occurrence);
-        // Whether a time's offset may be ignored depends on what its first use meets, so that one is left to read it.
-        boolean readsTime = Type.TIMESTAMP.equals(types[index])
-                && firstUses.containsKey(index)
-                && firstUses.get(index).rank() == uses.rank(occurrence);
-        return firstUses.containsKey(index) && !readsTime
+
+        return firstUses.containsKey(index)
                 ? typed(index, types[index])
                 : asGiven(index, type -> types[index] = types[index] == null ? type : types[index]);
     }

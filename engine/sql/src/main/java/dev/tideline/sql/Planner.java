@@ -7,6 +7,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.PlanSize;
@@ -18,6 +19,7 @@ import dev.tideline.sql.bind.NaturalOrders;
 import dev.tideline.sql.bind.QueryBinder;
 import dev.tideline.sql.typing.DeclaredScales;
 import dev.tideline.sql.typing.Library;
+import dev.tideline.sql.typing.SessionZone;
 import dev.tideline.sql.typing.TypedExpression;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -44,7 +46,7 @@ public final class Planner {
      * @param now the one moment that now() gives, in every attempt at every piece of the query
      * @param statementStart likewise for statement_timestamp(). In a transaction block, it is later
      * @param seed likewise decides every value of random()
-     * @param timeZone the session's, as the client spelled it
+     * @param timeZone the session's
      */
     public record Context(
             java.util.function.Function<String, Optional<Table>> tables,
@@ -55,7 +57,7 @@ public final class Planner {
             Instant now,
             Instant statementStart,
             long seed,
-            String timeZone) {
+            Zone timeZone) {
         /** Where no views or aggregates have been created. */
         public Context(
                 java.util.function.Function<String, Optional<Table>> tables, List<Parameter> parameters, Instant now) {
@@ -68,7 +70,7 @@ public final class Planner {
                     now,
                     now,
                     now.toEpochMilli(),
-                    "UTC");
+                    Zone.UTC);
         }
     }
 
@@ -130,6 +132,7 @@ public final class Planner {
         Binding binding = binding(context, new Parameters(view.query(), List.of()), NaturalOrders.ignored());
         List<Column> columns = new ArrayList<>(guarded(
                         view.query(),
+                        context,
                         () -> QueryBinder.plan(binding, view.query().tree()))
                 .columns());
         if (view.columns().size() > columns.size()) {
@@ -150,7 +153,7 @@ public final class Planner {
     }
 
     private Plan plan(Statement.Query query, Context context, Parameters parameters, Optional<DeclaredScales> scales) {
-        return guarded(query, () -> {
+        return guarded(query, context, () -> {
             settleTypes(parameters, context, rehearsal -> QueryBinder.rehearse(rehearsal, query.tree()));
             return NaturalOrders.bind(natural -> QueryBinder.plan(
                     binding(context, parameters::term, parameters.purpose(), scales, natural), query.tree()));
@@ -165,7 +168,7 @@ public final class Planner {
                 ? ColumnLists.positions(insert.columns(), table.columns(), table.name())
                 : Plans.positions(0, table.columns().size());
         Statement.Query source = insert.source();
-        return guarded(source, () -> {
+        return guarded(source, context, () -> {
             settleTypes(
                     parameters,
                     context,
@@ -211,16 +214,15 @@ public final class Planner {
                 lookups,
                 parameters,
                 purpose,
-                new Library(
-                        context.user(), context.now(), context.statementStart(), context.timeZone(), folder, scales),
+                new Library(context.user(), context.now(), context.statementStart(), folder, scales),
                 context.seed(),
                 natural,
                 folder);
     }
 
-    private static Plan guarded(Statement.Query query, Supplier<Plan> binding) {
+    private static Plan guarded(Statement.Query query, Context context, Supplier<Plan> binding) {
         try {
-            Plan plan = binding.get();
+            Plan plan = SessionZone.during(context.timeZone(), binding);
             PlanSize.check(plan);
             countReads(plan, 0);
             return plan;

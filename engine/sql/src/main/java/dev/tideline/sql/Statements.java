@@ -209,8 +209,8 @@ public final class Statements {
         }
         if (name.equals("timezone") && tokens.accept("interval")) {
             String offset = tokens.string();
-            tokens.accept("hour", "to", "minute");
-            return new Statement.SetSetting(name, offset, local);
+            String unit = !tokens.accept("hour", "to", "minute") && tokens.accept("hour") ? " hours" : "";
+            return new Statement.SetSetting(name, "INTERVAL " + offset + unit, local);
         }
         List<String> values = new ArrayList<>();
         do {

@@ -8,6 +8,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
@@ -146,7 +147,7 @@ class PlannerTest {
                 CONTEXT.now(),
                 CONTEXT.now(),
                 0,
-                "UTC");
+                Zone.UTC);
         String query = "SELECT " + call + " OVER (ORDER BY i) FROM t";
         assertThat(PLANNER.plan((Statement.Query) Statements.parse(query), context))
                 .isEqualTo(plan(query));

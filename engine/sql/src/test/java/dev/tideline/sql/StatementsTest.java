@@ -70,7 +70,7 @@ class StatementsTest {
             0A000; CREATE TABLE t (a INT PRIMARY KEY)
             0A000; CREATE TABLE t (a CHAR(3))
             0A000; CREATE TABLE t (a NUMERIC)
-            0A000; CREATE TABLE t (a TIMESTAMP WITH TIME ZONE)
+            0A000; CREATE TABLE t (a TIME WITH TIME ZONE)
             0A000; COPY t FROM '/etc/passwd'
             0A000; COMMIT PREPARED 'x'
             0A000; SELECT a FROM t FOR UPDATE

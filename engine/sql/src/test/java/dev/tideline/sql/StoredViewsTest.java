@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.plan.Plan;
 import java.time.Instant;
 import java.util.List;
@@ -74,7 +75,7 @@ class StoredViewsTest {
                 Instant.EPOCH,
                 Instant.EPOCH,
                 0,
-                "UTC");
+                Zone.UTC);
         return new Planner(expression -> expression).plan((Statement.Query) Statements.parse(query), context);
     }
 }

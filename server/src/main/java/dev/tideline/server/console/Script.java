@@ -7,6 +7,7 @@ import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.plan.explain.Explain;
@@ -119,7 +120,7 @@ final class Script {
         }
         try (Rows rows = opened.get()) {
             if (mode == Mode.RUN) {
-                show(rows);
+                show(rows, session.settings().timeZone());
             } else {
                 browser.send("plan", new RawValue((String) rows.next(1).row(0).getFirst()));
             }
@@ -127,7 +128,7 @@ final class Script {
         }
     }
 
-    private void show(Rows rows) {
+    private void show(Rows rows, Zone zone) {
         rows.running().ifPresent(running -> {
             Explain explain =
                     new Explain(running.certificate(), running.query().plan(), List.of(), _ -> Optional.empty());
@@ -149,7 +150,7 @@ final class Script {
         for (Batch batch = rows.next(Batch.USUAL_ROWS); batch != null; batch = rows.next(Batch.USUAL_ROWS)) {
             List<List<String>> texts = new ArrayList<>();
             for (int row = 0; row < batch.size() && rowsLeft > 0 && charactersLeft > 0; row++, rowsLeft--) {
-                texts.add(texts(rows.columns(), batch.row(row)));
+                texts.add(texts(rows.columns(), batch.row(row), zone));
             }
             if (!texts.isEmpty()) {
                 browser.send("rows", texts);
@@ -161,10 +162,10 @@ final class Script {
     }
 
     /** Numbers go as text too, since JavaScript's would round them. */
-    private List<String> texts(List<Column> columns, List<Object> values) {
+    private List<String> texts(List<Column> columns, List<Object> values, Zone zone) {
         List<String> texts = new ArrayList<>();
         for (int column = 0; column < values.size(); column++) {
-            String text = ValueText.format(columns.get(column).type(), values.get(column));
+            String text = ValueText.format(columns.get(column).type(), values.get(column), zone);
             texts.add(text == null || text.length() <= LONGEST_VALUE ? text : text.substring(0, LONGEST_VALUE) + "…");
             charactersLeft -= text == null ? 1 : texts.getLast().length() + 1;
         }

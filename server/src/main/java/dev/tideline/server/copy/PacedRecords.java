@@ -1,6 +1,7 @@
 package dev.tideline.server.copy;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -23,13 +24,14 @@ public final class PacedRecords {
             CopyFormat format,
             ColumnMapping mapping,
             String source,
+            Zone zone,
             CopyMemory.Grant grant,
             Consumer<Batch> out) {
         this.format = format;
         this.grant = grant;
         this.out = out;
         this.records = new RecordReader(new Paced(data), format, grant::awaitHugeRow);
-        this.batches = new RecordBatches(records, mapping, source);
+        this.batches = new RecordBatches(records, mapping, source, zone);
     }
 
     public void readAll() throws IOException {

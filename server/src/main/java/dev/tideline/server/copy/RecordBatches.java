@@ -6,6 +6,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.columns.text.Zone;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -20,10 +21,12 @@ public final class RecordBatches {
     private final String source;
     private final Column[] columns;
     private final VectorBuilder[] builders;
+    private final Zone zone;
     private int rows;
     private int bytes;
 
-    public RecordBatches(RecordReader records, ColumnMapping mapping, String source) {
+    public RecordBatches(RecordReader records, ColumnMapping mapping, String source, Zone zone) {
+        this.zone = zone;
         this.records = records;
         this.mapping = mapping;
         this.source = source;
@@ -93,7 +96,7 @@ public final class RecordBatches {
             throw new SqlException(SqlState.BAD_COPY_FORMAT, "missing data");
         } else if (!records.isNull(field)) {
             int start = records.start(field);
-            ValueText.parse(columns[field], records.bytes(), start, records.end(field) - start, builders[field]);
+            ValueText.parse(columns[field], records.bytes(), start, records.end(field) - start, builders[field], zone);
         } else if (columns[field].nullable()) {
             builders[field].addNull();
         } else {

@@ -6,6 +6,7 @@ import dev.tideline.columns.Headroom;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -33,8 +34,8 @@ public final class RecordWriter {
         return line(fields.length, field -> fields[field]);
     }
 
-    public byte[] line(List<Column> columns, Batch batch, int row) {
-        return line(columns.size(), field -> ValueText.utf8(columns.get(field).type(), batch.column(field), row));
+    public byte[] line(List<Column> columns, Batch batch, int row, Zone zone) {
+        return line(columns.size(), field -> ValueText.utf8(columns.get(field).type(), batch.column(field), row, zone));
     }
 
     private byte[] line(int fields, IntFunction<byte[]> texts) {

@@ -286,7 +286,15 @@ final class Writes {
         return write.addRows(target, out -> {
             InputStream data = data(mapping.given().size(), false, write);
             try (CopyMemory.Grant grant = grantFor(write.caller())) {
-                new PacedRecords(data, copy.format(), mapping, "COPY " + table.name(), grant, out).readAll();
+                new PacedRecords(
+                                data,
+                                copy.format(),
+                                mapping,
+                                "COPY " + table.name(),
+                                write.caller().settings().timeZone(),
+                                grant,
+                                out)
+                        .readAll();
             }
             return List.of();
         });

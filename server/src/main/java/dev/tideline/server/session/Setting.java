@@ -2,6 +2,7 @@ package dev.tideline.server.session;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.text.Zone;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -103,8 +104,8 @@ enum Setting {
     CLIENT_ENCODING("client_encoding", "UTF8", Setting::checkEncoding),
     DATE_STYLE("DateStyle", "ISO, MDY", Setting::checkDateStyle),
     INTERVAL_STYLE("IntervalStyle", "postgres", Setting::checkIntervalStyle),
-    /** Drivers send their machine's, and must get in. The planner refuses what a zone other than UTC would change. */
-    TIME_ZONE("TimeZone", "UTC", Setting::checkTimeZone),
+
+    TIME_ZONE("TimeZone", "UTC", value -> Zone.ofSetting(value).name()),
     INTEGER_DATETIMES("integer_datetimes", "on", oneOf("on")),
     STANDARD_STRINGS("standard_conforming_strings", "on", oneOf("on")),
     APPLICATION_NAME("application_name", "", UnaryOperator.identity());
@@ -120,7 +121,7 @@ enum Setting {
     private static final int MAX_LOAD_ID_LENGTH = 256;
     private static final Pattern DURATION = Pattern.compile("\\s*(\\d+(?:\\.\\d*)?|\\.\\d+)\\s*(us|ms|s|min|h|d|)\\s*");
     private static final Pattern ISO_STYLE = Pattern.compile("\\s*ISO\\s*(?:[,\\s]\\s*(MDY|DMY|YMD)\\s*)?");
-    private static final Pattern ZONE = Pattern.compile("[\\w/+:.,<>-]{1,255}");
+
     private static final Map<String, Double> MILLIS_PER_UNIT =
             Map.of("us", 1e-3, "", 1.0, "ms", 1.0, "s", 1e3, "min", 6e4, "h", 3.6e6, "d", 8.64e7);
 
@@ -227,11 +228,6 @@ enum Setting {
         if (!schemas.contains("public") || schemas.contains("system") || schemas.contains("information_schema")) {
             throw SqlException.notSupported("A search_path without public, or with system or information_schema,");
         }
-        return value;
-    }
-
-    private static String checkTimeZone(String value) {
-        require(ZONE.matcher(value).matches(), "expected a zone such as UTC or Europe/Berlin");
         return value;
     }
 

@@ -2,6 +2,7 @@ package dev.tideline.server.session;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.text.Zone;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -80,8 +81,8 @@ public final class Settings {
         return Double.parseDouble(values.get(Setting.TASK_FAILURE_RATE));
     }
 
-    public String timeZone() {
-        return values.get(Setting.TIME_ZONE);
+    public Zone timeZone() {
+        return Zone.ofSetting(values.get(Setting.TIME_ZONE));
     }
 
     /** Zero if the client wants no reports. */

@@ -5,7 +5,7 @@ import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.DOUBLE;
 import static dev.tideline.columns.Type.INTEGER;
 import static dev.tideline.columns.Type.TEXT;
-import static dev.tideline.columns.Type.TIMESTAMP;
+import static dev.tideline.columns.Type.TIMESTAMPTZ;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
@@ -69,7 +69,7 @@ public final class SystemTables {
                             .column("text", TEXT, QuerySummary::text)
                             .column("state", TEXT, QuerySummary::state)
                             .column("snapshot", BIGINT, QuerySummary::snapshot)
-                            .column("started_at", TIMESTAMP, QuerySummary::startedMicros)
+                            .column("started_at", TIMESTAMPTZ, QuerySummary::startedMicros)
                             .column("planning_ms", DOUBLE, QuerySummary::planningMillis)
                             .column("first_row_ms", DOUBLE, QuerySummary::firstRowMillis)
                             .column("elapsed_ms", DOUBLE, QuerySummary::elapsedMillis)

@@ -59,7 +59,7 @@ final class BinaryValues {
             case FLOAT4 -> (double) in.getFloat();
             case FLOAT8 -> in.getDouble();
             case DATE -> since1970(in.getInt(), 1);
-            case TIMESTAMP -> since1970(in.getLong(), MICROS_PER_DAY);
+            case TIMESTAMP, TIMESTAMPTZ -> since1970(in.getLong(), MICROS_PER_DAY);
             case INTERVAL -> new Interval(in.getInt(12), in.getInt(8), in.getLong(0)).pack();
             case NUMERIC -> readDecimal(in);
             case TEXT, VARCHAR, BPCHAR, NAME, UNKNOWN -> WireMessage.utf8(bytes);

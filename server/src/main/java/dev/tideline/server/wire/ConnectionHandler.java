@@ -4,6 +4,7 @@ import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Rows;
@@ -89,8 +90,12 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         this.memory = memory;
         this.in = in;
         this.out = out;
-        this.replies = new Replies(in, out);
+        this.replies = new Replies(in, out, this::timeZone);
         this.session = new Session(database, account, replies, startup);
+    }
+
+    private Zone timeZone() {
+        return session.settings().timeZone();
     }
 
     Session session() {
@@ -340,7 +345,8 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         List<Parameter> parameters = new ArrayList<>();
         for (int i = 0; i < binary.length; i++) {
             Cancellation.check();
-            parameters.add(ParameterDecoder.decode(prepared.typeOf(i, binary[i], session), binary[i], message.value()));
+            parameters.add(ParameterDecoder.decode(
+                    prepared.typeOf(i, binary[i], session), binary[i], message.value(), timeZone()));
         }
         checkRoom(portals);
         Portal portal = new Portal(prepared, parameters, FormatCodes.read(message), session.scope());

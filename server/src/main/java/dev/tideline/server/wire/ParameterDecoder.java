@@ -6,6 +6,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.text.NumberText;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.sql.Planner.Parameter;
 import java.math.BigDecimal;
 
@@ -16,11 +17,11 @@ final class ParameterDecoder {
     private ParameterDecoder() {}
 
     /** Null bytes are NULL. Text of an unknown type stays text, for the planner to read as the query suggests. */
-    static Parameter decode(WireType type, boolean binary, byte[] bytes) {
+    static Parameter decode(WireType type, boolean binary, byte[] bytes, Zone zone) {
         if (bytes == null) {
             return new Parameter(type == WireType.NUMERIC ? Type.decimal(1, 0) : type.type, null);
         }
-        Object value = binary ? BinaryValues.read(type, bytes) : parse(type, WireMessage.utf8(bytes));
+        Object value = binary ? BinaryValues.read(type, bytes) : parse(type, WireMessage.utf8(bytes), zone);
         return switch (value) {
             case BigDecimal number -> decimal(number);
             case String padded when type == WireType.BPCHAR -> new Parameter(type.type, unpadded(padded));
@@ -37,12 +38,12 @@ final class ParameterDecoder {
         return text.substring(0, end);
     }
 
-    private static Object parse(WireType type, String text) {
+    private static Object parse(WireType type, String text, Zone zone) {
         return switch (type) {
             case UNKNOWN -> text;
             case NUMERIC -> parseDecimal(text);
 
-            default -> ValueText.parse(type.type, text);
+            default -> ValueText.parse(type.type, text, zone);
         };
     }
 

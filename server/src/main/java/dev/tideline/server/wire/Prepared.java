@@ -4,6 +4,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Session;
 import dev.tideline.server.session.Signature;
@@ -85,7 +86,7 @@ final class Prepared {
 
     Description describe(Session session) {
         Signature shape = session.describe(with(declaredTypes.stream()
-                .map(type -> ParameterDecoder.decode(type, false, null))
+                .map(type -> ParameterDecoder.decode(type, false, null, Zone.UTC))
                 .toList()));
         shape.columns().ifPresent(this::checkResult);
         List<Type> inferred = shape.parameterTypes();

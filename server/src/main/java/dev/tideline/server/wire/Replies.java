@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.server.copy.RecordWriter;
 import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.Client;
@@ -21,17 +22,19 @@ import java.util.function.Consumer;
 final class Replies implements Client {
     private final MessageReader in;
     private final MessageWriter out;
+    private final Supplier<Zone> timeZone;
     private boolean rowsAreWaiting;
     private volatile Rows sending;
     private final AtomicLong batchesSent = new AtomicLong();
 
-    Replies(MessageReader in, MessageWriter out) {
+    Replies(MessageReader in, MessageWriter out, Supplier<Zone> timeZone) {
+        this.timeZone = timeZone;
         this.in = in;
         this.out = out;
     }
 
     void describe(List<Column> columns, FormatCodes formats) {
-        new RowEncoder(out, columns, formats).describe();
+        new RowEncoder(out, columns, formats, Zone.UTC).describe();
     }
 
     void noData() {
@@ -40,7 +43,7 @@ final class Replies implements Client {
 
     /** Returns how many were sent. Fewer than the limit means that the result is final. */
     long sendRows(Rows rows, FormatCodes formats, long limit) {
-        return send(rows, limit, new RowEncoder(out, rows.columns(), formats)::write);
+        return send(rows, limit, new RowEncoder(out, rows.columns(), formats, timeZone.get())::write);
     }
 
     /** From any thread: the result that is being sent. */
@@ -130,6 +133,7 @@ final class Replies implements Client {
     @Override
     public long copyOut(Rows rows, CopyFormat format) {
         List<Column> columns = rows.columns();
+        Zone zone = timeZone.get();
         RecordWriter records = new RecordWriter(format);
         announceCopy('H', columns.size(), false);
         if (format.header()) {
@@ -141,7 +145,7 @@ final class Replies implements Client {
         long sent = send(rows, Long.MAX_VALUE, batch -> {
             for (int row = 0; row < batch.size(); row++) {
                 Cancellation.check();
-                out.begin('d').bytes(records.line(columns, batch, row)).end();
+                out.begin('d').bytes(records.line(columns, batch, row, zone)).end();
             }
         });
         out.begin('c').end();

@@ -13,7 +13,9 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import dev.tideline.columns.text.TimeText;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.columns.text.Zone;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -27,10 +29,15 @@ final class RowEncoder {
     private final List<Column> columns;
     private final Type[] types;
     private final boolean[] binary;
+    private final Zone zone;
     private final long[] days = new long[REMEMBERED_DAYS];
     private final byte[][] dayTexts = new byte[REMEMBERED_DAYS][];
 
-    RowEncoder(MessageWriter out, List<Column> columns, FormatCodes formats) {
+    private long lastOffset;
+    private byte[] offsetText = offsetText(0);
+
+    RowEncoder(MessageWriter out, List<Column> columns, FormatCodes formats, Zone zone) {
+        this.zone = zone;
         this.out = out;
         this.columns = columns;
         this.types = new Type[columns.size()];
@@ -80,7 +87,7 @@ final class RowEncoder {
                     || vector instanceof DoubleVector doubles
                             && types[column].kind() == Type.Kind.DOUBLE
                             && wroteUsual(doubles.values()[row]))) {
-                out.bytes(ValueText.utf8(types[column], vector, row));
+                out.bytes(ValueText.utf8(types[column], vector, row, zone));
             }
             out.endLength(length);
         }
@@ -89,14 +96,20 @@ final class RowEncoder {
 
     /** Leaves the rare values to {@link ValueText}, which defines what the text must be. */
     private boolean wroteUsual(Type type, long value) {
-        if (value < 0) {
+        if (value < 0
+                || type.kind() == Type.Kind.TIMESTAMPTZ
+                        && (value < MICROS_PER_DAY || value > Long.MAX_VALUE - MICROS_PER_DAY)) {
             return false;
         }
         switch (type.kind()) {
             case BOOLEAN -> out.int8(value == 0 ? 'f' : 't');
             case DATE -> out.bytes(dayText(value));
             case TIMESTAMP -> writeTimestamp(value);
-            default -> writeNumber(value, type.scale());
+            case TIMESTAMPTZ -> writeMoment(value);
+            case SMALLINT, INTEGER, BIGINT, DECIMAL -> writeNumber(value, type.scale());
+            default -> {
+                return false;
+            }
         }
         return true;
     }
@@ -127,6 +140,20 @@ final class RowEncoder {
         writeFraction(micros % MICROS_PER_SECOND, 6);
     }
 
+    private void writeMoment(long moment) {
+        long offset = zone.localTimes().amountAt(moment);
+        if (offset != lastOffset) {
+            lastOffset = offset;
+            offsetText = offsetText(offset);
+        }
+        writeTimestamp(moment + offset);
+        out.bytes(offsetText);
+    }
+
+    private static byte[] offsetText(long micros) {
+        return TimeText.formatOffset(micros / MICROS_PER_SECOND).getBytes(StandardCharsets.UTF_8);
+    }
+
     /** Without trailing zeros. */
     private void writeFraction(long fraction, int width) {
         if (fraction != 0) {
@@ -154,7 +181,7 @@ final class RowEncoder {
             case INTEGER -> out.int32((int) value);
             case BIGINT -> out.int64(value);
             case DATE -> out.int32((int) (value - BinaryValues.EPOCH_DAYS));
-            case TIMESTAMP -> out.int64(value - BinaryValues.EPOCH_MICROS);
+            case TIMESTAMP, TIMESTAMPTZ -> out.int64(value - BinaryValues.EPOCH_MICROS);
             case DOUBLE -> out.int64(Double.doubleToRawLongBits(((DoubleVector) vector).values()[row]));
             case REAL -> out.int32(Float.floatToRawIntBits((float) ((DoubleVector) vector).values()[row]));
             case INTERVAL -> {

@@ -15,6 +15,7 @@ public enum WireType {
     TEXT(25, -1, Type.TEXT),
     DATE(1082, 4, Type.DATE),
     TIMESTAMP(1114, 8, Type.TIMESTAMP),
+    TIMESTAMPTZ(1184, 8, Type.TIMESTAMPTZ),
     FLOAT4(700, 4, Type.REAL),
     INTERVAL(1186, 16, Type.INTERVAL),
     VARCHAR(1043, -1, Type.TEXT),

@@ -5,8 +5,9 @@ import { byId, empty, html, number, svg } from './dom.js';
 const MOST_BARS = 24;
 const pane = byId('chart');
 const compact = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 4 }).format;
-const isTime = column => ['DATE', 'TIMESTAMP'].includes(column.kind);
-const parseTime = text => Date.parse(text.length > 10 ? `${text.replace(' ', 'T')}Z` : text);
+const isTime = column => ['DATE', 'TIMESTAMP', 'TIMESTAMPTZ'].includes(column.kind);
+const withOffset = text => (/[+-][\d:]+$/.test(text) ? text.replace(/([+-]\d\d)(:\d\d)?[\d:]*$/, (_, hours, minutes) => hours + (minutes ?? ':00')) : `${text}Z`);
+const parseTime = text => Date.parse(text.length > 10 ? withOffset(text.replace(' ', 'T')) : text);
 
 let drawn = {};
 

@@ -14,6 +14,7 @@ SELECT * FROM (VALUES
     ('name', 19, 'name', 'name', 64, 'S', NULL),
     ('date', 1082, 'date', 'date', 4, 'D', NULL),
     ('timestamp', 1114, 'timestamp', 'timestamp without time zone', 8, 'D', NULL),
+    ('timestamptz', 1184, 'timestamptz', 'timestamp with time zone', 8, 'D', NULL),
     ('interval', 1186, 'interval', 'interval', 16, 'T', NULL)
 ) t (kind, oid, short_name, long_name, bytes, category, bits);
 
@@ -38,7 +39,7 @@ SELECT current_database() AS table_catalog, schema_name AS table_schema, relatio
     CASE WHEN kind = 'decimal' THEN nullif(digits, 0) ELSE bits END AS numeric_precision,
     CASE WHEN kind = 'decimal' THEN 10 WHEN category = 'N' THEN 2 END AS numeric_precision_radix,
     CASE WHEN digits > 0 OR kind IN ('smallint', 'integer', 'bigint') THEN decimals END AS numeric_scale,
-    CASE WHEN kind = 'date' THEN 0 WHEN kind IN ('timestamp', 'interval') THEN 6 END AS datetime_precision,
+    CASE WHEN kind = 'date' THEN 0 WHEN kind IN ('timestamp', 'timestamptz', 'interval') THEN 6 END AS datetime_precision,
     NULL::text AS collation_name, NULL::text AS domain_name,
     current_database() AS udt_catalog, 'pg_catalog' AS udt_schema, short_name AS udt_name,
     'NO' AS is_identity, 'NEVER' AS is_generated

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -59,7 +60,7 @@ class PacedRecordsTest {
         try (CopyMemory.Grant grant = memory.grantFor(1, () -> {
             throw new IllegalStateException("it would wait");
         })) {
-            new PacedRecords(new SequenceInputStream(start, rest), TEXT, ONE_TEXT, "COPY", grant, batch -> {
+            new PacedRecords(new SequenceInputStream(start, rest), TEXT, ONE_TEXT, "COPY", Zone.UTC, grant, batch -> {
                         var text = (TextVector) batch.column(0);
                         lengths.add(text.dictionary().length(text.codes()[0]));
                     })

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.sql.Planner.Parameter;
 import java.util.HexFormat;
 import java.util.List;
@@ -48,11 +49,11 @@ class ParameterDecoderTest {
     }
 
     private static String binary(WireType type, String hex) {
-        return printed(ParameterDecoder.decode(type, true, HexFormat.of().parseHex(hex)));
+        return printed(ParameterDecoder.decode(type, true, HexFormat.of().parseHex(hex), Zone.UTC));
     }
 
     private static String text(WireType type, String text) {
-        return printed(ParameterDecoder.decode(type, false, text.getBytes(UTF_8)));
+        return printed(ParameterDecoder.decode(type, false, text.getBytes(UTF_8), Zone.UTC));
     }
 
     private static String printed(Parameter parameter) {

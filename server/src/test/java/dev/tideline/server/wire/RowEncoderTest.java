@@ -6,6 +6,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.columns.text.Zone;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -74,7 +75,7 @@ class RowEncoderTest {
     private static List<byte[]> encode(Type type, List<?> values, boolean binary) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         MessageWriter out = new MessageWriter(bytes);
-        new RowEncoder(out, List.of(new Column("v", type, true)), new FormatCodes(new boolean[] {binary}))
+        new RowEncoder(out, List.of(new Column("v", type, true)), new FormatCodes(new boolean[] {binary}), Zone.UTC)
                 .write(Batch.ofRows(List.of(type), values.stream().map(List::of).toList()));
         out.flush();
         WireMessage stream = new WireMessage('D', bytes.toByteArray());

@@ -16,40 +16,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A setting or an option that could change an answer is obeyed or refused, never ignored. */
 class SettingsTest extends SharedCluster {
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "now()",
-                "current_timestamp",
-                "localtimestamp",
-                "clock_timestamp()",
-                "current_date",
-                "age(DATE '2026-01-01')",
-                "to_timestamp(0)",
-                "to_timestamp('2026-03-29 02:30', 'YYYY-MM-DD HH24:MI')",
-                "extract(epoch FROM date_trunc('month', DATE '2026-01-02'))",
-                "extract(epoch FROM m) FROM (SELECT date_trunc('month', DATE '2026-01-02') AS m) t",
-                "date_part('epoch', max(m)) FROM (VALUES (date_trunc('month', DATE '2026-01-02'))) t (m)",
-                "extract(epoch FROM (SELECT date_trunc('month', DATE '2026-01-02')))"
-            })
-    void whatAZoneWouldChangeIsRefusedUnderAnyButUtc(String value) throws SQLException {
-        try (Connection connection = connectWith("-c TimeZone=Europe/Berlin")) {
-            assertFails("0A000", () -> query(connection, "SELECT " + value));
-            for (String zone : new String[] {"'Etc/UTC'", "'GMT-00:00'", "0", "INTERVAL '+00:00' HOUR TO MINUTE"}) {
-                connection.createStatement().execute("SET TIME ZONE " + zone);
-                assertThat(query(connection, "SELECT " + value)).hasSize(1);
-            }
-            for (String zone : new String[] {"'Asia/Tokyo'", "'GMT+00:30'", "-10", "LOCAL"}) {
-                connection.createStatement().execute("SET TIME ZONE " + zone);
-                assertFails("0A000", () -> query(connection, "SELECT " + value));
-            }
-        }
-    }
-
     @Test
-    void aClientInAnotherZoneCanDoAllElse() throws SQLException {
+    void aClientMayNameItsZoneOnConnecting() throws SQLException {
         try (Connection connection = connectWith("-c TimeZone=Asia/Tokyo")) {
             assertThat(query(connection, "SHOW timezone")).containsExactly("Asia/Tokyo");
+            assertThat(query(connection, "SELECT to_timestamp(0)")).containsExactly("1970-01-01 09:00:00+09");
             assertThat(query(connection, """
                     SELECT extract(epoch FROM TIMESTAMP '1970-01-02'), date_trunc('month', DATE '2026-01-02')::date,
                         to_date('2026-01-02', 'YYYY-MM-DD')""")).containsExactly("86400.000000|2026-01-01|2026-01-02");

@@ -20,7 +20,7 @@ public enum Key {
     public static Key of(Type type) {
         return switch (type.kind()) {
             case BOOLEAN, SMALLINT, INTEGER, DATE -> NARROW;
-            case BIGINT, TIMESTAMP -> LONG;
+            case BIGINT, TIMESTAMP, TIMESTAMPTZ -> LONG;
             case DECIMAL -> type.layout() == Type.Layout.LONG ? NARROW : WIDE;
             case DOUBLE, REAL -> DOUBLE;
             case INTERVAL -> WIDE;

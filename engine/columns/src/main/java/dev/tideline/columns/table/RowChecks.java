@@ -70,7 +70,7 @@ public final class RowChecks {
                         : firstOutside((LongVector) values, -largest.longValue(), largest.longValue(), limit);
             }
             case REAL, INTERVAL, NUMERIC -> firstMalformed(values, limit);
-            case BIGINT, DOUBLE, TEXT, TIMESTAMP -> limit;
+            case BIGINT, DOUBLE, TEXT, TIMESTAMP, TIMESTAMPTZ -> limit;
         };
     }
 

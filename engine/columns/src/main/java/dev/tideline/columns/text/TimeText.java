@@ -5,21 +5,19 @@ import dev.tideline.columns.SqlState;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
-import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Dates and timestamps in ISO 8601 order. As in PostgreSQL, a time zone is accepted and ignored. */
+/** Dates and timestamps in ISO 8601 order. As in PostgreSQL, only a TIMESTAMPTZ heeds a zone in its text. */
 public final class TimeText {
     private static final long MICROS_PER_SECOND = 1_000_000;
     private static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
     private static final long FIRST_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
     private static final long LAST_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
     private static final Pattern SUFFIX = Pattern.compile(
-            "(?i)\\s*+(?<zone>z|utc|gmt|[+-]\\d{1,2}(?::?\\d\\d){0,2})?\\s*+(?:ad|(?<bc>bc))?\\s*+(?<late>[+-]\\d\\d(?::\\d\\d){0,2})?");
-    private static final Pattern OFFSET = Pattern.compile("[+-](0?\\d|1[0-5])([0-5]\\d|(:[0-5]\\d){0,2})");
+            "(?i)\\s*+(?<zone>[+-]\\d{1,2}(?::?\\d\\d){0,2}|(?!(?:ad|bc)\\b)[a-z][\\w/+:-]*+)?\\s*+(?:ad|(?<bc>bc))?\\s*+(?<late>[+-]\\d\\d(?::\\d\\d){0,2})?");
+    private static final int NO_OFFSET = Integer.MIN_VALUE;
     private static final Pattern WORD = Pattern.compile("(?i)[+-]?infinity|epoch|now|today|tomorrow|yesterday");
 
     private final String type;
@@ -29,7 +27,8 @@ public final class TimeText {
     private int at;
     private long day;
     private long microsOfDay;
-    private String zone;
+    private int offsetSeconds = NO_OFFSET;
+    private @Nullable Zone zone;
 
     private TimeText(String type, byte[] bytes, int from, int to) {
         this.type = type;
@@ -49,31 +48,35 @@ public final class TimeText {
     }
 
     public static long parseTimestamp(byte[] bytes, int from, int to) {
-        TimeText text = new TimeText("timestamp", bytes, from, to).read();
-        if (text.day > (Long.MAX_VALUE - text.microsOfDay) / MICROS_PER_DAY) {
+        return new TimeText("timestamp", bytes, from, to).read().localTime();
+    }
+
+    /** @param zone that of a text which names none */
+    public static long parseMoment(byte[] bytes, int from, int to, Zone zone) {
+        TimeText text = new TimeText("timestamp with time zone", bytes, from, to).read();
+        long local = text.localTime();
+        if (text.offsetSeconds == NO_OFFSET) {
+            return (text.zone == null ? zone : text.zone).toMoment(local);
+        }
+        long moment = local - text.offsetSeconds * MICROS_PER_SECOND;
+        // One that overflowed has wrapped round to before the first day.
+        if (moment < Zone.EARLIEST) {
             throw text.outOfRange();
         }
-        return text.day * MICROS_PER_DAY + text.microsOfDay;
+        return moment;
     }
 
-    /** The moment that a timestamp's text stands for, if it names a zone. */
-    public static Optional<OffsetDateTime> withOffset(String timestamp) {
-        byte[] bytes = timestamp.strip().getBytes(StandardCharsets.UTF_8);
-        TimeText text = new TimeText("timestamp", bytes, 0, bytes.length).read();
-        return Optional.ofNullable(text.zone)
-                .map(zone -> LocalDate.ofEpochDay(text.day)
-                        .atStartOfDay()
-                        .plusNanos(text.microsOfDay * 1000)
-                        .atOffset(offset(zone)));
+    /** Whether a timestamp's text has an offset or the name of a zone. */
+    public static boolean namesZone(byte[] bytes, int from, int to) {
+        TimeText text = new TimeText("timestamp", bytes, from, to).read();
+        return text.offsetSeconds != NO_OFFSET || text.zone != null;
     }
 
-    private static ZoneOffset offset(String zone) {
-        // Java wants two digits for the hour.
-        return isUtc(zone) ? ZoneOffset.UTC : ZoneOffset.of(zone.replaceFirst("^([+-])(\\d(\\d\\d|(:.*)?))$", "$10$2"));
-    }
-
-    private static boolean isUtc(String zone) {
-        return zone.chars().noneMatch(digit -> digit > '0' && digit <= '9');
+    private long localTime() {
+        if (day > (Long.MAX_VALUE - microsOfDay) / MICROS_PER_DAY) {
+            throw outOfRange();
+        }
+        return day * MICROS_PER_DAY + microsOfDay;
     }
 
     public static String formatDate(long day) {
@@ -82,8 +85,32 @@ public final class TimeText {
     }
 
     public static String formatTimestamp(long micros) {
-        LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(micros, MICROS_PER_DAY));
-        int second = (int) (Math.floorMod(micros, MICROS_PER_DAY) / MICROS_PER_SECOND);
+        return format(micros, 0, "");
+    }
+
+    public static String formatMoment(long moment, Zone zone) {
+        long offset = zone.localTimes().amountAt(moment) / MICROS_PER_SECOND;
+        return format(moment, offset, formatOffset(offset));
+    }
+
+    /** Such as +02, -03:30 or +00:53:28. */
+    public static String formatOffset(long secondsEast) {
+        int size = (int) Math.abs(secondsEast);
+        StringBuilder text = new StringBuilder(secondsEast < 0 ? "-" : "+");
+        pad(text, size / 3600, 10);
+        if (size % 3600 != 0) {
+            pad(text.append(':'), size / 60 % 60, 10);
+        }
+        if (size % 60 != 0) {
+            pad(text.append(':'), size % 60, 10);
+        }
+        return text.toString();
+    }
+
+    private static String format(long micros, long offsetSeconds, String offset) {
+        long seconds = Math.floorDiv(micros, MICROS_PER_SECOND) + offsetSeconds;
+        LocalDate date = LocalDate.ofEpochDay(Math.floorDiv(seconds, 86_400));
+        int second = Math.floorMod(seconds, 86_400);
         int fraction = Math.floorMod(micros, (int) MICROS_PER_SECOND);
         StringBuilder text = dateText(date);
         pad(text.append(' '), second / 3600, 10);
@@ -95,7 +122,7 @@ public final class TimeText {
                 text.setLength(text.length() - 1);
             }
         }
-        return withEra(date, text);
+        return withEra(date, text.append(offset));
     }
 
     private static StringBuilder dateText(LocalDate date) {
@@ -173,15 +200,59 @@ public final class TimeText {
 
     /** Reads the zone and the era, and tells whether the era is BC. */
     private boolean readSuffix() {
+        if (at + 1 == to && bytes[at] == 'Z') {
+            offsetSeconds = 0;
+            return false;
+        }
+        if (readOffset()) {
+            return false;
+        }
+
         Matcher suffix = SUFFIX.matcher(Utf8.string(bytes, at, to));
         if (!suffix.matches() || suffix.group("zone") != null && suffix.group("late") != null) {
             throw invalid();
         }
-        zone = suffix.group(suffix.group("zone") != null ? "zone" : "late");
-        if (zone != null && !isUtc(zone) && !OFFSET.matcher(zone).matches()) {
-            throw outOfRange();
+        String written = suffix.group(suffix.group("zone") != null ? "zone" : "late");
+        if (written != null && Character.isLetter(written.charAt(0))) {
+            zone = written.contains("/")
+                    ? Zone.named(written)
+                    : Zone.find(written).orElseThrow(this::invalid);
+        } else if (written != null) {
+            TimeText offset = new TimeText(type, written.getBytes(StandardCharsets.UTF_8), 0, written.length());
+            if (!offset.readOffset()) {
+                throw outOfRange();
+            }
+            offsetSeconds = offset.offsetSeconds;
         }
         return suffix.group("bc") != null;
+    }
+
+    /** Takes the rest for an offset if it is a valid one: H, HMM, H:MM or H:MM:SS after a sign. Does not move on. */
+    private boolean readOffset() {
+        int packed = 0;
+        int digits = 0;
+        int colons = 0;
+        for (int next = at + 1; next < to; next++) {
+            if (Utf8.isDigit(bytes[next]) && digits < 4) {
+                packed = packed * 10 + bytes[next] - '0';
+                digits++;
+            } else if (bytes[next] == ':' && colons < 2 && (digits == 2 || (digits == 1 && colons == 0))) {
+                colons++;
+                digits = 0;
+            } else {
+                return false;
+            }
+        }
+        if ((bytes[at] != '+' && bytes[at] != '-') || digits == 0 || (colons > 0 && digits != 2)) {
+            return false;
+        }
+        // As HHMMSS.
+        packed *= colons == 2 ? 1 : colons == 1 || digits > 2 ? 100 : 10_000;
+        if (packed / 10_000 > 15 || packed / 100 % 100 > 59 || packed % 100 > 59) {
+            return false;
+        }
+        offsetSeconds = (bytes[at] == '-' ? -1 : 1) * (packed / 10_000 * 3600 + packed / 100 % 100 * 60 + packed % 100);
+        return true;
     }
 
     private int number(int leastDigits, int mostDigits) {

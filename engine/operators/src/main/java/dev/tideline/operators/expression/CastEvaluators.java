@@ -38,6 +38,7 @@ final class CastEvaluators extends Evaluator {
         return from.equals(to)
                         || from.isNumeric() && to.isNumeric()
                         || widens
+                        || from.isTime() && to.isTime() && !from.equals(Type.DATE) && !to.equals(Type.DATE)
                         || from.equals(Type.REAL) && to.equals(Type.DOUBLE)
                 ? operand
                 : new CastEvaluators(from, to, operand, false);
@@ -77,7 +78,7 @@ final class CastEvaluators extends Evaluator {
         if (to.equals(Type.DOUBLE)) {
             return toDoubles(values, source.nulls(), size);
         }
-        if (from.equals(Type.TIMESTAMP) || from.equals(Type.DATE)) {
+        if (from.isTime()) {
             return new LongVector(
                     betweenDaysAndMicros(values, source.nulls(), input.newLongs(), size), source.nulls(), size);
         }

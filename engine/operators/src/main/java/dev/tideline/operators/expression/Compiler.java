@@ -83,7 +83,8 @@ final class Compiler {
                     INTERVAL_MULTIPLY,
                     INTERVAL_DIVIDE,
                     INTERVAL_FIELD -> new RowByRow(call.type(), arguments, IntervalFunctions.of(call.function()));
-            case TO_UTC, SHIFT_IN_ZONE, UNAMBIGUOUS -> ZoneFunctions.of(call, arguments);
+            case TO_LOCAL, TO_MOMENT, SHIFT_IN_ZONE, TRUNCATE_IN_ZONE, CAST_IN_ZONE ->
+                ZoneFunctions.of(call, arguments);
             case RANDOM -> new Chance(arguments);
             case PARTITION_OF -> new PartitionOf(call, arguments);
             case SORT_KEY -> new SortKeyText(call, arguments.getFirst());

@@ -34,7 +34,7 @@ final class Exact {
         return switch (type.kind()) {
             case DECIMAL -> -greatest(type);
             case DATE -> FIRST_DAY;
-            case TIMESTAMP -> FIRST_DAY * MICROS_PER_DAY;
+            case TIMESTAMP, TIMESTAMPTZ -> FIRST_DAY * MICROS_PER_DAY;
             default -> ~greatest(type);
         };
     }
@@ -129,9 +129,9 @@ final class Exact {
     }
 
     static SqlException outOfRange(Type type) {
-        boolean isTime = type.equals(Type.DATE) || type.equals(Type.TIMESTAMP);
+
         return new SqlException(
-                isTime ? SqlState.DATETIME_OVERFLOW : SqlState.OVERFLOW, "A value is out of range for " + type);
+                type.isTime() ? SqlState.DATETIME_OVERFLOW : SqlState.OVERFLOW, "A value is out of range for " + type);
     }
 
     static SqlException divisionByZero() {

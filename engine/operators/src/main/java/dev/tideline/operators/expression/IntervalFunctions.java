@@ -48,7 +48,10 @@ public final class IntervalFunctions {
                         ? ofFractions(months, (double) values[1], (double) values[2])
                         : Interval.of((long) values[0], (long) values[1], (long) values[2]);
             case ELAPSED -> Interval.elapsed((long) values[0]);
-            case AGE -> age((long) values[0], (long) values[1]);
+            case AGE ->
+                (long) values[2] == 0
+                        ? age((long) values[0], (long) values[1])
+                        : negate(age((long) values[1], (long) values[0]));
             case INTERVAL_ADD -> add(Interval.unpack(values[0]), Interval.unpack(values[1]));
             case INTERVAL_NEGATE -> negate(Interval.unpack(values[0]));
             case INTERVAL_MULTIPLY -> scale(Interval.unpack(values[0]), part -> part * (double) values[1]);
@@ -102,9 +105,7 @@ public final class IntervalFunctions {
 
     /** Subtracts field by field. A borrowed month has the length of the earlier time's. */
     private static Interval age(long later, long earlier) {
-        if (later < earlier) {
-            return negate(age(earlier, later));
-        }
+
         LocalDate to = LocalDate.ofEpochDay(Math.floorDiv(later, DAY));
         LocalDate from = LocalDate.ofEpochDay(Math.floorDiv(earlier, DAY));
         long micros = Math.floorMod(later, DAY) - Math.floorMod(earlier, DAY);

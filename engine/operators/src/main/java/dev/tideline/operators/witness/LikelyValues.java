@@ -26,7 +26,7 @@ final class LikelyValues {
             case TEXT -> Stream.of("a", "b", "c");
             case INTERVAL ->
                 Stream.of(1, 2, -1).map(days -> Interval.of(0, days, 0).pack());
-            case DATE, TIMESTAMP ->
+            case DATE, TIMESTAMP, TIMESTAMPTZ ->
                 Stream.of(0, 1, 24, -24, 40 * 24).map(hours -> time(type, SOME_TIME + hours * Interval.HOUR));
             case SMALLINT, INTEGER, BIGINT, DECIMAL, NUMERIC, DOUBLE, REAL ->
                 Stream.of(1, 2, 3, 0, -1, 10, -100).flatMap(n -> number(type, BigDecimal.valueOf(n)));
@@ -45,7 +45,7 @@ final class LikelyValues {
                 constant.value() instanceof String text && constant.type().equals(type)
                         ? Stream.of(text, text.replace("%", "").replace('_', 'a'))
                         : Stream.empty();
-            case DATE, TIMESTAMP -> instants(constant).map(micros -> time(type, micros));
+            case DATE, TIMESTAMP, TIMESTAMPTZ -> instants(constant).map(micros -> time(type, micros));
             case SMALLINT, INTEGER, BIGINT, DECIMAL, NUMERIC, DOUBLE, REAL ->
                 asNumber(constant).stream()
                         .flatMap(n -> Stream.of(n, n.add(BigDecimal.ONE), n.subtract(BigDecimal.ONE), n.negate()))
@@ -64,7 +64,7 @@ final class LikelyValues {
     private static Stream<Long> instants(Literal constant) {
         return switch (constant.type().kind()) {
             case DATE -> around((long) constant.value() * Interval.DAY);
-            case TIMESTAMP -> around((long) constant.value());
+            case TIMESTAMP, TIMESTAMPTZ -> around((long) constant.value());
             case INTERVAL ->
                 around(SOME_TIME + Interval.unpack(constant.value()).span());
             case SMALLINT, INTEGER, BIGINT -> withField((long) constant.value());

@@ -77,9 +77,7 @@ record Motions(List<Motion> columns, boolean finite, boolean neverNull) {
 
     /** NaN is the greatest double, and still is when negated. Infinities of both signs add up to it. */
     private boolean isQuantity(Type type) {
-        return type.layout() == Type.Layout.DOUBLE
-                ? finite
-                : Casts.isExact(type) || type.equals(Type.DATE) || type.equals(Type.TIMESTAMP);
+        return type.layout() == Type.Layout.DOUBLE ? finite : Casts.isExact(type) || type.isTime();
     }
 
     /** How far the first is above the second. */

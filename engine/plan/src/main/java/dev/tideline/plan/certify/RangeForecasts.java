@@ -15,6 +15,7 @@ import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.Range;
 import dev.tideline.plan.estimate.Ranges;
+import dev.tideline.plan.estimate.ZoneRanges;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +24,7 @@ import java.util.function.Predicate;
 /** Finds the steps whose keys, or values, follow a stored column in which segments' bounds differ. */
 record RangeForecasts(Snapshot snapshot) {
     /**
-     * A value as a never-decreasing function of a stored column.
+     * A value as a function of a stored column that never decreases, except where a zone's clocks change.
      *
      * @param mapping that function, of reference 0
      * @param isOfOneScan no join or union lies between
@@ -120,10 +121,16 @@ record RangeForecasts(Snapshot snapshot) {
         return trace(plan, Expressions.references(plan.columns()).get(column), true);
     }
 
+    /** What the value's range follows from. A seal is proved by ranges, so a local time need not keep order to have one. */
+    private static Expression followed(Expression value) {
+        Expression subject = Monotonic.subject(value);
+        return ZoneRanges.convertedTime(subject).map(RangeForecasts::followed).orElse(subject);
+    }
+
     /** Follows a value into every input of a union, and the left of a join. Returns nothing if some path is lost. */
     private List<Source> trace(Plan plan, Expression value, boolean isOfOneScan) {
         // Giving up at once also keeps the value small: one that reads a column twice could double at every step.
-        if (!(Monotonic.subject(Monotonic.formattedTime(value).orElse(value)) instanceof Reference column)) {
+        if (!(followed(Monotonic.formattedTime(value).orElse(value)) instanceof Reference column)) {
             return List.of();
         }
         return switch (plan) {

@@ -107,7 +107,7 @@ public final class Checker {
     /** Whether a cast between these types never reverses two values. */
     static boolean orderedCast(Call cast) {
         Expression from = cast.arguments().getFirst();
-        Set<Type> times = Set.of(Type.DATE, Type.TIMESTAMP);
+        Set<Type> times = Set.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ);
         if (from.type().equals(Type.REAL)) {
             return cast.type().equals(Type.DOUBLE);
         }

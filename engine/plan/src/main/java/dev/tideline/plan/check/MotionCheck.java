@@ -86,7 +86,7 @@ record MotionCheck(List<Motion> claimed, boolean finite, boolean neverNull) {
     /** Dates and timestamps are counts of days and microseconds. */
     private boolean isNumber(Expression expression) {
         return switch (expression.type().kind()) {
-            case SMALLINT, INTEGER, BIGINT, DECIMAL, NUMERIC, DATE, TIMESTAMP -> true;
+            case SMALLINT, INTEGER, BIGINT, DECIMAL, NUMERIC, DATE, TIMESTAMP, TIMESTAMPTZ -> true;
             case DOUBLE, REAL -> finite;
             case BOOLEAN, TEXT, INTERVAL -> false;
         };

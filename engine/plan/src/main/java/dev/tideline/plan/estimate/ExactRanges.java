@@ -146,7 +146,7 @@ final class ExactRanges {
             case INTEGER -> BigInteger.valueOf(Integer.MAX_VALUE);
             case BIGINT -> BigInteger.valueOf(Long.MAX_VALUE);
             case DATE -> BigInteger.valueOf(Ranges.SAFE_DAYS);
-            case TIMESTAMP -> BigInteger.valueOf(Ranges.SAFE_DAYS * Ranges.MICROSECONDS_PER_DAY);
+            case TIMESTAMP, TIMESTAMPTZ -> BigInteger.valueOf(Ranges.SAFE_DAYS * Ranges.MICROSECONDS_PER_DAY);
             default -> BigInteger.TEN.pow(type.wholeDigits() + type.scale()).subtract(BigInteger.ONE);
         };
     }

@@ -87,8 +87,7 @@ public final class Ranges {
                         : ExactRanges.of(call, arguments, nullable, mayFail);
             case DATE_TRUNC -> truncated(first.low(), arguments[1]);
             case EXTRACT -> extracted(first.low(), arguments[1], mayFail);
-            case TO_UTC, SHIFT_IN_ZONE ->
-                ZoneRanges.of(call, arguments, nullable, mayFail).orElse(unbounded(call, arguments, nullable, mayFail));
+            case TO_LOCAL, TO_MOMENT, TRUNCATE_IN_ZONE -> ZoneRanges.of(call, first);
             default -> unbounded(call, arguments, nullable, mayFail);
         };
     }
@@ -120,7 +119,7 @@ public final class Ranges {
                     TRANSLATE,
                     MD5 -> true;
             case BIT_AND, BIT_OR, BIT_XOR -> true;
-            case TO_UTC -> call.arguments().contains(Expression.TRUE);
+
             case SUBSTRING -> arguments[2].low() instanceof Long length && length >= 0;
             case SPLIT_PART -> !arguments[2].mayEqual(Range.exactly(0L));
             case TO_CHAR -> Monotonic.formattedTime(call).isPresent();
@@ -184,13 +183,12 @@ public final class Ranges {
         if (from.equals(to) || from.isNumeric() && to.isNumeric() || !value.hasValues()) {
             return value;
         }
-        if (from.kind() == Type.Kind.TIMESTAMP && to.kind() == Type.Kind.DATE) {
-            return map(value, time -> Math.floorDiv((Long) time, MICROSECONDS_PER_DAY));
+        if (from.isTime() && from.kind() != Type.Kind.DATE && to.isTime()) {
+            return to.kind() == Type.Kind.DATE
+                    ? map(value, time -> Math.floorDiv((Long) time, MICROSECONDS_PER_DAY))
+                    : value;
         }
-        if (from.kind() == Type.Kind.DATE
-                && to.kind() == Type.Kind.TIMESTAMP
-                && isSafeDay(value.low())
-                && isSafeDay(value.high())) {
+        if (from.kind() == Type.Kind.DATE && to.isTime() && isSafeDay(value.low()) && isSafeDay(value.high())) {
             return map(value, day -> (Long) day * MICROSECONDS_PER_DAY);
         }
         if (from.isInteger() && to.kind() == Type.Kind.DOUBLE) {

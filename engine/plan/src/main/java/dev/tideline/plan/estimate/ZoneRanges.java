@@ -1,34 +1,63 @@
 package dev.tideline.plan.estimate;
 
+import dev.tideline.columns.Type;
+import dev.tideline.columns.text.Zone;
+import dev.tideline.columns.text.ZoneConversion;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Function;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** Where a time lies once a region's clocks have had their say. It proves that such a sum cannot overflow. */
-final class ZoneRanges {
-    /** No two offsets from UTC are this far apart. */
-    private static final long SLACK = 2 * Ranges.MICROSECONDS_PER_DAY;
-
+/**
+ * Bounds on the functions of a time zone. They do not keep order, so their values at the ends of a range prove nothing.
+ * These bounds allow for the changes of the clocks near each end, and are what lets a local day be sealed.
+ */
+public final class ZoneRanges {
     private static final long SAFE = Ranges.SAFE_DAYS * Ranges.MICROSECONDS_PER_DAY;
+    private static final Set<Function> BOUNDED =
+            Set.of(Function.TO_LOCAL, Function.TO_MOMENT, Function.TRUNCATE_IN_ZONE);
 
     private ZoneRanges() {}
 
-    /** Empty unless the call is known not to fail. */
-    static Optional<Range> of(Call call, Range[] arguments, boolean nullable, boolean mayFail) {
-        boolean shifts = call.function() == Function.SHIFT_IN_ZONE;
-        boolean isStrict = shifts && call.arguments().get(2).equals(Expression.TRUE);
-        Range time = arguments[0];
-        Range micros = shifts ? arguments[1] : Range.exactly(0L);
-        if (isStrict || !isSafe(time) || !isSafe(micros)) {
-            return Optional.empty();
-        }
-        long low = (Long) time.low() + (Long) micros.low() - SLACK;
-        long high = (Long) time.high() + (Long) micros.high() + SLACK;
-        return Optional.of(new Range(low, high, true, nullable, mayFail)).filter(ZoneRanges::isSafe);
+    /** The time that an expression converts, if the expression's range follows that time's closely. */
+    public static Optional<Expression> convertedTime(Expression expression) {
+        return expression instanceof Call call
+                        && BOUNDED.contains(call.function())
+                        && zoneOf(call).isPresent()
+                ? Optional.of(call.arguments().getFirst())
+                : Optional.empty();
     }
 
-    private static boolean isSafe(Range range) {
-        return range.low() instanceof Long low && range.high() instanceof Long high && -SAFE < low && high < SAFE;
+    static Range of(Call call, Range time) {
+        if (!(zoneOf(call).orElse(null) instanceof Zone zone)) {
+            return Range.ANY.withMayFail(true);
+        }
+        if (call.function() == Function.TRUNCATE_IN_ZONE) {
+            long step = (long) ((Literal) call.arguments().get(1)).value();
+            return bounded(time, low -> low - step + 1, high -> high);
+        }
+        ZoneConversion conversion = call.function() == Function.TO_LOCAL ? zone.localTimes() : zone.moments();
+        return bounded(time, conversion::leastFrom, conversion::greatestUpTo);
+    }
+
+    private static Optional<Zone> zoneOf(Call call) {
+        return call.arguments().getLast() instanceof Literal(String name, Type _) ? Zone.find(name) : Optional.empty();
+    }
+
+    private static Range bounded(Range time, LongUnaryOperator least, LongUnaryOperator greatest) {
+        if (!time.hasValues()) {
+            return time;
+        }
+        Long low = at(time.low(), least);
+        Long high = at(time.high(), greatest);
+        return new Range(low, high, true, time.nullable(), time.mayFail() || low == null || high == null);
+    }
+
+    private static @Nullable Long at(@Nullable Object end, LongUnaryOperator bound) {
+        return end instanceof Long time && -SAFE < time && time < SAFE ? bound.applyAsLong(time) : null;
     }
 }

@@ -38,7 +38,7 @@ record Clustering(int column, boolean isTime, List<ColumnStatistics> sample) {
         List<Clustering> candidates = new ArrayList<>();
         for (int column = 0; column < result.columns().size(); column++) {
             Type type = result.columns().get(column).type();
-            boolean isTime = type.kind() == Type.Kind.TIMESTAMP || type.kind() == Type.Kind.DATE;
+            boolean isTime = type.isTime();
             List<ColumnStatistics> sample = isTime || type.isInteger() ? sample(result, column, scans) : List.of();
             if (!sample.isEmpty()) {
                 candidates.add(new Clustering(column, isTime, sample));

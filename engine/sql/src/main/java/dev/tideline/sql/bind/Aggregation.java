@@ -14,7 +14,6 @@ import dev.tideline.plan.Plan;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
-import dev.tideline.sql.typing.ZonedValues;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -132,8 +131,6 @@ final class Aggregation {
         Relation groups = Relation.of(source.binding(), new Plan.Aggregate(input.plan(), keyColumns, calls));
         UnaryOperator<Expression> asKey =
                 variable -> groups.variables().get(keyColumns.indexOf(input.position(variable)));
-        ZonedValues zoned = source.binding().zoned();
-        keyVariables.forEach(key -> zoned.derive(asKey.apply(key), List.of(key)));
 
         for (int index = 0; index < equalities.size(); index++) {
             Call equality = equalities.get(index);
@@ -147,7 +144,7 @@ final class Aggregation {
         boolean mayLackGroups = keys.isEmpty() && !correlations.isEmpty();
         for (int index = 0; index < calls.size(); index++) {
             Expression result = groups.variables().get(keyColumns.size() + index);
-            zoned.derive(result, measures.get(index).arguments());
+
             boolean zeroIfLacking = mayLackGroups && calls.get(index).function() == BuiltIn.COUNT;
             values.add(
                     zeroIfLacking

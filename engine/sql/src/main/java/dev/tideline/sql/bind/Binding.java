@@ -6,10 +6,8 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Reference;
-import dev.tideline.sql.typing.ClockChanges;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.TypedExpression;
-import dev.tideline.sql.typing.ZonedValues;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.IntFunction;
@@ -91,16 +89,8 @@ public final class Binding {
         return library;
     }
 
-    ClockChanges clockChanges() {
-        return library.clockChanges();
-    }
-
-    ZonedValues zoned() {
-        return clockChanges().zoned();
-    }
-
     Expression fold(Expression expression) {
-        return expression instanceof Call ? folder.apply(clockChanges().composed(expression)) : expression;
+        return expression instanceof Call ? folder.apply(expression) : expression;
     }
 
     /** A number for a variable or a recursion, unique within the statement. */

@@ -142,9 +142,7 @@ final class CommonTables {
                 .columns();
         for (int attempt = 0; attempt < MOST_WIDENINGS; attempt++) {
             Plan found = new Plan.WorkTable(id, columns);
-            Result step = QueryBinder.bind(
-                    scope.withTable(name, () -> Result.of(binding, found).growingFrom(start.terms())),
-                    union.operand(1));
+            Result step = QueryBinder.bind(scope.withTable(name, () -> Result.of(binding, found)), union.operand(1));
             if (Linearity.reads(step.relation().plan(), id) == 0) {
                 return operator.isAll() ? OrderedUnion.of(union, start, step) : SetOperations.of(operator, start, step);
             }
@@ -172,7 +170,7 @@ final class CommonTables {
                 Result all = best.isPresent()
                         ? Result.of(binding, Repeatable.of(binding, recursion))
                         : Depths.inOrder(union, recursion, converted(start, columns));
-                return all.growingFrom(start.terms());
+                return all;
             }
             columns = needed;
         }

@@ -18,7 +18,6 @@ import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.SimilarPatterns;
 import dev.tideline.sql.typing.TypedExpression;
-import dev.tideline.sql.typing.ZonedTimes;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +67,7 @@ final class ExpressionBinder {
     /** The node's meaning for the scope's current rows, which may be groups. */
     TypedExpression term(SqlNode node) {
         try {
-            return zonedTimes().whole(() -> bind(node)).map(scope.block()::overGroups);
+            return bind(node).map(scope.block()::overGroups);
         } catch (SqlException error) {
             return failed(node, error);
         }
@@ -94,14 +93,10 @@ final class ExpressionBinder {
 
     private TypedExpression spelledOut(SqlNode node) {
         try {
-            return zonedTimes().leave(zonedTimes().enter(), meaning(node));
+            return meaning(node);
         } catch (SqlException error) {
             return failed(node, error);
         }
-    }
-
-    private ZonedTimes zonedTimes() {
-        return scope.binding().library().zonedTimes();
     }
 
     /** In a rehearsal, a parameter's wrong type must not hide the use that gives it the right one. */
@@ -140,6 +135,11 @@ final class ExpressionBinder {
                 scope.binding()
                         .library()
                         .call("power", all(List.of(((SqlCall) call.operand(0)).operand(0), call.operand(1))));
+            case SqlCall call
+            when Syntax.isAtTimeZone(call) ->
+                scope.binding()
+                        .library()
+                        .call("timezone", all(List.of(call.operand(1), ((SqlCall) call.operand(0)).operand(0))));
             case SqlCall call
             when OutputNames.isCast(call) ->
                 scope.binding()

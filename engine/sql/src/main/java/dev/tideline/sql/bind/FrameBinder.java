@@ -11,7 +11,6 @@ import dev.tideline.plan.Frame;
 import dev.tideline.plan.Function;
 import dev.tideline.sql.syntax.TypeName;
 import dev.tideline.sql.typing.Arithmetic;
-import dev.tideline.sql.typing.ClockChanges;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Intervals;
@@ -99,24 +98,11 @@ final class FrameBinder {
             }
             terms.add(moved);
         }
-        List<Expression> values = inFact(Coercions.unify(terms, "RANGE"));
+        List<Expression> values = Coercions.unify(terms, "RANGE");
         order = List.of(new WindowStep.Key(values.getFirst(), key.descending(), key.nullsFirst()));
         for (int index = 0; index < offsets.size(); index++) {
             movedKeys.put(offsets.get(index), values.get(index + 1));
         }
-    }
-
-    /** A key and its edges. If hours are added to a key that has the session's zone, all are taken in UTC. */
-    private List<Expression> inFact(List<Expression> values) {
-        ClockChanges clocks = scope.binding().clockChanges();
-        if (!clocks.zoned().isZoned(values.getFirst())) {
-            return values;
-        }
-        List<Expression> counted = new ArrayList<>(values.subList(0, 1));
-        values.stream().skip(1).map(clocks::count).forEach(counted::add);
-        return counted.equals(values)
-                ? values
-                : counted.stream().map(clocks::inUtc).toList();
     }
 
     private boolean isInfinite(TypedExpression offset) {
@@ -146,7 +132,7 @@ final class FrameBinder {
 
     private TypedExpression rangeOffset(SqlNode edge, Type keyType) {
         TypedExpression offset = offset(edge);
-        boolean isTime = keyType.equals(Type.DATE) || keyType.equals(Type.TIMESTAMP);
+        boolean isTime = keyType.isTime();
         if (offset instanceof TypedExpression.Untyped && !keyType.isInteger()) {
             String type = isTime ? "interval" : keyType.kind() == Type.Kind.DECIMAL ? "numeric" : "float8";
             offset = Coercions.explicit(offset, new TypeName(type, List.of()));

@@ -229,7 +229,7 @@ final class FromBinder {
                 case FULL -> new Call(Function.COALESCE, pair, pair.getFirst().type());
                 default -> pair.getFirst();
             };
-            merged.add(outer.binding().clockChanges().unified(value, pair));
+            merged.add(value);
         }
         Relation rightRows = Decorrelation.filled(right.relation());
         Relation.With joined = combine(join.getJoinType(), left.relation(), rightRows, Expressions.and(equalities))

@@ -12,7 +12,6 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.typing.Conditions;
-import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -146,13 +145,7 @@ final class GroupBy {
                 SetOperations.unionAll(parts.stream()
                         .map(part -> part.relation().project(part.values(), names, "grouping sets"))
                         .toList()));
-        for (Relation.With part : parts) {
-            scope.binding()
-                    .zoned()
-                    .deriveEach(
-                            all.variables(),
-                            part.values().stream().map(TypedExpression::of).toList());
-        }
+
         return new Relation.With(all, List.copyOf(all.variables()));
     }
 

@@ -32,6 +32,9 @@ final class OutputNames {
         if (!(node instanceof SqlCall call)) {
             return Optional.empty();
         }
+        if (Syntax.isAtTimeZone(call)) {
+            return Optional.of("timezone");
+        }
         if (isCast(call)) {
             return own(call.operand(0));
         }
@@ -61,6 +64,7 @@ final class OutputNames {
     static boolean isCast(SqlNode node) {
         return (node.getKind() == SqlKind.ITEM || Syntax.functionName(node).equals("cast"))
                 && !Syntax.isPower(node)
+                && !Syntax.isAtTimeZone(node)
                 && ((SqlCall) node).operandCount() == 2
                 && ((SqlCall) node).operand(1) instanceof SqlCharStringLiteral;
     }

@@ -148,7 +148,7 @@ record Relation(
                     expression.type(),
                     Nullability.of(definition, known)));
             all.add(new Reference(binding.freshNumber(), expression.type()));
-            binding.zoned().derive(all.getLast(), List.of(expression));
+
             added.put(expression, all.getLast());
             results.add(all.getLast());
         }
@@ -173,7 +173,7 @@ record Relation(
                 definitions.add(numbered(variable));
                 columns.add(columns.get(position(variable)));
                 all.add(new Reference(binding.freshNumber(), variable.type()));
-                binding.zoned().derive(all.getLast(), List.of(variable));
+
                 results.add(all.getLast());
             }
         }

@@ -43,18 +43,6 @@ record Result(Relation relation, List<Field> fields) {
         return of(apart.relation(), names(), apart.values());
     }
 
-    /** Says that its columns, which are new variables, hold the values of these terms. */
-    Result holding(List<TypedExpression> sources) {
-        relation.binding().zoned().deriveEach(values(), sources);
-        return this;
-    }
-
-    /** Likewise for the rows of a recursion that starts from these terms. */
-    Result growingFrom(List<TypedExpression> seed) {
-        relation.binding().zoned().deriveFromSeed(values(), seed);
-        return this;
-    }
-
     /** Whether its rows or its outputs depend on an enclosing query. */
     boolean isCorrelated() {
         return relation.isCorrelated()

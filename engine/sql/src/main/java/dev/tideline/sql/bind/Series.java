@@ -1,7 +1,6 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.columns.Column;
-import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -15,12 +14,12 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.source.SeriesSource;
 import dev.tideline.sql.typing.Arithmetic;
-import dev.tideline.sql.typing.ClockChanges;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.FixedLengths;
 import dev.tideline.sql.typing.Intervals;
 import dev.tideline.sql.typing.Literals;
+import dev.tideline.sql.typing.Times;
 import dev.tideline.sql.typing.TypedExpression;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -58,26 +57,13 @@ final class Series {
         if (step.value() != null && Expressions.isTrue(binding.fold(compareWithZero(Function.EQUAL, step)))) {
             throw new SqlException(SqlState.INVALID_PARAMETER, "step size cannot equal zero");
         }
-        boolean ofTimes = step.type().equals(Type.INTERVAL) && step.value() != null;
-        boolean followsClocks = ofTimes
-                && binding.library()
-                        .checkSeries(
-                                terms.subList(0, 2), arguments.get(0), arguments.get(1), Interval.unpack(step.value()));
-        ClockChanges clocks = binding.clockChanges();
-        List<Expression> written = typed(terms);
-        List<Expression> ends = followsClocks
-                ? List.of(clocks.unambiguous(written.get(0)), clocks.inUtc(written.get(1)))
-                : arguments.subList(0, 2);
+
         Relation.With series = step.type().isInteger()
                         && arguments.get(0) instanceof Literal(Long start, Type type)
                         && arguments.get(1) instanceof Literal(Long stop, Type _)
                         && step.value() instanceof Long stride
                 ? counted(binding, start, stop, stride, type)
-                : stepped(bounds.relation().compute(ends), step, followsClocks);
-        if (ofTimes && binding.zoned().giveZone(terms.subList(0, 2))) {
-            binding.zoned().addSeries(series.values().getFirst(), Interval.unpack(step.value()));
-            binding.zoned().derive(series.values().getFirst(), followsClocks ? List.of() : written.subList(0, 1));
-        }
+                : stepped(bounds.relation().compute(arguments.subList(0, 2)), step);
         Result plain =
                 Result.of(series.relation(), List.of(NAME), series.values()).computed();
         if (series.relation().plan() instanceof Plan.Scan scan
@@ -113,10 +99,9 @@ final class Series {
 
     /** The start, the stop and the step. */
     private static List<Expression> typed(List<TypedExpression> terms) {
-        boolean ofTimes = terms.stream()
-                .anyMatch(term -> term.is(Type.Kind.DATE) || term.is(Type.Kind.TIMESTAMP) || Intervals.is(term));
+        boolean ofTimes = terms.stream().anyMatch(term -> Arithmetic.isTime(term) || Intervals.is(term));
         if (ofTimes && terms.size() == 3) {
-            Column time = new Column(NAME, Type.TIMESTAMP, true);
+            Column time = new Column(NAME, Times.timestampType(terms.subList(0, 2)), true);
             return List.of(
                     Coercions.assign(terms.get(0), time),
                     Coercions.assign(terms.get(1), time),
@@ -157,12 +142,8 @@ final class Series {
         return new Relation.With(series, List.of(series.variables().getFirst()));
     }
 
-    /**
-     * Each row of bounds keeps its columns, and so its ties to any enclosing query, and gains a value that advances.
-     *
-     * @param followsClocks whether it counts the hours that pass in the session's zone. The stop is then in UTC.
-     */
-    private static Relation.With stepped(Relation.With bounds, Literal step, boolean followsClocks) {
+    /** Each row of bounds keeps its columns, and so its ties to any enclosing query, and gains a value that advances. */
+    private static Relation.With stepped(Relation.With bounds, Literal step) {
         Relation input = bounds.relation();
         Binding binding = input.binding();
         List<Column> columns = new ArrayList<>(input.plan().columns());
@@ -174,17 +155,13 @@ final class Series {
         List<Expression> next = Expressions.references(columns);
         Expression value = next.removeLast();
         Expression stop = next.get(input.position(bounds.values().getLast()));
-        ClockChanges clocks = binding.clockChanges();
-        Expression advanced = followsClocks ? FixedLengths.lower(clocks.shift(value, step)) : advanced(value, step);
-        next.add(followsClocks ? clocks.unambiguous(advanced) : Coercions.cast(advanced, type));
+        next.add(Coercions.cast(advanced(value, step), type));
         Function within = Expressions.isTrue(binding.fold(compareWithZero(Function.LESS, step)))
                 ? Function.GREATER_OR_EQUAL
                 : Function.LESS_OR_EQUAL;
-        Expression starts = step.value() == null
-                ? Literals.FALSE
-                : Expressions.test(within, followsClocks ? clocks.inUtc(value) : value, stop);
+        Expression starts = step.value() == null ? Literals.FALSE : Expressions.test(within, value, stop);
         // The value after the last need not fit the type.
-        Expression beyond = followsClocks ? clocks.inUtcAfter(value, step) : advanced(FrameBinder.widened(value), step);
+        Expression beyond = advanced(FrameBinder.widened(value), step);
         Expression goesOn = Conditions.compare(within, TypedExpression.of(beyond), TypedExpression.of(stop));
 
         int id = binding.freshNumber();

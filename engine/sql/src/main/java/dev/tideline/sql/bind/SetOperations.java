@@ -43,7 +43,7 @@ final class SetOperations {
                     keys,
                     Expression.TRUE);
         }
-        return Result.of(left.relation().binding(), plan).holding(left.terms()).holding(right.terms());
+        return Result.of(left.relation().binding(), plan);
     }
 
     /** A chain of thousands of unions is one step, and not a plan too deep for any stack. */

@@ -46,11 +46,19 @@ final class Syntax {
     }
 
     static boolean isPower(SqlNode node) {
+        return isMarked(node, Respelling.POWER);
+    }
+
+    static boolean isAtTimeZone(SqlNode node) {
+        return isMarked(node, Respelling.AT_TIME_ZONE);
+    }
+
+    private static boolean isMarked(SqlNode node, String operator) {
         return node.getKind() == SqlKind.ITEM
                 && children(node).getFirst() instanceof SqlCall base
                 && base.getKind() == SqlKind.ITEM
                 && base.operand(1) instanceof SqlCharStringLiteral mark
-                && string(mark).equals(Respelling.POWER);
+                && string(mark).equals(operator);
     }
 
     static List<SqlNode> children(SqlNode node) {

@@ -49,9 +49,7 @@ final class ValuesBinder {
             columns.add(column.stream().map(binding::fold).toList());
         }
         Result plain = Result.of(binding, plan(binding, sources, columns));
-        Result result = rows.size() == 1 || !targets.isEmpty() ? plain : inOrder(values, plain, sources, columns);
-        rows.forEach(result::holding);
-        return result;
+        return rows.size() == 1 || !targets.isEmpty() ? plain : inOrder(values, plain, sources, columns);
     }
 
     private static Result inOrder(

@@ -82,10 +82,7 @@ final class WindowStep {
     }
 
     Expression pick(String name, Expression value, long index, Frame frame) {
-        Expression picked =
-                add(new WindowCall.Pick(operand(value), index, frame, new Column(name, value.type(), true)));
-        binding.zoned().derive(picked, List.of(value));
-        return picked;
+        return add(new WindowCall.Pick(operand(value), index, frame, new Column(name, value.type(), true)));
     }
 
     Expression total(Measure measure, Frame frame) {
@@ -96,9 +93,7 @@ final class WindowStep {
         List<Integer> arguments =
                 measure.arguments().stream().map(this::operand).toList();
         Column result = new Column(name, measure.type(), true);
-        Expression total = add(new WindowCall.Total(new AggregateCall(measure.function(), arguments, result), frame));
-        binding.zoned().derive(total, measure.arguments());
-        return total;
+        return add(new WindowCall.Total(new AggregateCall(measure.function(), arguments, result), frame));
     }
 
     private Expression add(WindowCall call) {

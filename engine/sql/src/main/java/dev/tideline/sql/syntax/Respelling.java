@@ -29,6 +29,7 @@ public final class Respelling {
     public static final String USING_KEY = "using key";
 
     public static final String POWER = keyword("^");
+    public static final String AT_TIME_ZONE = keyword("at time zone");
     private static final String UNUSED_TABLE = keyword("unused");
     private static final int MOST_PARAMETERS = 65535;
 
@@ -229,6 +230,14 @@ public final class Respelling {
         String word = tokens.peek().text();
         Vocabulary.refuseIfUnsupported(tokens);
         supplyFrom(word);
+        if (tokens.accept("at", "time", "zone")) {
+            write("['" + AT_TIME_ZONE + "'] [");
+            do {
+                spellNext();
+            } while (tokens.sees(".") || tokens.sees("::") || tokens.peek(-1).is("."));
+            write("]");
+            return;
+        }
         if (tokens.accept("fetch", "first", "row") || tokens.accept("fetch", "next", "row")) {
             write("fetch first 1 row " + tokens.name());
             return;
@@ -284,6 +293,7 @@ public final class Respelling {
             write(tokens.next().is("isnull") ? "is null" : "is not null");
         } else if (following.kind() == Kind.STRING
                 || tokens.sees("timestamp", "without")
+                || tokens.sees("timestamp", "with", "time")
                 || tokens.sees("pg_catalog", ".") && tokens.peek(3).kind() == Kind.STRING) {
             spellTypedLiteral();
         } else {

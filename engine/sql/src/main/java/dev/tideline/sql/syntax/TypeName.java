@@ -74,7 +74,9 @@ public record TypeName(String name, List<Integer> modifiers) {
         if (name.equals("numeric")) {
             return decimal();
         }
-        if (!modifiers.isEmpty() && !name.equals("varchar") && !toString().equals("timestamp(6)")) {
+        if (!modifiers.isEmpty()
+                && !name.equals("varchar")
+                && !List.of("timestamp(6)", "timestamptz(6)").contains(toString())) {
             throw SqlException.notSupported("The type " + this);
         }
         return switch (name) {
@@ -88,6 +90,7 @@ public record TypeName(String name, List<Integer> modifiers) {
             case "text", "varchar" -> Type.TEXT;
             case "date" -> Type.DATE;
             case "timestamp" -> Type.TIMESTAMP;
+            case "timestamptz" -> Type.TIMESTAMPTZ;
             default -> throw SqlException.notSupported("The type " + this);
         };
     }

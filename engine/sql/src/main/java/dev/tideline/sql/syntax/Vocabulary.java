@@ -22,7 +22,7 @@ final class Vocabulary {
 
     private static final List<String[]> UNSUPPORTED_PHRASES = phrases("""
             from only,join only,fetch first row with,fetch next row with,overriding system,overriding user,\
-            at time zone,with ties,with ordinality,on conflict,limit null,using <,using >,\
+            with ties,with ordinality,on conflict,limit null,using <,using >,\
             groups between,groups unbounded,exclude current,exclude group,exclude ties""");
     static final Set<String> UNSUPPORTED_WORDS =
             Set.of("array", "collate", "for", "into", "overlaps", "tablesample", "default", "returning");

@@ -70,8 +70,9 @@ public final class Arithmetic {
         return TypedExpression.of(first.type().equals(second.type()) ? Coercions.cast(result, Type.REAL) : result);
     }
 
-    static boolean isTime(TypedExpression term) {
-        return term.is(Kind.DATE) || term.is(Kind.TIMESTAMP);
+    public static boolean isTime(TypedExpression term) {
+        return term instanceof TypedExpression.Typed(Expression value)
+                && value.type().isTime();
     }
 
     private static TypedExpression onTime(Function function, TypedExpression time, TypedExpression other) {
@@ -82,7 +83,7 @@ public final class Arithmetic {
                     ? TypedExpression.of(new Call(function, both, Type.INTEGER))
                     : TypedExpression.of(Intervals.elapsed(new Call(function, both, Type.BIGINT)));
         }
-        if (time.is(Kind.TIMESTAMP) && other instanceof TypedExpression.Untyped) {
+        if (!time.is(Kind.DATE) && other instanceof TypedExpression.Untyped) {
             return Intervals.apply(function, time, other);
         }
         Expression days = Coercions.typed(other, Type.INTEGER);

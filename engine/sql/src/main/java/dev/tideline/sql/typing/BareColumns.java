@@ -3,11 +3,15 @@ package dev.tideline.sql.typing;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.text.Zone;
+import dev.tideline.columns.text.ZoneConversion;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
+import dev.tideline.plan.estimate.Range;
+import dev.tideline.plan.estimate.Ranges;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -41,11 +45,14 @@ public final class BareColumns {
     }
 
     private static Expression comparison(Function function, Expression left, Expression right) {
+        if (left instanceof Call call
+                && right instanceof Literal(Long time, Type _)
+                && onlySource(call, time).orElse(null) instanceof Literal source) {
+            return comparison(function, call.arguments().getFirst(), source);
+        }
         if (left instanceof Call cast && isCast(cast) && right instanceof Literal literal) {
             Expression bare = cast.arguments().getFirst();
-            if (bare.type().equals(Type.TIMESTAMP)
-                    && literal instanceof Literal(Long day, Type type)
-                    && type.equals(Type.DATE)) {
+            if (bare.type().isTime() && literal instanceof Literal(Long day, Type type) && type.equals(Type.DATE)) {
                 return withinDay(function, bare, day).orElse(Expressions.test(function, left, right));
             }
             Optional<Floor> floor = floor(literal, bare.type());
@@ -85,19 +92,37 @@ public final class BareColumns {
         if (Math.abs(day) >= Long.MAX_VALUE / Interval.DAY - 1) {
             return Optional.empty();
         }
-        Literal start = new Literal(day * Interval.DAY, Type.TIMESTAMP);
-        Literal end = new Literal((day + 1) * Interval.DAY, Type.TIMESTAMP);
+        Literal start = new Literal(day * Interval.DAY, time.type());
+        Literal end = new Literal((day + 1) * Interval.DAY, time.type());
         return Optional.ofNullable(
                 switch (function) {
-                    case LESS, GREATER_OR_EQUAL -> Expressions.test(function, time, start);
-                    case LESS_OR_EQUAL -> Expressions.test(Function.LESS, time, end);
-                    case GREATER -> Expressions.test(Function.GREATER_OR_EQUAL, time, end);
+                    case LESS, GREATER_OR_EQUAL -> comparison(function, time, start);
+                    case LESS_OR_EQUAL -> comparison(Function.LESS, time, end);
+                    case GREATER -> comparison(Function.GREATER_OR_EQUAL, time, end);
                     case EQUAL ->
                         Expressions.and(List.of(
-                                Expressions.test(Function.GREATER_OR_EQUAL, time, start),
-                                Expressions.test(Function.LESS, time, end)));
+                                comparison(Function.GREATER_OR_EQUAL, time, start),
+                                comparison(Function.LESS, time, end)));
                     default -> null;
                 });
+    }
+
+    /** The time that a zone converts to this result, if all earlier times give less, and all later ones more. */
+    private static Optional<Literal> onlySource(Call call, long result) {
+        boolean toLocal = call.function() == Function.TO_LOCAL;
+        if (!toLocal && call.function() != Function.TO_MOMENT
+                || !(call.arguments().getLast() instanceof Literal(String name, Type _))
+                || !(Zone.find(name).orElse(null) instanceof Zone zone)
+                || !Ranges.FOUR_DIGIT_TIMES.covers(Range.exactly(result))) {
+            return Optional.empty();
+        }
+        ZoneConversion conversion = toLocal ? zone.localTimes() : zone.moments();
+        long source = toLocal ? zone.toMoment(result) : zone.toLocal(result);
+        return conversion.apply(source) == result
+                        && conversion.greatestUpTo(source - 1) < result
+                        && conversion.leastFrom(source + 1) > result
+                ? Optional.of(new Literal(source, call.arguments().getFirst().type()))
+                : Optional.empty();
     }
 
     /** The greatest value of a narrower type that does not exceed a constant, and whether it equals it. */

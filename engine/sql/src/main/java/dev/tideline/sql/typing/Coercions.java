@@ -26,7 +26,12 @@ public final class Coercions {
             return expression;
         }
         boolean isNull = expression instanceof Literal literal && literal.value() == null;
-        return isNull ? new Literal(null, type) : new Call(Function.CAST, List.of(expression), type);
+        if (isNull) {
+            return new Literal(null, type);
+        }
+        return type.equals(Type.TIMESTAMPTZ) || expression.type().equals(Type.TIMESTAMPTZ)
+                ? Moments.inSession().cast(expression, type)
+                : new Call(Function.CAST, List.of(expression), type);
     }
 
     /** The term as a value of a type that holds it without being asked, if that type is one. */
@@ -117,7 +122,7 @@ public final class Coercions {
 
     /** The term as INSERT stores it. */
     public static Expression store(TypedExpression term, Column column) {
-        Expression value = typed(ZonedTimes.plain(term), column.type());
+        Expression value = typed(term, column.type());
         int kept = column.type().scale();
         // Earlier builds gave quotients, powers and ::numeric columns of 16 digits or more, and rounded them there.
         boolean mayRound = value.type().isNumeric()
@@ -145,7 +150,7 @@ public final class Coercions {
 
     public static TypedExpression explicit(TypedExpression term, TypeName name) {
         Type type = name.isOpenDecimal() ? openDecimal(term) : name.type();
-        Expression value = typed(ZonedTimes.plain(term), type);
+        Expression value = typed(term, type);
         if (name.isOpenDecimal() && value.type().isDecimal()) {
             return TypedExpression.of(value);
         }

@@ -28,10 +28,7 @@ public final class FixedLengths {
         Expression first = arguments.getFirst();
         Expression last = arguments.getLast();
         Optional<Expression> lowered = switch (original.function()) {
-            case CAST ->
-                Optional.of(first)
-                        .filter(time -> time.type().equals(Type.TIMESTAMP)
-                                && original.type().equals(Type.TIMESTAMP));
+            case SHIFT_IN_ZONE -> shiftInZone(first, arguments.get(1), new Moments(last));
             case SHIFT -> micros(last).map(micros -> new Call(Function.ADD, List.of(first, micros), Type.TIMESTAMP));
             case INTERVAL_FIELD ->
                 switch ((String) ((Literal) first).value()) {
@@ -45,6 +42,23 @@ public final class FixedLengths {
             default -> Optional.empty();
         };
         return lowered.orElse(new Call(original.function(), arguments, original.type()));
+    }
+
+    /** In a zone only hours have a fixed length. Days have one on its clocks. */
+    private static Optional<Expression> shiftInZone(Expression moment, Expression interval, Moments zone) {
+        if (!(interval instanceof Literal(BigInteger packed, Type _))
+                || Interval.unpack(packed).months() != 0) {
+            return Optional.empty();
+        }
+        Interval by = Interval.unpack(packed);
+        Expression afterDays = by.days() == 0
+                ? moment
+                : zone.toMoment(plus(zone.toLocal(moment), new Interval(0, by.days(), 0).span()));
+        return Optional.of(plus(afterDays, by.micros()));
+    }
+
+    private static Expression plus(Expression time, long micros) {
+        return micros == 0 ? time : new Call(Function.ADD, List.of(time, Literals.bigint(micros)), time.type());
     }
 
     private static Optional<Expression> elapsed(Expression interval) {

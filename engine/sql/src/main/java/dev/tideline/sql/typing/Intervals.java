@@ -30,10 +30,7 @@ public final class Intervals {
             Expression added = function == Function.ADD ? of(right) : negate(of(right));
             return TypedExpression.of(
                     Arithmetic.isTime(left)
-                            ? new Call(
-                                    Function.SHIFT,
-                                    List.of(Coercions.cast(left.value(), Type.TIMESTAMP), added),
-                                    Type.TIMESTAMP)
+                            ? shift(left.value(), added)
                             : call(Function.INTERVAL_ADD, of(left), added));
         }
         Expression factor = Coercions.implicit(right, Type.DOUBLE)
@@ -43,6 +40,12 @@ public final class Intervals {
                 function == Function.MULTIPLY ? Function.INTERVAL_MULTIPLY : Function.INTERVAL_DIVIDE,
                 of(left),
                 factor));
+    }
+
+    private static Expression shift(Expression time, Expression interval) {
+        return time.type().equals(Type.TIMESTAMPTZ)
+                ? Moments.inSession().shift(time, interval)
+                : new Call(Function.SHIFT, List.of(Coercions.cast(time, Type.TIMESTAMP), interval), Type.TIMESTAMP);
     }
 
     static Expression negate(Expression interval) {

@@ -1,6 +1,5 @@
 package dev.tideline.sql.typing;
 
-import dev.tideline.columns.Interval;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
@@ -29,8 +28,7 @@ public final class Library {
             current_database current_catalog current_user session_user""".split(" "));
 
     private final String user;
-    private final ZonedTimes zonedTimes;
-    private final ClockChanges clockChanges;
+
     private final Times times;
     private final UnaryOperator<Expression> folder;
     private final Optional<DeclaredScales> scales;
@@ -40,29 +38,12 @@ public final class Library {
             String user,
             Instant now,
             Instant statementStart,
-            String timeZone,
             UnaryOperator<Expression> folder,
             Optional<DeclaredScales> scales) {
         this.user = user;
-        SessionZone zone = new SessionZone(timeZone);
-        this.zonedTimes = new ZonedTimes(zone);
-        this.clockChanges = new ClockChanges(zone, folder);
-        this.folder = clockChanges::fold;
-        this.times = new Times(now, statementStart, zone, zonedTimes, clockChanges, this.folder);
+        this.folder = folder;
+        this.times = new Times(now, statementStart, folder);
         this.scales = scales;
-    }
-
-    public ZonedTimes zonedTimes() {
-        return zonedTimes;
-    }
-
-    public ClockChanges clockChanges() {
-        return clockChanges;
-    }
-
-    /** Whether a series of times must follow the session's clocks as they change. Refuses it if those are not known. */
-    public boolean checkSeries(List<TypedExpression> bounds, Expression start, Expression stop, Interval step) {
-        return times.checkSeries(bounds, start, stop, step);
     }
 
     public Optional<DeclaredScales> scales() {
@@ -71,9 +52,8 @@ public final class Library {
 
     /** A cast that the statement asks for. */
     public TypedExpression cast(TypedExpression term, TypeName name) {
-        zonedTimes.dropZone();
-        TypedExpression cast = Coercions.explicit(name.isOpenDecimal() ? withItsDigits(term) : term, name)
-                .map(clockChanges.zoned()::withoutZone);
+
+        TypedExpression cast = Coercions.explicit(name.isOpenDecimal() ? withItsDigits(term) : term, name);
         return scales.isPresent() && cast.is(Type.Kind.DECIMAL) && !name.isOpenDecimal()
                 ? cast.map(DeclaredScales::mark)
                 : cast;
@@ -113,8 +93,8 @@ public final class Library {
         }
         return switch (name + "/" + arguments.size()) {
             case "nullif/2" -> nullIf(first, last);
-            case "+/2" -> Arithmetic.apply(Function.ADD, first, last).map(clockChanges::count);
-            case "-/2" -> Arithmetic.apply(Function.SUBTRACT, first, last).map(clockChanges::count);
+            case "+/2" -> Arithmetic.apply(Function.ADD, first, last);
+            case "-/2" -> Arithmetic.apply(Function.SUBTRACT, first, last);
             case "mod/2" -> Arithmetic.apply(Function.MODULO, first, last);
             case "abs/1", "sign/1", "floor/1", "ceil/1", "round/1", "round/2", "trunc/1", "trunc/2" ->
                 rounding(name, arguments);

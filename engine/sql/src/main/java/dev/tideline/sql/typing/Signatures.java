@@ -51,7 +51,7 @@ final class Signatures {
         define("lpad", TEXT, List.of(TEXT, BIGINT, TEXT), " ");
         define("rpad", TEXT, List.of(TEXT, BIGINT, TEXT), " ");
         define("translate", TEXT, List.of(TEXT, TEXT, TEXT));
-        define("age", Type.INTERVAL, List.of(Type.TIMESTAMP, Type.TIMESTAMP));
+
         define("chr", TEXT, List.of(BIGINT));
         define("like", BOOLEAN, List.of(TEXT, TEXT, TEXT), "\\");
         define("regexp_like", BOOLEAN, List.of(TEXT, TEXT, TEXT), "");

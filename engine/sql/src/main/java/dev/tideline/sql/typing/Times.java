@@ -5,10 +5,10 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.text.IntervalText;
 import dev.tideline.columns.text.Units;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
-import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Function;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -17,10 +17,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The functions of dates, timestamps and intervals. */
-final class Times {
+public final class Times {
     private static final Set<String> CLOCKS = Set.of(
             "now",
             "current_timestamp",
@@ -30,11 +31,13 @@ final class Times {
             "clock_timestamp");
     private static final Set<String> NAMES = Set.of("""
             current_date date_trunc extract date_part to_char to_date to_timestamp age date_bin make_interval \
-            make_timestamp justify_hours justify_interval""".split(" "));
+            make_timestamp make_timestamptz timezone justify_hours justify_interval""".split(" "));
     private static final Set<String> TRUNCATION_UNITS =
             Set.of("microsecond millisecond second minute hour day week month quarter year decade century".split(" "));
-    private static final Set<String> OTHER_FIELDS = Set.of("dow", "isodow", "doy", "isoyear", "epoch");
+    private static final Set<String> OTHER_FIELDS =
+            Set.of("dow", "isodow", "doy", "isoyear", "epoch", "timezone", "timezone_hour", "timezone_minute");
 
+    private static final Pattern CLOCK_FIELDS = Pattern.compile("(?i)HH|MI");
     /** The units of make_interval's arguments. */
     private static final List<Interval> UNITS = Stream.of("year", "month", "week", "day", "hour", "minute", "second")
             .map(unit -> IntervalText.parse("1 " + unit))
@@ -42,31 +45,19 @@ final class Times {
 
     private final Literal now;
     private final Literal statementStart;
-    private final SessionZone zone;
-    private final ZonedTimes zonedTimes;
-    private final ClockChanges clockChanges;
+
     private final UnaryOperator<Expression> folder;
-    private boolean hasZonedDate;
-    private boolean hasEpochOfColumn;
 
     /** Every clock stands still at a moment, which travels in the plan as a literal. */
-    Times(
-            Instant now,
-            Instant statementStart,
-            SessionZone zone,
-            ZonedTimes zonedTimes,
-            ClockChanges clockChanges,
-            UnaryOperator<Expression> folder) {
-        this.clockChanges = clockChanges;
-        this.zonedTimes = zonedTimes;
-        this.zone = zone;
+    Times(Instant now, Instant statementStart, UnaryOperator<Expression> folder) {
+
         this.now = timestamp(now);
         this.statementStart = timestamp(statementStart);
         this.folder = folder;
     }
 
     private static Literal timestamp(Instant moment) {
-        return new Literal(ChronoUnit.MICROS.between(Instant.EPOCH, moment), Type.TIMESTAMP);
+        return new Literal(ChronoUnit.MICROS.between(Instant.EPOCH, moment), Type.TIMESTAMPTZ);
     }
 
     static boolean has(String name) {
@@ -76,11 +67,11 @@ final class Times {
     TypedExpression call(String name, List<TypedExpression> arguments) {
         TypedExpression first = arguments.isEmpty() ? null : arguments.getFirst();
         TypedExpression last = arguments.isEmpty() ? null : arguments.getLast();
-        if (givesZone(name, arguments)) {
-            zonedTimes.addZone();
-        }
+
         if (CLOCKS.contains(name) && first == null) {
-            zone.requireUtc(name);
+            if (name.equals("localtimestamp")) {
+                return TypedExpression.of(Coercions.cast(now, Type.TIMESTAMP));
+            }
             boolean ofStatement = name.equals("statement_timestamp") || name.equals("clock_timestamp");
             return TypedExpression.of(ofStatement ? statementStart : now);
         }
@@ -89,40 +80,31 @@ final class Times {
         }
         return switch (name + "/" + arguments.size()) {
             case "current_date/0" -> today();
-            case "age/1" -> Signatures.call(name, today(), first);
-            case "age/2" -> Signatures.call(name, arguments);
-            case "date_trunc/2" -> truncate(first, last);
+            case "age/1" -> age(today(), first);
+            case "age/2" -> age(first, last);
+            case "timezone/2" -> TypedExpression.of(atTimeZone(last, zone(first)));
+            case "date_trunc/2" -> truncate(first, last, Moments.inSession());
+            case "date_trunc/3" ->
+                truncate(first, TypedExpression.of(as(Type.TIMESTAMPTZ, name, arguments.get(1))), zone(last));
             case "extract/2" -> extract(first, last);
             case "date_part/2" -> extract(first, last).map(field -> Coercions.cast(field, Type.DOUBLE));
             case "to_char/2" -> {
                 if (!Arithmetic.isTime(first)) {
                     throw SqlException.notSupported("to_char of anything but a date or a timestamp");
                 }
-                yield TypedExpression.of(
-                        new Call(Function.TO_CHAR, List.of(time(name, first), literal(last, name)), Type.TEXT));
+                yield TypedExpression.of(format(first, literal(last, name)));
             }
             case "to_date/2" -> read(name, first, last).map(time -> Coercions.cast(time, Type.DATE));
-            case "to_timestamp/2" -> {
-                zone.requireUtc(name);
-                yield read(name, first, last);
-            }
-            case "to_timestamp/1" -> {
-                zone.requireUtc(name);
-                yield plusUnits(
-                        TypedExpression.of(new Literal(0L, Type.TIMESTAMP)), arguments, List.of(UNITS.getLast()));
-            }
+            case "to_timestamp/2" -> read(name, first, last).map(Moments.inSession()::toMoment);
+            case "to_timestamp/1" ->
+                plusUnits(TypedExpression.of(new Literal(0L, Type.TIMESTAMP)), arguments, List.of(UNITS.getLast()))
+                        .map(Moments.IN_UTC::toMoment);
             case "make_timestamp/6" -> makeTimestamp(arguments);
+            case "make_timestamptz/6" -> makeTimestamp(arguments).map(Moments.inSession()::toMoment);
+            case "make_timestamptz/7" -> makeTimestamp(arguments.subList(0, 6)).map(zoneOrIsoOffset(last)::toMoment);
             case "date_bin/3" -> {
-                List<TypedExpression> times = arguments.subList(1, 3);
-                if (areZoned(times) && !clockChanges.areKnown()) {
-                    zone.requireUtc("date_bin of a date");
-                }
-                boolean isZoned = clockChanges.zoned().giveZone(times);
-                TypedExpression bin = bin(first, time(name, times.getFirst()), time(name, last), isZoned);
-                if (isZoned) {
-                    addZonedDate();
-                }
-                yield isZoned && areZoned(times) ? bin.map(clockChanges::unambiguous) : bin;
+                Type type = timestampType(arguments.subList(1, 3));
+                yield bin(first, as(type, name, arguments.get(1)), as(type, name, last));
             }
             case "justify_hours/1" -> TypedExpression.of(Intervals.justifyHours(Intervals.of(first)));
             case "justify_interval/1" -> TypedExpression.of(Intervals.justify(Intervals.of(first)));
@@ -131,63 +113,57 @@ final class Times {
         };
     }
 
-    /** @param bounds the start and the stop of a series of times, as they were written */
-    boolean checkSeries(List<TypedExpression> bounds, Expression start, Expression stop, Interval step) {
-        boolean mayMeetAChange = step.micros() != 0 && mayChangeBetween(start, stop);
-        if (areZoned(bounds) || hasZonedDate && Stream.of(start, stop).anyMatch(Times::carriesColumn)) {
-            addZonedDate();
-            zonedTimes.addZonedColumn();
-            if (mayMeetAChange && !clockChanges.areKnown()) {
-                zone.requireUtc("A series of dates in steps of hours or less");
-            }
+    /** Which form PostgreSQL chooses of a function that takes either kind of timestamp. Dates and quoted times become moments. */
+    public static Type timestampType(List<TypedExpression> times) {
+        return times.stream().anyMatch(time -> time.is(Type.Kind.TIMESTAMP))
+                        && times.stream().noneMatch(time -> time.is(Type.Kind.TIMESTAMPTZ))
+                ? Type.TIMESTAMP
+                : Type.TIMESTAMPTZ;
+    }
+
+    private static Expression atTimeZone(TypedExpression time, Moments zone) {
+        return time.is(Type.Kind.TIMESTAMP)
+                ? zone.toMoment(time.value())
+                : zone.toLocal(as(Type.TIMESTAMPTZ, "timezone", time));
+    }
+
+    /** A zone's name, or an interval east of UTC. */
+    private Moments zone(TypedExpression term) {
+        if (!Intervals.is(term)) {
+            return new Moments(as(Type.TEXT, "timezone", term));
         }
-        for (TypedExpression bound : bounds) {
-            if (bound instanceof TypedExpression.Untyped quoted && quoted.text() != null) {
-                zonedTimes.checkOffset(quoted.text());
-            }
-        }
-        return mayMeetAChange && clockChanges.zoned().giveZone(bounds);
+        Literal offset = literal(term, "an interval that stands for a time zone");
+        return offset.value() instanceof String text ? eastOfUtc(text) : new Moments(offset);
     }
 
-    private static boolean areZoned(List<TypedExpression> times) {
-        List<TypedExpression> timestamps =
-                times.stream().filter(time -> time.is(Type.Kind.TIMESTAMP)).toList();
-        return timestamps.isEmpty() || timestamps.stream().anyMatch(time -> truncatesDate(time.value()));
+    /** To make_timestamptz alone, a bare offset counts eastwards. */
+    private Moments zoneOrIsoOffset(TypedExpression term) {
+        Literal name = literal(term, "the zone of make_timestamptz");
+        return name.value() instanceof String text && text.matches("[+-]\\d\\d?(:\\d\\d)*")
+                ? eastOfUtc(text.contains(":") ? text : text + ":00")
+                : new Moments(name);
     }
 
-    /** Whether a time is made from a timestamp column, and would keep its zone if a subquery had made that of a date. */
-    private static boolean carriesColumn(Expression time) {
-        return time.type().equals(Type.TIMESTAMP)
-                && (time instanceof Reference
-                        || time instanceof Call call
-                                && call.arguments().stream().anyMatch(Times::carriesColumn));
+    private static Moments eastOfUtc(String interval) {
+        return new Moments(Literals.text(Zone.ofSetting("INTERVAL " + interval).id()));
     }
 
-    private void addZonedDate() {
-        hasZonedDate = true;
-        checkEpochsOfColumns();
+    private static TypedExpression age(TypedExpression later, TypedExpression earlier) {
+        Type type = timestampType(List.of(later, earlier));
+        List<Expression> times =
+                Stream.of(later, earlier).map(time -> as(type, "age", time)).toList();
+        List<Expression> arguments = new ArrayList<>(times);
+        arguments.replaceAll(time -> Coercions.cast(time, Type.TIMESTAMP));
+        arguments.add(new Call(Function.LESS, times, Type.BOOLEAN));
+        return TypedExpression.of(new Call(Function.AGE, arguments, Type.INTERVAL));
     }
 
-    private boolean mayChangeBetween(Expression one, Expression other) {
-        boolean lacksAnEnd = Stream.of(one, other)
-                .anyMatch(time -> folder.apply(time) instanceof Literal literal && literal.value() == null);
-        if (zone.hasOneOffset() || lacksAnEnd) {
-            return false;
-        }
-        boolean isKnownToKeepIt = folder.apply(one) instanceof Literal(Long from, Type _)
-                && folder.apply(other) instanceof Literal(Long to, Type _)
-                && zone.keepsItsOffset(from, to);
-        return !isKnownToKeepIt;
-    }
-
-    /** PostgreSQL gives a date a zone wherever a function takes either kind of timestamp. */
-    private static boolean givesZone(String name, List<TypedExpression> arguments) {
-        return switch (name) {
-            case "localtimestamp" -> false;
-            case "to_timestamp" -> true;
-            case "date_trunc", "date_bin", "age" -> arguments.stream().noneMatch(term -> term.is(Type.Kind.TIMESTAMP));
-            default -> CLOCKS.contains(name);
-        };
+    /** A date stands for its first moment, which is not always midnight. That shows only in the hours and minutes. */
+    private static Expression format(TypedExpression time, Literal pattern) {
+        boolean showsClock = pattern.value() instanceof String text
+                && CLOCK_FIELDS.matcher(text).find();
+        Expression shown = showsClock ? time("to_char", time) : time.value();
+        return new Call(Function.TO_CHAR, List.of(Coercions.cast(shown, Type.TIMESTAMP), pattern), Type.TEXT);
     }
 
     private TypedExpression read(String function, TypedExpression text, TypedExpression pattern) {
@@ -198,8 +174,7 @@ final class Times {
     }
 
     private TypedExpression today() {
-        zone.requireUtc("Today's date");
-        return TypedExpression.of(new Literal(Math.floorDiv((long) now.value(), Interval.DAY), Type.DATE));
+        return TypedExpression.of(folder.apply(Coercions.cast(now, Type.DATE)));
     }
 
     private static TypedExpression plusUnits(
@@ -229,39 +204,35 @@ final class Times {
         return plusUnits(date, arguments.subList(3, 6), UNITS.subList(4, 7));
     }
 
-    private TypedExpression bin(TypedExpression stride, Expression time, Expression origin, boolean isZoned) {
+    private TypedExpression bin(TypedExpression stride, Expression time, Expression origin) {
         if (!(folder.apply(Intervals.of(stride)) instanceof Literal literal)) {
             throw SqlException.notSupported("Anything but a constant for the stride of date_bin");
         }
         if (literal.value() == null) {
-            return TypedExpression.of(new Literal(null, Type.TIMESTAMP));
+            return TypedExpression.of(new Literal(null, time.type()));
         }
         Interval step = Interval.unpack(literal.value());
         if (step.months() != 0 || step.span() <= 0) {
             throw SqlException.notSupported("A stride that has months, or is not positive,");
         }
-        Expression sinceOrigin =
-                isZoned ? clockChanges.microsBetween(origin, time) : Intervals.whole(Function.SUBTRACT, time, origin);
+        Expression sinceOrigin = Intervals.whole(Function.SUBTRACT, time, origin);
         Expression remainder = Intervals.whole(Function.MODULO, sinceOrigin, step.span());
         Expression excess =
                 Intervals.whole(Function.MODULO, Intervals.whole(Function.ADD, remainder, step.span()), step.span());
-        return TypedExpression.of(
-                isZoned
-                        ? clockChanges.after(time, new Call(Function.NEGATE, List.of(excess), Type.BIGINT))
-                        : new Call(Function.SUBTRACT, List.of(time, excess), Type.TIMESTAMP));
+        return TypedExpression.of(new Call(Function.SUBTRACT, List.of(time, excess), time.type()));
     }
 
-    private TypedExpression truncate(TypedExpression written, TypedExpression time) {
+    private TypedExpression truncate(TypedExpression written, TypedExpression time, Moments zone) {
         String unit = unit(written, Set.of());
         if (Intervals.is(time)) {
             return TypedExpression.of(
                     unit == null ? new Literal(null, Type.INTERVAL) : Intervals.truncate(unit, time.value()));
         }
-        Expression truncated = byUnit(Function.DATE_TRUNC, unit, time("date_trunc", time), Type.TIMESTAMP);
-        if (truncatesDate(truncated)) {
-            addZonedDate();
-        }
-        return TypedExpression.of(truncated);
+        Expression value = time("date_trunc", time);
+        return TypedExpression.of(
+                unit != null && value.type().equals(Type.TIMESTAMPTZ)
+                        ? zone.truncate(unit, value)
+                        : byUnit(Function.DATE_TRUNC, unit, value, value.type()));
     }
 
     private TypedExpression extract(TypedExpression field, TypedExpression source) {
@@ -275,36 +246,27 @@ final class Times {
         if (Intervals.is(source)) {
             return unit == null ? TypedExpression.of(new Literal(null, type)) : Intervals.extract(unit, source.value());
         }
-        if ("epoch".equals(unit)
-                && (truncatesDate(source.value()) || clockChanges.zoned().isZoned(source.value()))) {
-            zone.requireUtc("The epoch of a truncated date");
+        Expression time = source.is(Type.Kind.DATE) ? source.value() : time("extract", source);
+        boolean isMoment = time.type().equals(Type.TIMESTAMPTZ);
+        if (unit != null && unit.startsWith("timezone")) {
+            if (!isMoment) {
+                throw SqlException.notSupported("The unit \"" + unit + "\" of a " + time.type());
+            }
+            return TypedExpression.of(
+                    Coercions.cast(offsetField(unit, Moments.inSession().offset(time)), type));
         }
-        Expression time = time("extract", source);
-        hasEpochOfColumn |= "epoch".equals(unit)
-                && source.value().type().equals(Type.TIMESTAMP)
-                && !(folder.apply(time) instanceof Literal);
-        checkEpochsOfColumns();
-        return TypedExpression.of(byUnit(Function.EXTRACT, unit, time, type));
+        Expression read =
+                isMoment && "epoch".equals(unit) ? Moments.IN_UTC.toLocal(time) : Coercions.cast(time, Type.TIMESTAMP);
+        return TypedExpression.of(byUnit(Function.EXTRACT, unit, read, type));
     }
 
-    /** A column's type does not say whether a subquery or a view made it of a date, so any of them may be one. */
-    private void checkEpochsOfColumns() {
-        if (hasZonedDate && hasEpochOfColumn) {
-            zone.requireUtc(
-                    "The epoch of a timestamp, in a query that also truncates a date or has a series of dates,");
-        }
-    }
-
-    /** PostgreSQL takes such a date as midnight in the session's zone. The clock reads the same in any, but not the epoch. */
-    private static boolean truncatesDate(Expression expression) {
-        if (!(expression instanceof Call call)) {
-            return false;
-        }
-        boolean truncates = call.function() == Function.DATE_TRUNC
-                && call.arguments().getLast() instanceof Call cast
-                && cast.function() == Function.CAST
-                && cast.arguments().getFirst().type().equals(Type.DATE);
-        return truncates || call.arguments().stream().anyMatch(Times::truncatesDate);
+    private static Expression offsetField(String unit, Expression seconds) {
+        return switch (unit) {
+            case "timezone_hour" -> Intervals.whole(Function.DIVIDE, seconds, 3600);
+            case "timezone_minute" ->
+                Intervals.whole(Function.MODULO, Intervals.whole(Function.DIVIDE, seconds, 60), 60);
+            default -> seconds;
+        };
     }
 
     private static Expression byUnit(Function function, String unit, Expression time, Type type) {
@@ -330,7 +292,7 @@ final class Times {
     }
 
     private static Expression time(String function, TypedExpression term) {
-        return as(Type.TIMESTAMP, function, term);
+        return as(timestampType(List.of(term)), function, term);
     }
 
     private static Expression as(Type type, String function, TypedExpression term) {

@@ -27,6 +27,9 @@ public sealed interface TypedExpression {
             if (text != null && type.isDecimal()) {
                 return Literals.decimal(text);
             }
+            if (text != null && type.equals(Type.TIMESTAMPTZ)) {
+                return new Literal(ValueText.parse(type, text, SessionZone.get()), type);
+            }
             return new Literal(text == null ? null : ValueText.parse(type, text), type);
         }
     }

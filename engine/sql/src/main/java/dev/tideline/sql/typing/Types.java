@@ -20,10 +20,6 @@ public final class Types {
         return isExact(type) || type.layout() == Type.Layout.DOUBLE;
     }
 
-    static boolean isTime(Type type) {
-        return type.kind() == Kind.DATE || type.kind() == Kind.TIMESTAMP;
-    }
-
     static Type decimal(int wholeDigits, int scale) {
         return Type.decimal(Math.clamp(wholeDigits + scale, 1, Type.MAX_PRECISION), scale);
     }
@@ -39,8 +35,11 @@ public final class Types {
         if (left.equals(right)) {
             return Optional.of(left);
         }
-        if (isTime(left) && isTime(right)) {
-            return Optional.of(Type.TIMESTAMP);
+        if (left.isTime() && right.isTime()) {
+            return Optional.of(
+                    left.kind() == Kind.TIMESTAMPTZ || right.kind() == Kind.TIMESTAMPTZ
+                            ? Type.TIMESTAMPTZ
+                            : Type.TIMESTAMP);
         }
         if (!isNumber(left) || !isNumber(right)) {
             return Optional.empty();

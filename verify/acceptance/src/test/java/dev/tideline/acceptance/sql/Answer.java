@@ -80,9 +80,7 @@ record Answer(List<String> names, List<List<Object>> rows, String error, String 
         if (type.equals("float8")) {
             return Double.parseDouble(text) + 0.0;
         }
-        return EXACT_TYPES.contains(type)
-                ? new BigDecimal(text)
-                : type.equals("timestamptz") ? text.replace("+00", "") : text;
+        return EXACT_TYPES.contains(type) ? new BigDecimal(text) : text;
     }
 
     /** How another answer departs from this one, if it does. */

@@ -513,8 +513,8 @@ class SameAsPostgresTest {
         assertThat(differences).isEmpty();
         String zoned = "SELECT id FROM a WHERE to_timestamp(id) >= $1 AND to_timestamp(id) < $1 + interval '1 day'";
         assertThat(Answer.withUntyped(twins.tideline(), zoned, List.of("1970-01-01 02:00:05+02"))
-                        .error())
-                .isEqualTo("0A000");
+                        .rows())
+                .hasSize(36);
     }
 
     /** Each is right whichever rows the LIMIT takes. PostgreSQL ends only under some of its plans, so it is not asked. */

@@ -133,8 +133,8 @@ class ValuesTest {
     }
 
     @Test
-    void anOffsetIsRefusedWherePostgresWouldObeyIt() {
-        assertThat("""
+    void anOffsetIsObeyedBesideAMoment() {
+        assertThat(differences("""
                 SELECT to_timestamp(epoch) >= '2026-01-01 00:00:00+02' FROM moments
                 SELECT date_trunc('month', day) + interval '1 hour' IN ('2026-01-01 00:00-05', '2026-01-01') FROM moments
                 SELECT '2026-01-01 00:00:00+02' - now()
@@ -143,8 +143,7 @@ class ValuesTest {
                 SELECT max(to_timestamp(epoch)) >= '2026-01-01 00:00:00+02' FROM moments
                 SELECT '2026-01-01 00:00:00+02' UNION SELECT now()
                 SELECT * FROM generate_series('2026-01-01 00:00:00+02', to_timestamp(1767222000), '1 hour')
-                SELECT age(day, '2026-01-01 00:00:00+02') FROM moments""".lines())
-                .allSatisfy(query -> assertThat(error(query)).as(query).isEqualTo("0A000"));
+                SELECT age(day, '2026-01-01 00:00:00+02') FROM moments""".lines())).isEmpty();
         assertThat(differences("""
                 SELECT to_timestamp(epoch) >= '2026-01-01 00:00:00+00', to_timestamp(epoch) >= '2026-01-01T00:00:00Z' FROM moments
                 SELECT epoch FROM moments WHERE at < now() AND at < '2026-01-01 00:00:00+02'
@@ -159,7 +158,7 @@ class ValuesTest {
     @ParameterizedTest
     @CsvSource({"Europe/Berlin, +01, +02", "Asia/Kolkata, +05:30, +05:30", "GMT+03:00, -03, -03", "Etc/GMT-2, +02, +02"
     })
-    void theOffsetOfTheSessionsOwnZoneChangesNothing(String zone, String winter, String summer) throws SQLException {
+    void anOffsetIsObeyedInAnyZone(String zone, String winter, String summer) throws SQLException {
         String months = "SELECT epoch FROM moments WHERE date_trunc('month', day) = '%s'";
         twins.execute("SET TIME ZONE '" + zone + "'");
         try {
@@ -170,9 +169,9 @@ class ValuesTest {
                             "SELECT epoch FROM (SELECT *, date_trunc('week', day) FROM moments) m WHERE at = '2025-12-31 23:00%s'"
                                     .formatted(winter))))
                     .isEmpty();
-            assertThat(Stream.of("Z", "+00", "-01", "+03", " UTC")
-                            .map(other -> error(months.formatted("2026-01-01 00:00:00" + other))))
-                    .containsOnly("0A000");
+            assertThat(differences(Stream.of("Z", "+00", "-01", "+03", " UTC")
+                            .map(other -> months.formatted("2026-01-01 00:00:00" + other))))
+                    .isEmpty();
         } finally {
             twins.execute("SET TIME ZONE 'UTC'");
         }

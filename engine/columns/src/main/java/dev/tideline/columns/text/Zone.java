@@ -1,0 +1,204 @@
+package dev.tideline.columns.text;
+
+import dev.tideline.columns.Interval;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A time zone, named and applied as in PostgreSQL, with the JDK's rules. Immutable. */
+public final class Zone {
+    /** The first timestamp, of either kind. */
+    static final long EARLIEST = LocalDate.of(-4713, 11, 24).toEpochDay() * Interval.DAY;
+
+    public static final Zone UTC = new Zone("UTC", ZoneOffset.UTC.getRules());
+
+    private static final int MOST_OFFSET_SECONDS = ZoneOffset.MAX.getTotalSeconds();
+    /** As in POSIX, such an offset counts westwards: UTC+3 is three hours behind UTC. */
+    private static final Pattern POSIX =
+            Pattern.compile("(?:[A-Z]*|<[^<>]*>)([+-]?)(\\d{1,2})(?::(\\d\\d?))?(?::(\\d\\d?))?");
+
+    private static final Pattern HOURS = Pattern.compile("[+-]?\\d{1,2}(\\.\\d*)?");
+    private static final String INTERVAL = "INTERVAL ";
+    /** Marks a region whose name is an abbreviation too. */
+    private static final String REGION_MARK = ":";
+
+    /** By their names in upper case, as is the next. */
+    private static final Map<String, String> REGION_NAMES = ZoneId.getAvailableZoneIds().stream()
+            .collect(Collectors.toUnmodifiableMap(name -> name.toUpperCase(Locale.ROOT), name -> name));
+
+    private static final Map<String, Zone> REGIONS = new ConcurrentHashMap<>();
+
+    /** Minutes east of UTC. */
+    private static final Map<String, Integer> ABBREVIATIONS = Pattern.compile("(\\w+)=(\\S+)")
+            .matcher("""
+                    Z=0 ZULU=0 UT=0 UTC=0 UCT=0 GMT=0 WET=0 BST=60 CET=60 MET=60 MEZ=60 WAT=60 CEST=120 MEST=120 MESZ=120
+                    EET=120 SAST=120 EEST=180 EAT=180 PKT=300 ICT=420 HKT=480 AWST=480 JST=540 KST=540 ACST=570 AEST=600
+                    ACDT=630 AEDT=660 NZST=720 NZDT=780 NDT=-150 ADT=-180 BRT=-180 NST=-210 AST=-240 EDT=-240 EST=-300
+                    CDT=-300 CST=-360 MDT=-360 MST=-420 PDT=-420 PST=-480 AKDT=-480 AKST=-540 HST=-600""")
+            .results()
+            .collect(Collectors.toUnmodifiableMap(pair -> pair.group(1), pair -> Integer.valueOf(pair.group(2))));
+
+    private final String name;
+    private final boolean isUtc;
+    private final ZoneConversion toLocal;
+    private final ZoneConversion toMoment;
+
+    private Zone(String name, ZoneRules rules) {
+        this.name = name;
+        this.isUtc = rules.isFixedOffset() && rules.getOffset(Instant.EPOCH).equals(ZoneOffset.UTC);
+        Instant first = Instant.ofEpochSecond(EARLIEST / Interval.SECOND);
+        List<ZoneOffsetTransition> changes = Stream.iterate(
+                        rules.nextTransition(first),
+                        change -> change != null && micros(change) < ZoneConversion.LISTED_UNTIL,
+                        change -> rules.nextTransition(change.getInstant()))
+                .toList();
+        long[] offsets = Stream.concat(
+                        Stream.of(rules.getOffset(first)), changes.stream().map(ZoneOffsetTransition::getOffsetAfter))
+                .mapToLong(Zone::micros)
+                .toArray();
+        this.toLocal =
+                new ZoneConversion(changes.stream().mapToLong(Zone::micros).toArray(), offsets);
+        // A new offset counts from the first local time that shows it.
+        this.toMoment = new ZoneConversion(
+                changes.stream()
+                        .mapToLong(change -> micros(change) + micros(change.getOffsetAfter()))
+                        .toArray(),
+                Arrays.stream(offsets).map(offset -> -offset).toArray());
+    }
+
+    /** The zone of SET TIME ZONE: a region, a POSIX offset, or hours or an interval east of UTC. */
+    public static Zone ofSetting(String setting) {
+        String name = setting.strip().toUpperCase(Locale.ROOT);
+        Optional<Zone> zone;
+        if (HOURS.matcher(name).matches()) {
+            zone = eastOfUtc((long) (Double.parseDouble(name) * 3600));
+        } else if (name.startsWith(INTERVAL)) {
+            Interval offset =
+                    IntervalText.parse(name.substring(INTERVAL.length()).replace("'", ""));
+            zone = eastOfUtc(offset.span() / Interval.SECOND);
+        } else {
+            // The time zone database has these three as regions, though the JDK leaves them out.
+            zone = List.of("EST", "MST", "HST").contains(name)
+                    ? find(name)
+                    : region(name).or(() -> posix(name));
+        }
+        return zone.orElseThrow(() -> unknown(setting));
+    }
+
+    /** The zone of AT TIME ZONE, where an abbreviation comes before a region of the same name. */
+    public static Zone named(String name) {
+        return find(name).orElseThrow(() -> unknown(name));
+    }
+
+    /** As {@link #named}, but empty if there is none. */
+    public static Optional<Zone> find(String written) {
+        String name = written.toUpperCase(Locale.ROOT);
+        if (ABBREVIATIONS.get(name) instanceof Integer minutes) {
+            return minutes == 0 ? Optional.of(UTC) : fixed(name, minutes * 60L);
+        }
+        return name.startsWith(REGION_MARK)
+                ? region(name.substring(1))
+                : region(name).or(() -> posix(name));
+    }
+
+    /** As SHOW TIME ZONE gives it. */
+    public String name() {
+        return name;
+    }
+
+    /** The name by which {@link #named} finds it again, on any node. */
+    public String id() {
+        return ABBREVIATIONS.containsKey(name) && REGION_NAMES.containsKey(name) && !isUtc ? REGION_MARK + name : name;
+    }
+
+    /** Whether its clocks have always shown UTC. */
+    public boolean isUtc() {
+        return isUtc;
+    }
+
+    /** What its clocks showed at a moment. */
+    public long toLocal(long moment) {
+        return toLocal.apply(moment);
+    }
+
+    /** A local time that was skipped or repeated means the later of the two moments that it could. */
+    public long toMoment(long local) {
+        return toMoment.apply(local);
+    }
+
+    public ZoneConversion localTimes() {
+        return toLocal;
+    }
+
+    public ZoneConversion moments() {
+        return toMoment;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    private static Optional<Zone> region(String upperCase) {
+        return Optional.ofNullable(REGION_NAMES.get(upperCase))
+                .map(name -> REGIONS.computeIfAbsent(
+                        upperCase, _ -> new Zone(name, ZoneId.of(name).getRules())));
+    }
+
+    private static Optional<Zone> posix(String name) {
+        Matcher parts = POSIX.matcher(name);
+        if (!parts.matches()) {
+            return Optional.empty();
+        }
+        long seconds = 0;
+        for (int group = 2; group <= 4; group++) {
+            int count = parts.group(group) == null ? 0 : Integer.parseInt(parts.group(group));
+            if (count >= 60) {
+                return Optional.empty();
+            }
+            seconds = seconds * 60 + count;
+        }
+        return fixed(name, parts.group(1).equals("-") ? seconds : -seconds);
+    }
+
+    private static Optional<Zone> eastOfUtc(long seconds) {
+        String size = TimeText.formatOffset(Math.abs(seconds)).substring(1);
+        return fixed(seconds < 0 ? "<-" + size + ">+" + size : "<+" + size + ">-" + size, seconds);
+    }
+
+    private static Optional<Zone> fixed(String name, long secondsEast) {
+        return Math.abs(secondsEast) > MOST_OFFSET_SECONDS
+                ? Optional.empty()
+                : Optional.of(new Zone(
+                        name, ZoneOffset.ofTotalSeconds((int) secondsEast).getRules()));
+    }
+
+    private static long micros(ZoneOffsetTransition change) {
+        return change.toEpochSecond() * Interval.SECOND;
+    }
+
+    private static long micros(ZoneOffset offset) {
+        return offset.getTotalSeconds() * Interval.SECOND;
+    }
+
+    private static SqlException unknown(String name) {
+        return new SqlException(
+                SqlState.INVALID_PARAMETER,
+                "time zone \"%s\" not recognized. Name a region, such as Europe/Berlin, or UTC.".formatted(name));
+    }
+}
