@@ -25,6 +25,7 @@
     <module>verify/drill</module>
     <module>verify/fuzz</module>
     <module>verify/acceptance</module>
+    <module>verify/lint</module>
   </modules>
 
   <properties>
@@ -161,6 +162,15 @@
           <includeScope>runtime</includeScope>
           <outputFile>${project.build.directory}/classpath.txt</outputFile>
         </configuration>
+        <executions>
+          <execution>
+            <id>tests</id>
+            <configuration>
+              <includeScope>test</includeScope>
+              <outputFile>${project.build.directory}/test-classpath.txt</outputFile>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
