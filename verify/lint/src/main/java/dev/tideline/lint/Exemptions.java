@@ -11,7 +11,8 @@ record Exemptions(Set<Path> paths, Set<Path> movedNames) {
     static Exemptions of(Path root, List<String> relativePaths) {
         Set<Path> paths = relativePaths.stream().map(root::resolve).collect(Collectors.toSet());
         return new Exemptions(
-                paths, paths.stream().filter(Files::notExists).map(Path::getFileName).collect(Collectors.toSet()));
+                paths,
+                paths.stream().filter(Files::notExists).map(Path::getFileName).collect(Collectors.toSet()));
     }
 
     boolean covers(Path file) {

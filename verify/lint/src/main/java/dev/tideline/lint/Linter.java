@@ -27,7 +27,8 @@ final class Linter {
     Optional<String> check(Path module, String sourceSet, String classPath) throws IOException, InterruptedException {
         Path sourceRoot = module.resolve("src", sourceSet, "java");
         List<Path> files = javaFiles(sourceRoot);
-        List<Path> checked = files.stream().filter(file -> !exemptions.covers(file)).toList();
+        List<Path> checked =
+                files.stream().filter(file -> !exemptions.covers(file)).toList();
         if (checked.isEmpty()) {
             return Optional.empty();
         }
@@ -73,7 +74,9 @@ final class Linter {
     private static Optional<String> compile(List<String> arguments, Path argumentFile)
             throws IOException, InterruptedException {
         // The list of exempt classes is too long for a command line.
-        Files.write(argumentFile, arguments.stream().map(argument -> '"' + argument + '"').toList());
+        Files.write(
+                argumentFile,
+                arguments.stream().map(argument -> '"' + argument + '"').toList());
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "javac").toString(),
                 "-J-XX:TieredStopAtLevel=1",
@@ -92,7 +95,9 @@ final class Linter {
             return List.of();
         }
         try (Stream<Path> paths = Files.walk(sourceRoot)) {
-            return paths.filter(path -> path.toString().endsWith(".java")).sorted().toList();
+            return paths.filter(path -> path.toString().endsWith(".java"))
+                    .sorted()
+                    .toList();
         }
     }
 }

@@ -37,7 +37,15 @@ class LinterTest {
         write("main", "Fresh", "void give() { Old.take(null); Moved.take(null); }");
         Path sources = module.resolve("src/main/java/dev/tideline");
         ToolProvider.getSystemJavaCompiler()
-                .run(null, null, null, "-proc:none", "-d", module.toString(), sources + "/Old.java", sources + "/Moved.java");
+                .run(
+                        null,
+                        null,
+                        null,
+                        "-proc:none",
+                        "-d",
+                        module.toString(),
+                        sources + "/Old.java",
+                        sources + "/Moved.java");
         assertThat(check("main", "src/main/java/dev/tideline/Old.java", "src/main/java/elsewhere/Moved.java"))
                 .isEmpty();
     }
@@ -46,19 +54,22 @@ class LinterTest {
     void aNewFileIsNotExemptForSharingTheNameOfAListedOne() throws Exception {
         write("test", "Twin", "");
         write("main", "Twin", UNUSED_FIELD);
-        assertThat(check("main", "src/test/java/dev/tideline/Twin.java").orElseThrow()).contains("[UnusedVariable]");
+        assertThat(check("main", "src/test/java/dev/tideline/Twin.java").orElseThrow())
+                .contains("[UnusedVariable]");
     }
 
     @Test
     void aNewClassIsCheckedThoughItsNameStartsWithAListedOne() throws Exception {
         write("main", "Old", "");
         write("main", "OldAndNew", RETURNS_NULL);
-        assertThat(check("main", "src/main/java/dev/tideline/Old.java").orElseThrow()).contains("[NullAway]");
+        assertThat(check("main", "src/main/java/dev/tideline/Old.java").orElseThrow())
+                .contains("[NullAway]");
     }
 
     private void write(String sourceSet, String name, String body) throws IOException {
         Path folder = Files.createDirectories(module.resolve("src", sourceSet, "java/dev/tideline"));
-        Files.writeString(folder.resolve(name + ".java"), "package dev.tideline; class %s { %s }".formatted(name, body));
+        Files.writeString(
+                folder.resolve(name + ".java"), "package dev.tideline; class %s { %s }".formatted(name, body));
     }
 
     private Optional<String> check(String sourceSet, String... exempt) throws Exception {
