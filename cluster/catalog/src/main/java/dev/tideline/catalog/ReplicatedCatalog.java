@@ -20,6 +20,7 @@ import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Lineage;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.catalog.state.OldDefinitions;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Revisions;
 import dev.tideline.catalog.state.Vouching;
@@ -218,7 +219,14 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
      * Blocks, however long it takes.
      */
     public void recordStart() throws InterruptedException {
-        while (!(submit(new Command.SetRevision(self(), Versions.REVISION)) instanceof Outcome.Saved)) {
+        if (OldDefinitions.command(copy.history()).orElse(null) instanceof Command upgrade) {
+            submitUntilSaved(upgrade);
+        }
+        submitUntilSaved(new Command.SetRevision(self(), Versions.REVISION));
+    }
+
+    private void submitUntilSaved(Command command) throws InterruptedException {
+        while (!(submit(command) instanceof Outcome.Saved)) {
             Thread.sleep(10);
             checkOpen();
         }

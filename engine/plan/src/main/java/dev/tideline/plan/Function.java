@@ -41,7 +41,7 @@ public enum Function {
      * fail: a value that is too large becomes 10^38 units, with its sign, which lies just beyond all the type's values.
      */
     SATURATING_CAST,
-    /** A CAST of a number to a decimal that fails rather than round. */
+    /** A CAST of a number to a decimal that fails rather than round. The column's name follows, for the error. */
     EXACT_CAST,
     /** Conditions and results in pairs, then the ELSE result. Branches not taken cannot fail. */
     CASE,

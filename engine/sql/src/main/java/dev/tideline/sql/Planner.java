@@ -23,7 +23,9 @@ import dev.tideline.sql.typing.SessionZone;
 import dev.tideline.sql.typing.TypedExpression;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -115,6 +117,21 @@ public final class Planner {
         });
     }
 
+    /**
+     * Binds a query whose parameters have no types, and tells what type each occurrence is asked to have, counting from zero.
+     * It gets past as many errors of type as it can, and raises none.
+     */
+    public Map<Integer, Type> rehearse(Statement.Query query, Context context) {
+        return DeepStack.call(() -> SessionZone.during(context.timeZone(), () -> {
+            Map<Integer, Type> types = new HashMap<>();
+            rehearse(
+                    occurrence -> new TypedExpression.Untyped(null, type -> types.put(occurrence, type)),
+                    context,
+                    rehearsal -> QueryBinder.rehearse(rehearsal, query.tree()));
+            return types;
+        }));
+    }
+
     /** The columns of the table that the statement makes. */
     public List<Column> columns(Statement.CreateTableAs create, Context context) {
         Statement.Query query = create.query();
@@ -180,17 +197,18 @@ public final class Planner {
 
     /** If a rehearsal's error is a true one, binding the statement raises it again. */
     private void settleTypes(Parameters parameters, Context context, Consumer<Binding> bind) {
-        parameters.settleTypes(terms -> {
-            try {
-                bind.accept(
-                        binding(context, terms, Binding.Purpose.REHEARSAL, Optional.empty(), NaturalOrders.ignored()));
-            } catch (SqlException | LocatedError failure) {
-                if (!Binding.mayBeOfTypes(
-                        failure instanceof LocatedError located ? located.error() : (SqlException) failure)) {
-                    throw failure;
-                }
+        parameters.settleTypes(terms -> rehearse(terms, context, bind));
+    }
+
+    private void rehearse(IntFunction<TypedExpression> terms, Context context, Consumer<Binding> bind) {
+        try {
+            bind.accept(binding(context, terms, Binding.Purpose.REHEARSAL, Optional.empty(), NaturalOrders.ignored()));
+        } catch (SqlException | LocatedError failure) {
+            if (!Binding.mayBeOfTypes(
+                    failure instanceof LocatedError located ? located.error() : (SqlException) failure)) {
+                throw failure;
             }
-        });
+        }
     }
 
     private Binding binding(Context context, Parameters parameters, NaturalOrders natural) {

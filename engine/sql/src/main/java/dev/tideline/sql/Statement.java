@@ -2,6 +2,7 @@ package dev.tideline.sql;
 
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
 import dev.tideline.sql.syntax.Token;
 import java.util.Collections;
 import java.util.List;
@@ -40,6 +41,9 @@ public sealed interface Statement {
     /** As {@link CreateTable}, but the key names columns of the query. */
     record CreateTableAs(String name, boolean ifNotExists, List<String> partitionKey, int partitions, Query query)
             implements Statement {}
+
+    /** {@code ALTER TABLE t ALTER c TYPE DECIMAL(p,s)}. */
+    record AlterColumnType(String table, String column, Type type) implements Statement {}
 
     record DropTable(List<String> names, boolean ifExists, boolean cascade) implements Statement {}
 

@@ -103,6 +103,9 @@ public final class Statements {
         if (tokens.accept("create", "table")) {
             return TableStatements.create(tokens);
         }
+        if (tokens.accept("alter", "table")) {
+            return TableStatements.alter(tokens);
+        }
         if (tokens.accept("drop", "table")) {
             return TableStatements.drop(tokens, false);
         }

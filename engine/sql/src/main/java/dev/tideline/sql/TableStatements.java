@@ -80,6 +80,20 @@ final class TableStatements {
         return new Statement.CreateView(name, replace, columns, query, text.substring(start));
     }
 
+    static Statement alter(Tokens tokens) {
+        String table = TableNames.of(tokens.dottedName());
+        if (tokens.accept("alter", "column") || tokens.accept("alter")) {
+            String column = tokens.name();
+            if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
+                TypeName type = TypeName.read(tokens);
+                if (tokens.atEnd()) {
+                    return new Statement.AlterColumnType(table, column, type.type());
+                }
+            }
+        }
+        throw SqlException.notSupported("Any ALTER TABLE but ALTER TABLE t ALTER COLUMN c TYPE DECIMAL(p,s)");
+    }
+
     static Statement drop(Tokens tokens, boolean views) {
         boolean ifExists = tokens.accept("if", "exists");
         List<String> names = new ArrayList<>();

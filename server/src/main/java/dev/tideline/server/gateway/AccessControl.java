@@ -113,6 +113,7 @@ final class AccessControl implements Transaction {
                     Statement.CreateTable _,
                     Statement.CreateTableAs _,
                     Statement.DropTable _,
+                    Statement.AlterColumnType _,
                     Statement.CreateView _,
                     Statement.DropView _,
                     Statement.CreateAggregate _,

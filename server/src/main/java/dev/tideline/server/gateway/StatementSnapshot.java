@@ -6,15 +6,16 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.StoredView;
-import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.system.PostgresCatalog;
 import dev.tideline.server.system.SavedAggregate;
+import dev.tideline.server.system.StoredViews;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.sql.Planner;
 import dev.tideline.storage.PinnedSnapshot;
@@ -40,7 +41,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final String user;
     private final Rights rights;
     private final WriteSet changes;
-    private final String timeZone;
+    private final Zone timeZone;
     private final Instant now;
     private final Function<CatalogState, HeldCatalogs.Hold> holding;
     private HeldCatalogs.Hold hold = HeldCatalogs.Hold.NONE;
@@ -86,7 +87,8 @@ final class StatementSnapshot implements AutoCloseable {
                 name -> SystemTables.find(name).or(() -> table(name)),
                 name -> SystemTables.find(name).isPresent()
                         ? Optional.empty()
-                        : PostgresCatalog.view(name).or(() -> storedView(name).map(StatementSnapshot::forPlanner)),
+                        : PostgresCatalog.view(name)
+                                .or(() -> storedView(name).map(view -> StoredViews.forPlanner(view, state()))),
                 this::aggregate,
                 request.parameters(),
                 user,
@@ -102,11 +104,6 @@ final class StatementSnapshot implements AutoCloseable {
 
     Optional<StoredView> storedView(String name) {
         return Optional.ofNullable(state().views().get(name));
-    }
-
-    private static Planner.View forPlanner(StoredView view) {
-        return new Planner.View(
-                view.query(), view.columns().stream().map(Column::name).toList());
     }
 
     /** For a load, which reads no rows and which every node may be starting at once. It keeps no files from deletion. */

@@ -15,6 +15,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.wire.Dialects;
 import dev.tideline.plan.Plan;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.UserChanges;
@@ -102,6 +103,10 @@ final class Writes {
                 write.define(new Command.DropTable(names, ifExists, cascade));
                 yield "DROP TABLE";
             }
+            case Statement.AlterColumnType(String table, String column, Type type) -> {
+                write.define(new Command.DeclareScale(table, column, type));
+                yield "ALTER TABLE";
+            }
             case Statement.CreateView create -> createView(create, request, write);
             case Statement.DropView(List<String> names, boolean ifExists, boolean cascade) -> {
                 write.define(new Command.DropView(names, ifExists, cascade));
@@ -182,7 +187,8 @@ final class Writes {
                 create.queryText(),
                 asRecorded(checked.columns(), view.storedView(create.name())),
                 checked.relations(),
-                checked.aggregates());
+                checked.aggregates(),
+                Dialects.CURRENT);
         return new Command.CreateView(stored, create.replace(), version);
     }
 

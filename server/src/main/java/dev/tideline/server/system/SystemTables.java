@@ -21,6 +21,7 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.server.access.Account;
+import dev.tideline.sql.upgrade.ViewUpgrade;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.TableHealth;
 import java.util.Comparator;
@@ -167,6 +168,17 @@ public final class SystemTables {
                     new SystemTable<StoredView>("system.views", (_, state) -> views(state.get()))
                             .column("view_name", TEXT, StoredView::name)
                             .column("definition", TEXT, StoredView::query),
+                    new SystemTable<StoredViews.OldView>("system.old_views", (_, state) -> StoredViews.old(state.get()))
+                            .column("view_name", TEXT, old -> old.view().name())
+                            .column("dialect", INTEGER, old -> old.view().dialect())
+                            .column(
+                                    "translation",
+                                    TEXT,
+                                    old -> old.outcome() instanceof ViewUpgrade.Kept kept ? kept.query() : null)
+                            .column(
+                                    "problem",
+                                    TEXT,
+                                    old -> old.outcome() instanceof ViewUpgrade.Lost lost ? lost.reason() : null),
                     new SystemTable<SavedAggregate>("system.aggregates", (_, state) -> aggregates(state.get()))
                             .column(
                                     "name",

@@ -16,6 +16,7 @@ import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.wire.Dialects;
 import dev.tideline.columns.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +74,10 @@ final class CatalogCommands implements Target {
                         new Command.ChangeVoter(List.of(0, 1, 2, 3, 4), 4, false),
                         new Command.CreateAggregate("a", new byte[3]),
                         new Command.CreateView(
-                                new StoredView("v", "SELECT 1", Sample.COLUMNS, List.of("t"), List.of()), false, open),
+                                new StoredView(
+                                        "v", "SELECT 1", Sample.COLUMNS, List.of("t"), List.of(), Dialects.CURRENT),
+                                false,
+                                open),
                         new Command.ChangeUsers(new Users.Grant(List.of("ada"), List.of(User.Role.ADMIN), true)),
                         new Command.DropTable("t"))
                 .forEach(command -> seeds.add(Entry.of(command, 0).getFirst().bytes()));

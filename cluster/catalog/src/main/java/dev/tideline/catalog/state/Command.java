@@ -2,6 +2,7 @@ package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Since;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Segment;
 import java.util.List;
 
@@ -20,6 +21,18 @@ public sealed interface Command {
             this(List.of(name), false, false);
         }
     }
+
+    /** From now on, writes may round to the scale of a decimal column. The type must be the one that it has. */
+    @Since(5)
+    record DeclareScale(String table, String column, Type type) implements Command {}
+
+    /**
+     * Notes what earlier builds left unsaid. See {@link OldDefinitions}.
+     *
+     * @param firstChained every version that disk format 2 logged is before this one
+     */
+    @Since(5)
+    record MarkOldDefinitions(long firstChained) implements Command {}
 
     /** Saved with the id of a new {@link Upload}. */
     record BeginUpload(int owner) implements Command {}

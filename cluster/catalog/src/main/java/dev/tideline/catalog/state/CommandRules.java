@@ -108,6 +108,16 @@ final class CommandRules {
             case Nothing _ -> saved(0);
             case CreateTable create -> saved(create(create, version));
             case DropTable(List<String> names, boolean ifExists, boolean cascade) -> drop(names, ifExists, cascade);
+            case Command.DeclareScale declare -> {
+                tables = tables.declareScale(declare);
+                yield saved(0);
+            }
+            case Command.MarkOldDefinitions(long firstChained) -> {
+                OldDefinitions old = new OldDefinitions(members);
+                tables = old.marked(tables, firstChained);
+                views = old.marked(views);
+                yield saved(0);
+            }
             case BeginUpload(int owner) -> begin(owner);
             case AbortUpload(long upload) -> abort(upload);
             case CommitLoad load when isKnown(load.loadId()) -> repeat(load.upload());
@@ -189,8 +199,12 @@ final class CommandRules {
                 create(create, id);
             }
             case Command.ChangeUsers(Users.Change change) -> users = users.apply(change, id);
-            case DropTable _, Command.CreateView _, Command.DropView _, CreateAggregate _, DropAggregate _ ->
-                run(command);
+            case DropTable _,
+                    Command.DeclareScale _,
+                    Command.CreateView _,
+                    Command.DropView _,
+                    CreateAggregate _,
+                    DropAggregate _ -> run(command);
             default -> require(false, "a transaction cannot hold this command");
         }
     }

@@ -47,6 +47,7 @@ public final class Footprint {
             case Command.CreateView create -> of(create.view());
             case Command.CreateAggregate(String name, byte[] definition) -> aggregate(name, definition);
             case Command.DropTable drop -> OBJECT + texts(drop.names());
+            case Command.DeclareScale declare -> OBJECT + text(declare.table()) + text(declare.column());
             case Command.DropView drop -> OBJECT + texts(drop.names());
             case Command.DropAggregate drop -> OBJECT + text(drop.name());
             case Command.ChangeUsers(Users.Drop drop) -> OBJECT + texts(drop.names());

@@ -55,6 +55,10 @@ public sealed interface Premise {
                 .toList();
     }
 
+    static Premise table(String name, CatalogState seen) {
+        return new SameTable(name, tableId(name, seen));
+    }
+
     static Premise aggregate(String name, CatalogState seen) {
         return new SameAggregate(name, definition(name, seen));
     }
@@ -73,7 +77,7 @@ public sealed interface Premise {
 
     private static Stream<Premise> relation(String name, CatalogState seen) {
         return Stream.of(
-                new SameTable(name, tableId(name, seen)),
+                table(name, seen),
                 new SameView(name, Optional.ofNullable(seen.views().get(name))));
     }
 

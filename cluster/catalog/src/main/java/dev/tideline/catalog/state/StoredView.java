@@ -1,6 +1,7 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Since;
 import java.util.List;
 
 /**
@@ -8,6 +9,17 @@ import java.util.List;
  *
  * @param relations the tables and views that the text names, which may not be dropped from under it
  * @param aggregates likewise, the aggregates from CREATE AGGREGATE
+ * @param dialect says what the text meant when it was saved. A release that changes a type or a meaning adds one.
  */
 public record StoredView(
-        String name, String query, List<Column> columns, List<String> relations, List<String> aggregates) {}
+        String name,
+        String query,
+        List<Column> columns,
+        List<String> relations,
+        List<String> aggregates,
+        @Since(5) int dialect) {
+
+    StoredView withDialect(int known) {
+        return new StoredView(name, query, columns, relations, aggregates, known);
+    }
+}

@@ -1,5 +1,8 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -24,6 +27,42 @@ record Tables(PSortedMap<Long, StoredTable> byId, PSortedMap<String, Long> ids, 
         Table table = stored.table();
         long added = byId.containsKey(table.id()) ? 0 : Footprint.of(table);
         return new Tables(byId.plus(table.id(), stored), ids.plus(table.name(), table.id()), definitionBytes + added);
+    }
+
+    /** The new columns must have the names and types of the old. */
+    Tables withColumns(long id, List<Column> columns) {
+        StoredTable stored = byId.get(id);
+        Table old = stored.table();
+        Table table = new Table(id, old.name(), columns, old.partitionKey(), old.partitions());
+        TableSnapshot rows = stored.snapshot();
+        return table.equals(old)
+                ? this
+                : with(new StoredTable(TableSnapshot.of(table, rows.pageList(), rows.arrivals()), stored.index()));
+    }
+
+    Tables declareScale(Command.DeclareScale command) {
+        if (!ids.containsKey(command.table())) {
+            throw new Refusal(SqlState.UNDEFINED_TABLE, "table \"" + command.table() + "\" does not exist");
+        }
+        Table table = byId.get(ids.get(command.table())).table();
+        Column old = table.columns().stream()
+                .filter(column -> column.name().equals(command.column()))
+                .findFirst()
+                .orElseThrow(() -> new Refusal(
+                        SqlState.UNDEFINED_COLUMN,
+                        "column \"%s\" of relation \"%s\" does not exist".formatted(command.column(), table.name())));
+        if (old.type().kind() != Type.Kind.DECIMAL || !old.type().equals(command.type())) {
+            throw new Refusal(
+                    SqlState.NOT_SUPPORTED,
+                    "ALTER TABLE can only declare the digits that a DECIMAL has, and \"%s\" is of type %s. For another type, make the table again with a cast."
+                            .formatted(old.name(), old.type()));
+        }
+        Column declared = new Column(old.name(), old.type(), old.nullable());
+        return withColumns(
+                table.id(),
+                table.columns().stream()
+                        .map(column -> column.equals(old) ? declared : column)
+                        .toList());
     }
 
     Tables drop(long table) {

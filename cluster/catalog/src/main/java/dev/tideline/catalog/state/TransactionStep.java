@@ -9,7 +9,7 @@ public sealed interface TransactionStep {
     record Append(long table, List<Segment> segments) implements TransactionStep {}
 
     /**
-     * A CREATE, a DROP, or a change of users.
+     * A CREATE, an ALTER, a DROP, or a change of users.
      *
      * @param id for the table or user that it creates, if any
      */
@@ -30,6 +30,8 @@ public sealed interface TransactionStep {
                 // The premises do the work of checkedAt, which could not tell the transaction's own drops from others'.
                 case Command.CreateView(StoredView view, boolean replace, long _) ->
                     new Define(new Command.CreateView(view, replace, Long.MAX_VALUE), 0, Premise.toCreate(view, seen));
+                case Command.DeclareScale declare ->
+                    new Define(command, 0, List.of(Premise.table(declare.table(), seen)));
                 case Command.DropAggregate(String name, boolean _) ->
                     new Define(command, 0, List.of(Premise.aggregate(name, seen)));
                 case Command.ChangeUsers(Users.Change change) -> new Define(command, 0, Premise.toChange(change, seen));

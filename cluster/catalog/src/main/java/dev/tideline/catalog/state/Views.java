@@ -41,15 +41,21 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
         if (view.columns().size() < old.columns().size()) {
             throw new Refusal(SqlState.INVALID_TABLE_DEFINITION, "cannot drop columns from view");
         }
+        Views independent = withoutUsers(user -> user.relations().contains(old.name()), null, lastLoss);
+        // The same text may have other types in a later dialect.
+        boolean mayChangeTypes = old.dialect() < view.dialect() && independent.byName.size() == byName.size();
         for (int index = 0; index < old.columns().size(); index++) {
             Column column = old.columns().get(index);
-            if (!column.orNull().equals(view.columns().get(index).orNull())) {
+            Column successor = view.columns().get(index);
+            if (mayChangeTypes
+                    ? !column.name().equals(successor.name())
+                    : !column.orNull().equals(successor.orNull())) {
                 throw new Refusal(
                         SqlState.INVALID_TABLE_DEFINITION,
                         "cannot change the name or the type of view column \"" + column.name() + "\"");
             }
         }
-        Views independent = withoutUsers(user -> user.relations().contains(old.name()), null, lastLoss);
+
         if (view.relations().stream()
                 .anyMatch(name ->
                         name.equals(old.name()) || byName.containsKey(name) && !independent.byName.containsKey(name))) {

@@ -8,6 +8,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.wire.Dialects;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -238,7 +239,7 @@ class BudgetTest {
     }
 
     private static Command view(String name, int characters) {
-        var view = new StoredView(name, "x".repeat(characters), List.of(), List.of(), List.of());
+        var view = new StoredView(name, "x".repeat(characters), List.of(), List.of(), List.of(), Dialects.CURRENT);
         return new Command.CreateView(view, false, Long.MAX_VALUE);
     }
 }

@@ -9,6 +9,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.wire.Dialects;
 import dev.tideline.columns.wire.MalformedException;
 import java.time.Duration;
 import java.util.List;
@@ -92,7 +93,7 @@ class HistoryTest {
     void aViewNeverOutlivesWhatItNamesOrDependsOnItself() {
         var columns = List.of(new Column("x", Type.INTEGER, true));
         BiFunction<String, String, StoredView> view =
-                (name, over) -> new StoredView(name, "", columns, List.of(over), List.of());
+                (name, over) -> new StoredView(name, "", columns, List.of(over), List.of(), Dialects.CURRENT);
         run(new Command.CreateTable("base", columns, List.of(), 1)).orThrow();
         long checked = run(new Command.CreateView(view.apply("low", "base"), false, history.version()))
                 .orThrow()

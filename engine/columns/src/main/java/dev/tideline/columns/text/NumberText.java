@@ -64,7 +64,7 @@ public final class NumberText {
     }
 
     /** For a column that {@linkplain dev.tideline.columns.Column#refusesRounding refuses rounding}. */
-    public static BigDecimal checkUnrounded(BigDecimal value, Type type) {
+    public static BigDecimal checkUnrounded(BigDecimal value, Type type, String column) {
         long excess = (long) value.scale() - type.scale();
         if (excess > 0
                 && value.signum() != 0
@@ -75,8 +75,8 @@ public final class NumberText {
                                 != 0)) {
             throw new SqlException(
                     SqlState.OVERFLOW,
-                    "%s has more digits than its column keeps, which got the type %s from the query that made the table. Round the value, or make the table with a cast to the NUMERIC(p,s) that you want."
-                            .formatted(value, type));
+                    "%s has more digits than its column keeps, and nobody declared that scale. Round the value, or allow rounding with ALTER TABLE ... ALTER COLUMN \"%s\" TYPE %s. For more digits, make the table again with a cast."
+                            .formatted(value, column, type));
         }
         return value;
     }

@@ -51,7 +51,7 @@ public final class ValueText {
         parse(column.type(), bytes, from, length, out, zone);
         if (column.refusesRounding()) {
             NumberText.checkUnrounded(
-                    new BigDecimal(Utf8.string(bytes, from, from + length).strip()), column.type());
+                    new BigDecimal(Utf8.string(bytes, from, from + length).strip()), column.type(), column.name());
         }
     }
 

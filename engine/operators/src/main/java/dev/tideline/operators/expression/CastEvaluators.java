@@ -48,10 +48,12 @@ final class CastEvaluators extends Evaluator {
         return new CastEvaluators(from, to, operand, true);
     }
 
-    static Evaluator unrounded(Type from, Type to, Evaluator operand) {
-        CastEvaluators cast = new CastEvaluators(from, to, operand, false);
+    static Evaluator unrounded(Type from, Type to, List<Evaluator> arguments) {
+        CastEvaluators cast = new CastEvaluators(from, to, arguments.getFirst(), false);
         return new RowByRow(
-                to, List.of(operand), values -> Exact.box(NumberText.checkUnrounded(cast.number(values[0]), to), to));
+                to,
+                arguments,
+                values -> Exact.box(NumberText.checkUnrounded(cast.number(values[0]), to, (String) values[1]), to));
     }
 
     @Override

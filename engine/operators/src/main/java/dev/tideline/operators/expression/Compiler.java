@@ -67,7 +67,7 @@ final class Compiler {
             case SATURATING_CAST ->
                 CastEvaluators.saturating(call.arguments().getFirst().type(), call.type(), arguments.getFirst());
             case EXACT_CAST ->
-                CastEvaluators.unrounded(call.arguments().getFirst().type(), call.type(), arguments.getFirst());
+                CastEvaluators.unrounded(call.arguments().getFirst().type(), call.type(), arguments);
             case CASE, COALESCE ->
                 PlainDefault.suits(call, arguments) ? new PlainDefault(arguments) : new Choice(call, arguments);
             case GREATEST, LEAST -> new GreatestOrLeast(call, arguments);

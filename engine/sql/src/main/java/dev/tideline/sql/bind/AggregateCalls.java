@@ -165,7 +165,7 @@ final class AggregateCalls {
         }
         List<Expression> arguments = call.getOperandList().stream()
                 .map(operand -> new ExpressionBinder(scope, guard).term(operand))
-                .map(argument -> OldViews.argument(scope.binding(), function, argument))
+                .map(TypedExpression::value)
                 .toList();
 
         return new Measure(function, arguments, distinct && isChangedByRepeats(function));

@@ -180,7 +180,7 @@ final class ExpressionBinder {
             }
             List<SqlNode> arguments = call.getOperandList();
             List<TypedExpression> terms = function.equals("coalesce") ? fallbacks(arguments) : all(arguments);
-            return OldViews.call(scope.binding(), function, terms);
+            return scope.binding().library().call(function, terms);
         }
         return switch (call.getKind()) {
             case TIMES -> arithmetic(Function.MULTIPLY, call);
@@ -202,8 +202,9 @@ final class ExpressionBinder {
         if (!(call.operand(0) instanceof SqlCall start) || start.getKind() != call.getKind()) {
             throw Syntax.unsupported(call);
         }
-        return OldViews.call(
-                scope.binding(), Syntax.string(start.operand(1)), all(List.of(start.operand(0), call.operand(1))));
+        return scope.binding()
+                .library()
+                .call(Syntax.string(start.operand(1)), all(List.of(start.operand(0), call.operand(1))));
     }
 
     private Expression predicate(SqlCall call) {

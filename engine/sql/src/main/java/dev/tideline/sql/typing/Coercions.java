@@ -1,7 +1,6 @@
 package dev.tideline.sql.typing;
 
 import dev.tideline.columns.Column;
-import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -123,13 +122,11 @@ public final class Coercions {
     /** The term as INSERT stores it. */
     public static Expression store(TypedExpression term, Column column) {
         Expression value = typed(term, column.type());
-        int kept = column.type().scale();
-        // Earlier builds gave quotients, powers and ::numeric columns of 16 digits or more, and rounded them there.
         boolean mayRound = value.type().isNumeric()
-                ? kept < Types.SAFE_SCALE || value.type().scale() > Math.max(kept, Numerics.QUOTIENT_SCALE)
-                : value.type().layout() == Type.Layout.DOUBLE || value.type().scale() > kept;
+                || value.type().layout() == Type.Layout.DOUBLE
+                || value.type().scale() > column.type().scale();
         return mayRound && column.refusesRounding()
-                ? new Call(Function.EXACT_CAST, List.of(value), column.type())
+                ? new Call(Function.EXACT_CAST, List.of(value, Literals.text(column.name())), column.type())
                 : assign(TypedExpression.of(value), column);
     }
 

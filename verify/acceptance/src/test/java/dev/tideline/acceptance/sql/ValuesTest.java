@@ -252,20 +252,29 @@ class ValuesTest {
         assertThat(error("INSERT INTO spaced VALUES ('\u20031')")).isEqualTo("22P02");
     }
 
-    /** Earlier builds gave such columns to quotients, powers and ::numeric. */
     @Test
-    void aColumnWithTheDigitsOfAQuotientRoundsOne() throws SQLException {
+    void aWideColumnRoundsOnlyOnceItsScaleIsDeclared() throws SQLException {
         cluster.execute(
                 0,
                 "CREATE TABLE grown AS SELECT 0.000000000000000001 AS power, 0.0000000000000001 AS cast_, 0.01 AS cents,"
-                        + " 0::numeric(9,2) AS declared WHERE false",
+                        + " 0::numeric(9,2) AS declared WHERE false");
+        assertThat(error("INSERT INTO grown (cast_) SELECT years / 7.0 * 0.25 FROM loans"))
+                .isEqualTo("22003");
+        assertThat(error("ALTER TABLE grown ALTER cents TYPE DECIMAL(9,4)")).isEqualTo("0A000");
+        assertThat(error("ALTER TABLE grown ALTER euros TYPE DECIMAL(2,2)")).isEqualTo("42703");
+        assertThat(error("ALTER TABLE shrunk ALTER cents TYPE DECIMAL(2,2)")).isEqualTo("42P01");
+        cluster.execute(
+                0,
+                "BEGIN; ALTER TABLE grown ALTER cents TYPE DECIMAL(2,2); INSERT INTO grown (cents) VALUES (0.125); ROLLBACK",
+                "ALTER TABLE grown ALTER power TYPE DECIMAL(18,18)",
+                "BEGIN; ALTER TABLE public.grown ALTER COLUMN cast_ SET DATA TYPE NUMERIC(16,16); COMMIT",
                 "INSERT INTO grown SELECT power(0.3, years * 3.1), (1 / 300::float8 * years)::numeric, NULL,"
                         + " power(1.005, years - 1) FROM loans");
         assertThat(cluster.query(0, "SELECT * FROM grown"))
                 .containsExactly("0.000572996249399938|0.0066666666666667|NULL|1.01");
         assertThat(error("INSERT INTO grown (cast_) SELECT years / 7.0 * 0.25 FROM loans"))
                 .isNull();
-        assertThat(error("INSERT INTO grown (cast_) VALUES (1e-50)")).isEqualTo("22003");
+
         assertThat(error("INSERT INTO grown (cents) SELECT power(0.5, years + 1) FROM loans"))
                 .isEqualTo("22003");
     }

@@ -4,7 +4,6 @@ import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.Finished;
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.columns.wire.Versions;
@@ -47,7 +46,7 @@ class OldFolderTest {
             for (String age : AGES) {
                 assertRows(cluster, age);
                 assertDefinitions(cluster, age);
-                assertViewHasTodaysTypes(cluster, age);
+                assertViewKeepsItsTypes(cluster, age, archive.startsWith("folder-2"));
                 assertUser(cluster, age);
             }
             assertThat(cluster.query(1, "SELECT table_name FROM system.tables"))
@@ -71,17 +70,17 @@ class OldFolderTest {
     }
 
     @Test
-    @KnownIssue(name = "what-earlier-builds-defined", failsWith = "0.3")
     void aTableThatAnEarlierBuildMadeFromAQueryRoundsNothing() throws Exception {
         try (TestCluster cluster = TestCluster.createAt(10950, 5, "768m")) {
             unpack("folder-3-figures.tar.xz", cluster);
             cluster.restart();
-            try {
-                cluster.execute(0, "INSERT INTO figures VALUES (0.25)");
-            } catch (SQLException refused) {
-                assertThat(refused.getSQLState()).isEqualTo("22003");
-            }
-            assertThat(cluster.query(0, "SELECT figure FROM figures")).isSubsetOf("0.5", "0.50", "0.25");
+            assertFails("22003", () -> cluster.execute(0, "INSERT INTO figures VALUES (0.25)"));
+            cluster.execute(1, "ALTER TABLE figures ALTER figure TYPE DECIMAL(1,1)");
+            // A later start must not mark it again.
+            cluster.kill(2);
+            cluster.restart();
+            cluster.execute(2, "INSERT INTO figures VALUES (0.25)");
+            assertThat(cluster.query(0, "SELECT figure FROM figures")).containsExactlyInAnyOrder("0.5", "0.3");
         }
     }
 
@@ -143,23 +142,18 @@ class OldFolderTest {
                 "22001", () -> cluster.execute(1, "INSERT INTO " + age + " (id, label) VALUES (1, repeat('x', 13))"));
     }
 
-    /** The voters renew them as they start. */
-    private static void assertViewHasTodaysTypes(TestCluster cluster, String age)
-            throws SQLException, InterruptedException {
-        String query = " AS SELECT sum(id) AS total, avg(id) AS average FROM " + age;
+    private static void assertViewKeepsItsTypes(TestCluster cluster, String age, boolean isOfFormat2)
+            throws SQLException {
         String types =
-                "SELECT kind, digits, decimals FROM system.columns WHERE table_name = '%s' ORDER BY ordinal_position";
-        cluster.execute(0, "CREATE OR REPLACE VIEW today" + query);
-        List<String> today = cluster.query(0, types.formatted("today"));
-        for (int tenths = 0;
-                tenths < 600 && !today.equals(cluster.query(0, types.formatted(age + "_totals")));
-                tenths++) {
-            Thread.sleep(100);
-        }
-        assertThat(cluster.query(0, types.formatted(age + "_totals")))
-                .hasSize(2)
-                .isEqualTo(today);
-        cluster.execute(0, "CREATE OR REPLACE VIEW " + age + "_totals" + query, "DROP VIEW today");
+                "SELECT kind FROM system.columns WHERE table_name = '" + age + "_totals' ORDER BY ordinal_position";
+        assertThat(cluster.query(0, types))
+                .isEqualTo(isOfFormat2 ? List.of("bigint", "double") : List.of("decimal", "decimal"));
+        assertThat(cluster.query(0, "SELECT total / 8 * 8 = total, average FROM " + age + "_totals"))
+                .containsExactly(isOfFormat2 ? "f|500" : "t|500.000000000000000000");
+        cluster.execute(
+                0,
+                "CREATE OR REPLACE VIEW " + age + "_totals AS SELECT sum(id) AS total, avg(id) AS average FROM " + age);
+        assertThat(cluster.query(0, types)).containsExactly("decimal", "numeric");
     }
 
     private static void assertUser(TestCluster cluster, String age) throws SQLException {

@@ -1,0 +1,17 @@
+package dev.tideline.columns.wire;
+
+/** The numbers under which views are stored. Each stands for what SQL meant to some releases. */
+public final class Dialects {
+    /** Revision 0. A sum of integers was a BIGINT, and an average a double. */
+    public static final int INTEGER_SUMS = 1;
+
+    /** Revision 1. A quotient had a fixed scale, and a root or a logarithm was a double. */
+    public static final int FIXED_QUOTIENTS = 2;
+
+    /** Revision 4. There was still no TIMESTAMPTZ, but hours that were added to a truncated date followed the session's zone. */
+    public static final int IMITATED_ZONES = 3;
+
+    public static final int CURRENT = 4;
+
+    private Dialects() {}
+}

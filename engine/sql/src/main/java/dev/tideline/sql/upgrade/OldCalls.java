@@ -1,0 +1,97 @@
+package dev.tideline.sql.upgrade;
+
+import dev.tideline.columns.Type;
+import dev.tideline.columns.wire.Dialects;
+import dev.tideline.plan.Casts;
+import dev.tideline.sql.upgrade.ViewText.Call;
+import dev.tideline.sql.upgrade.ViewText.Span;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Spells the calls of an earlier dialect so that they have their old types today.
+ *
+ * @param types those of the calls' arguments, as far as they are known
+ * @param integerSums the sums that were BIGINTs if their arguments are
+ * @param datesAreLocal whether a function that takes either kind of timestamp took a date for a plain one
+ */
+record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> integerSums, boolean datesAreLocal)
+        implements ViewText.Rewrite {
+    private static final Set<String> CLOCKS =
+            Set.of("now", "current_timestamp", "statement_timestamp", "transaction_timestamp", "clock_timestamp");
+    private static final Set<String> MEANS =
+            Set.of("avg", "variance", "var_pop", "var_samp", "stddev", "stddev_pop", "stddev_samp");
+    private static final Set<String> ROOTS = Set.of("sqrt", "exp", "ln", "log", "log10");
+    private static final Set<String> OTHERS = Set.of(
+            "sum",
+            "localtimestamp",
+            "current_date",
+            "to_timestamp",
+            "date_trunc",
+            "date_bin",
+            "age",
+            "generate_series");
+    private static final String TODAY = cast(inUtc("now()"), Type.DATE);
+
+    static boolean mayChange(String function, int dialect) {
+        return CLOCKS.contains(function) || OTHERS.contains(function) || wasDouble(function, dialect);
+    }
+
+    @Override
+    public String argument(Call call, int index, String text) {
+        Span argument = call.arguments().get(index);
+        boolean becomesMoment = takesEitherTimestamp(call, index)
+                && (view.isUntyped(argument) || Type.DATE.equals(types.get(argument)));
+        String time = becomesMoment && datesAreLocal ? cast(text, Type.TIMESTAMP) : text;
+        return call.name().equals("age") && call.arguments().size() == 1 ? TODAY + ", " + time : time;
+    }
+
+    @Override
+    public String call(Call call, String text) {
+        if (wasDouble(call.name(), dialect)) {
+            return hasArgument(call, Casts::isExact) ? cast(text, Type.DOUBLE) : text;
+        }
+        return switch (call.name()) {
+            case "sum" ->
+                integerSums.contains(call) && hasArgument(call, Type.BIGINT::equals) ? cast(text, Type.BIGINT) : text;
+            case "current_date" -> TODAY + endOfLine(text);
+            case "localtimestamp" -> inUtc("now()") + endOfLine(text);
+            case "to_timestamp" -> call.arguments().size() == 1 ? inUtc(text) : cast(text, Type.TIMESTAMP);
+            default -> CLOCKS.contains(call.name()) ? inUtc(text) : text;
+        };
+    }
+
+    /** The output keeps its name through this. */
+    static String cast(String value, Type type) {
+        return "CAST(" + value + " AS " + type + ")";
+    }
+
+    static String inUtc(String moment) {
+        return "timezone('UTC', " + moment + ")";
+    }
+
+    private static String endOfLine(String replaced) {
+        return replaced.contains("\n") ? "\n" : "";
+    }
+
+    private static boolean wasDouble(String function, int dialect) {
+        return (dialect <= Dialects.INTEGER_SUMS && MEANS.contains(function))
+                || (dialect <= Dialects.FIXED_QUOTIENTS && ROOTS.contains(function));
+    }
+
+    private boolean takesEitherTimestamp(Call call, int index) {
+        return switch (call.name()) {
+            case "age" -> true;
+            case "date_trunc", "date_bin" -> index > 0;
+            case "generate_series" ->
+                index < 2 && hasArgument(call, type -> type.isTime() || type.equals(Type.INTERVAL));
+            default -> false;
+        };
+    }
+
+    private boolean hasArgument(Call call, Predicate<Type> test) {
+        return call.arguments().stream()
+                .anyMatch(argument -> types.get(argument) instanceof Type type && test.test(type));
+    }
+}

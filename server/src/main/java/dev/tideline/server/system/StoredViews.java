@@ -1,0 +1,107 @@
+package dev.tideline.server.system;
+
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.StoredView;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Heap;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.text.Zone;
+import dev.tideline.columns.wire.Dialects;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.sql.Planner;
+import dev.tideline.sql.upgrade.ViewUpgrade;
+import dev.tideline.sql.upgrade.ViewUpgrade.Kept;
+import dev.tideline.sql.upgrade.ViewUpgrade.Lost;
+import dev.tideline.sql.upgrade.ViewUpgrade.Outcome;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.WeakHashMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Stored views in today's SQL. One of an earlier dialect is translated once on each node, and its own text is never changed. */
+public final class StoredViews {
+    record OldView(StoredView view, Outcome outcome) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(StoredViews.class);
+
+    /** What a view reads cannot change its columns while the view exists, so an outcome lasts as long as its view. */
+    private static final Map<StoredView, Outcome> TRANSLATED = Collections.synchronizedMap(new WeakHashMap<>());
+
+    private StoredViews() {}
+
+    /** Fails with 55000 if the view could not be kept. */
+    public static Planner.View forPlanner(StoredView view, CatalogState state) {
+        return switch (translate(view, state)) {
+            case Kept kept ->
+                new Planner.View(
+                        kept.query(), view.columns().stream().map(Column::name).toList());
+            case Lost lost -> throw new SqlException(SqlState.WRONG_STATE, message(view, lost));
+        };
+    }
+
+    public static void logThoseNotKept(CatalogState state) {
+        for (StoredView view : state.views().values()) {
+            try {
+                if (translate(view, state) instanceof Lost lost) {
+                    LOG.warn("{}", message(view, lost));
+                }
+            } catch (SqlException error) {
+                LOG.warn("Could not check the view \"{}\": {}", view.name(), error.getMessage());
+            } catch (OutOfMemoryError shortage) {
+                Heap.survive(shortage);
+            }
+        }
+    }
+
+    static Stream<OldView> old(CatalogState state) {
+        return state.views().values().stream()
+                .filter(view -> view.dialect() != Dialects.CURRENT)
+                .map(view -> new OldView(view, translate(view, state)));
+    }
+
+    private static Outcome translate(StoredView view, CatalogState state) {
+        if (view.dialect() == Dialects.CURRENT) {
+            return new Kept(view.query());
+        }
+        if (view.dialect() < Dialects.INTEGER_SUMS || view.dialect() > Dialects.CURRENT) {
+            return new Lost("this build does not know its dialect, " + view.dialect());
+        }
+        Outcome outcome = TRANSLATED.get(view);
+        if (outcome == null) {
+            outcome = ViewUpgrade.of(view.query(), view.dialect(), view.columns(), context(state), Evaluator::fold);
+            TRANSLATED.put(view, outcome);
+        }
+        return outcome;
+    }
+
+    private static Planner.Context context(CatalogState state) {
+        return new Planner.Context(
+                name -> SystemTables.find(name)
+                        .or(() -> state.table(name).map(TableSnapshot::table))
+                        .or(() -> Optional.ofNullable(state.views().get(name))
+                                .map(view -> new Table(0, name, view.columns(), List.of(), 1))),
+                name -> SystemTables.find(name).isPresent() ? Optional.empty() : PostgresCatalog.view(name),
+                name -> Optional.ofNullable(state.aggregates().get(name))
+                        .map(SavedAggregate::decode)
+                        .map(SavedAggregate::function),
+                List.of(),
+                "tideline",
+                Instant.EPOCH,
+                Instant.EPOCH,
+                0,
+                Zone.UTC);
+    }
+
+    private static String message(StoredView view, Lost lost) {
+        return "The view \"%s\" could not be kept in an upgrade (%s). Its text is in system.views. Run CREATE OR REPLACE VIEW."
+                .formatted(view.name(), lost.reason());
+    }
+}
