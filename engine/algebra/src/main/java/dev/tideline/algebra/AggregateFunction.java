@@ -5,7 +5,10 @@ import java.util.List;
 
 /** Names an aggregate in a plan, in a form that can travel between nodes. */
 public sealed interface AggregateFunction {
-    /** COUNT without arguments counts rows. ARG_MIN and ARG_MAX take the value, then what to compare. */
+    /**
+     * COUNT without arguments counts rows. ARG_MIN and ARG_MAX take the value, any tie-breakers, and then the key, and
+     * compare them from last to first. Unlike other arguments, a tie-breaker that is NULL skips no row: it loses the tie.
+     */
     enum BuiltIn implements AggregateFunction {
         COUNT,
         SUM,

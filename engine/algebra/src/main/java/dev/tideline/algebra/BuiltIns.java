@@ -63,7 +63,7 @@ final class BuiltIns {
             case COUNT -> true;
             case STRING_AGG -> types.equals(Collections.nCopies(3, Type.TEXT));
             case MIN, MAX, SINGLE_VALUE -> types.size() == 1;
-            case ARG_MIN, ARG_MAX -> types.size() == 2;
+            case ARG_MIN, ARG_MAX -> types.size() >= 2;
             case BOOL_AND, BOOL_OR -> types.equals(List.of(Type.BOOLEAN));
             case BIT_AND, BIT_OR -> types.size() == 1 && types.getFirst().isInteger();
             case SUM ->
@@ -135,7 +135,7 @@ final class BuiltIns {
     }
 
     private static ProvedAggregate extreme(boolean greatest, List<Type> types) {
-        if (types.stream().anyMatch(type -> type.layout() == Type.Layout.TEXT)) {
+        if (types.size() > 2 || types.stream().anyMatch(type -> type.layout() == Type.Layout.TEXT)) {
             Set<Law> laws = ProvedLaws.ofModel(TextExtreme.model(greatest, types.size()));
             return new ProvedAggregate(types.getFirst(), types, laws, () -> new TextExtreme(greatest, types));
         }

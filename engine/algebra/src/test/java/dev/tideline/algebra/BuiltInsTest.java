@@ -201,6 +201,8 @@ class BuiltInsTest {
         List<List<Type>> signatures = new ArrayList<>(List.of(List.of(), List.of(Type.TEXT, Type.TEXT, Type.TEXT)));
         for (Type first : Samples.TYPES) {
             signatures.add(List.of(first));
+            // Booleans tie often, so the tie-breakers of ARG_MIN and ARG_MAX get their say.
+            signatures.add(List.of(first, Type.BOOLEAN, first, Type.BOOLEAN));
             Samples.TYPES.forEach(second -> signatures.add(List.of(first, second)));
         }
         List<Call> calls = new ArrayList<>();

@@ -21,8 +21,10 @@ final class Reference {
     private Reference() {}
 
     static Object of(BuiltIn function, List<Type> types, List<List<Object>> allRows) {
-        List<List<Object>> rows =
-                allRows.stream().filter(row -> !row.contains(null)).toList();
+        boolean picksRow = function == BuiltIn.ARG_MIN || function == BuiltIn.ARG_MAX;
+        List<List<Object>> rows = allRows.stream()
+                .filter(row -> picksRow ? row.getFirst() != null && row.getLast() != null : !row.contains(null))
+                .toList();
         if (function == BuiltIn.COUNT) {
             return (long) rows.size();
         }
@@ -33,8 +35,14 @@ final class Reference {
             return null;
         }
         List<Object> values = rows.stream().map(List::getFirst).toList();
-        Comparator<List<Object>> order = Comparator.<List<Object>, Object>comparing(List::getLast, Reference::compare)
-                .thenComparing(List::getFirst, Reference::compare);
+        Comparator<Object> nullsLose = function == BuiltIn.ARG_MAX
+                ? Comparator.nullsFirst(Reference::compare)
+                : Comparator.nullsLast(Reference::compare);
+        Comparator<List<Object>> order = (_, _) -> 0;
+        for (int argument = types.size() - 1; argument >= 0; argument--) {
+            int at = argument;
+            order = order.thenComparing(row -> row.get(at), nullsLose);
+        }
         return switch (function) {
             case COUNT, SINGLE_VALUE -> values.getFirst();
             case MIN, BOOL_AND, ARG_MIN ->

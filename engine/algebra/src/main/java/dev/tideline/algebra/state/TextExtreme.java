@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * MIN, MAX, ARG_MIN or ARG_MAX where some argument is text, which no fixed number of words can hold.
+ * MIN, MAX, ARG_MIN or ARG_MAX over a text or with tie-breakers, which no fixed number of words can hold.
  * The state is the best row so far, with its last argument compared first.
  */
 public final class TextExtreme implements Accumulator {
@@ -43,7 +43,7 @@ public final class TextExtreme implements Accumulator {
         this.best = new Object[types.size()][0];
     }
 
-    /** The name under which the laws of choosing between two rows were proved. */
+    /** The name under which the laws of choosing between two rows were proved. Tie-breakers rank as part of the value. */
     public static String model(boolean greatest, int arguments) {
         return (arguments > 1 ? "arg_" : "") + (greatest ? "max" : "min") + "(text)";
     }
@@ -99,17 +99,19 @@ public final class TextExtreme implements Accumulator {
     }
 
     private boolean wins(Vector[] columns, int row, int group) {
-        for (Vector column : columns) {
-            if (column.isNull(row)) {
-                return false;
-            }
+        if (columns[0].isNull(row) || columns[columns.length - 1].isNull(row)) {
+            return false;
         }
         if (best[0][group] == null) {
             return true;
         }
         int order = 0;
         for (int argument = columns.length - 1; order == 0 && argument >= 0; argument--) {
-            order = compare(columns[argument], row, best[argument][group]);
+            Object held = best[argument][group];
+            if (columns[argument].isNull(row) != (held == null)) {
+                return held == null;
+            }
+            order = held == null ? 0 : compare(columns[argument], row, held);
         }
         return greatest ? order > 0 : order < 0;
     }
@@ -129,7 +131,7 @@ public final class TextExtreme implements Accumulator {
     }
 
     private static Object copy(Vector[] columns, int argument, int row, Map<Entry, byte[]> copies) {
-        if (!(columns[argument] instanceof TextVector text)) {
+        if (!(columns[argument] instanceof TextVector text) || text.isNull(row)) {
             return columns[argument].get(row);
         }
         int code = text.codes()[row];

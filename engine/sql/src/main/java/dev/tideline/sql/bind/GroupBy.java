@@ -78,7 +78,7 @@ final class GroupBy {
 
         Relation rows = scope.block().relation();
         List<Measure> linedUp = measures.stream()
-                .map(measure -> StringAggregate.linedUp(measure, measures))
+                .map(measure -> SharedTies.settle(measure, measures))
                 .toList();
         Relation.With groups = sets.size() == 1
                 ? grouping(rows, sets.getFirst(), linedUp, groupingCalls)

@@ -50,7 +50,7 @@ final class WindowBinder {
     private final Map<List<Object>, WindowStep> steps = new LinkedHashMap<>();
     private final List<Joining> joinings = new ArrayList<>();
 
-    /** A call of string_agg, which joins its step only once those beside it are known. */
+    /** A call with {@link SharedTies}, which joins its step only once those beside it are known. */
     private record Joining(SqlNode call, Measure measure, WindowStep step, Frame frame) {}
 
     WindowBinder(Scope scope, List<SqlNode> namedWindows) {
@@ -77,7 +77,7 @@ final class WindowBinder {
                 .filter(other -> other.step() == joining.step())
                 .map(Joining::measure)
                 .toList();
-        return total(StringAggregate.linedUp(joining.measure(), beside), joining.step(), joining.frame());
+        return total(SharedTies.settle(joining.measure(), beside), joining.step(), joining.frame());
     }
 
     /** Empty for a {@link Joining}. */
@@ -105,7 +105,7 @@ final class WindowBinder {
                     frame));
         }
         Compound compound = AggregateCalls.read(call, scope, written);
-        if (StringAggregate.keepsRepeats(compound.parts().getFirst())) {
+        if (SharedTies.concern(compound.parts().getFirst())) {
             joinings.add(new Joining(over, compound.parts().getFirst(), step, frame));
             return Optional.empty();
         }
