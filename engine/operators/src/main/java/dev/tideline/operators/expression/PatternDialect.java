@@ -5,7 +5,6 @@ import com.google.re2j.Pattern;
 import dev.tideline.columns.SqlException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 
 /** One of PostgreSQL's regular expressions. Spells it for RE2, and knows where the two would disagree. */
@@ -28,20 +27,8 @@ record PatternDialect(String pattern) {
     private static final char FIRST_ENDLESS = 0x1C80;
     private static final char LAST_ENDLESS = 0x1C88;
 
-    private static final String WORD = "\\p{L}\\p{Nd}_";
     private static final String SPACE =
             "\\t-\\r \\x{1680}\\x{2000}-\\x{2006}\\x{2008}-\\x{200A}\\x{2028}\\x{2029}\\x{205F}\\x{3000}";
-    /** RE2's own classes hold only ASCII. */
-    private static final Map<String, String> CLASSES = Map.of(
-            "\\w", WORD,
-            "\\s", SPACE,
-            "[:word:]", WORD,
-            "[:space:]", SPACE,
-            "[:alnum:]", "\\p{L}\\p{Nd}",
-            "[:alpha:]", "\\p{L}",
-            "[:upper:]", "\\p{Lu}",
-            "[:lower:]", "\\p{Ll}",
-            "[:punct:]", "\\p{P}\\p{S}");
 
     PatternDialect {
         PatternSize.checkLength(pattern);
@@ -69,8 +56,8 @@ record PatternDialect(String pattern) {
     String forRe2(boolean ignoresCase) {
         boolean caseless = ignoresCase || pattern.startsWith("(?i)");
         return replaceEach(ATOM, pattern, atom -> switch (atom) {
-            case "\\w", "\\s" -> "[" + CLASSES.get(atom) + "]";
-            case "\\W" -> "[^" + WORD + "]";
+            case "\\w", "\\s" -> "[" + part(atom, caseless) + "]";
+            case "\\W" -> "[^" + part("\\w", caseless) + "]";
             case "\\S" -> "[^" + SPACE + "]";
             default ->
                 atom.startsWith("[")
@@ -83,8 +70,21 @@ record PatternDialect(String pattern) {
         if (DISPUTED.matches(part)) {
             throw refusal();
         }
-        boolean anyLetter = caseless && (part.equals("[:upper:]") || part.equals("[:lower:]"));
-        return CLASSES.getOrDefault(anyLetter ? "[:alpha:]" : part, part);
+        // RE2's own classes hold only ASCII.
+        return switch (part) {
+            case "\\w", "[:word:]" -> letters(caseless) + "_\\p{Nd}";
+            case "\\s", "[:space:]" -> SPACE;
+            case "[:alnum:]" -> letters(caseless) + "\\p{Nd}";
+            case "[:alpha:]" -> letters(caseless);
+            case "[:upper:]" -> caseless ? letters(true) : LetterClasses.UPPERCASE;
+            case "[:lower:]" -> caseless ? letters(true) : LetterClasses.LOWERCASE;
+            case "[:punct:]" -> "\\p{P}\\p{S}";
+            default -> part;
+        };
+    }
+
+    private static String letters(boolean caseless) {
+        return caseless ? LetterClasses.ALPHABETIC_IGNORING_CASE : LetterClasses.ALPHABETIC;
     }
 
     /** The pattern in RE2's spelling, cut into single characters or classes, parentheses, bars and quantifiers. */
@@ -103,12 +103,16 @@ record PatternDialect(String pattern) {
         for (int at = 0; at < pattern.length(); at++) {
             char high = pattern.charAt(at);
             char low = afterBracket && at > 1 && pattern.charAt(at - 1) == '-' ? pattern.charAt(at - 2) : high;
-            if (Math.min(low, high) <= LAST_ENDLESS && high >= FIRST_ENDLESS) {
+            if (!canIgnoreCase(Math.min(low, high), high)) {
                 return false;
             }
             afterBracket |= high == '[';
         }
         return true;
+    }
+
+    static boolean canIgnoreCase(int low, int high) {
+        return low > LAST_ENDLESS || high < FIRST_ENDLESS;
     }
 
     boolean isLazy() {
