@@ -73,16 +73,28 @@ final class Script {
         // As on the SQL port, a syntax error anywhere means that nothing runs.
         List<Statements.Part> parts = Statements.locate(sql);
         List<Request> requests = parts.stream().map(this::parse).toList();
+        browser.send("reads", requests.stream().allMatch(Script::onlyReads));
         String tag = "";
         for (int index = 0; index < parts.size(); index++) {
             offset = parts.get(index).offset();
+            boolean hadChanges = session.hasUnsavedChanges();
             tag = run(requests.get(index), index == parts.size() - 1, session);
+            if (hadChanges && tag.equals("COMMIT")) {
+                browser.send("saved", index + 1);
+            }
             memory.charge(session, session.heldBytes());
             session.interruption().stopClock();
         }
         commit(session);
         browser.report();
         browser.send("final", tag);
+    }
+
+    private static boolean onlyReads(Request request) {
+        Statement statement = request.statement();
+        return statement instanceof Statement.Query
+                || statement instanceof Statement.SetSetting
+                || statement instanceof Statement.Explain explain && explain.subject() instanceof Statement.Query;
     }
 
     private static void commit(Session session) {

@@ -5,8 +5,9 @@ import { byId, empty, html, number, svg } from './dom.js';
 const MOST_BARS = 24;
 const pane = byId('chart');
 const compact = new Intl.NumberFormat('en', { notation: 'compact', maximumSignificantDigits: 4 }).format;
-const isTime = column => ['DATE', 'TIMESTAMP'].includes(column.kind);
-const parseTime = text => Date.parse(text.length > 10 ? `${text.replace(' ', 'T')}Z` : text);
+const isTime = column => ['DATE', 'TIMESTAMP', 'TIMESTAMPTZ'].includes(column.kind);
+const withOffset = text => (/[+-]\d\d$/.test(text) ? `${text}:00` : /[+-]\d\d:\d\d$/.test(text) ? text : `${text}Z`);
+const parseTime = text => Date.parse(text.length > 10 ? withOffset(text.replace(' ', 'T')) : text);
 
 let drawn = {};
 
@@ -80,7 +81,7 @@ function chooser(label, columns, allowed, first) {
   return select;
 }
 
-export function drawChart({ columns, rows }) {
+export function drawChart({ columns, rows, total }) {
   if (!columns?.some(column => column.number)) {
     drawn = {};
     pane.replaceChildren(empty('A chart needs a result with a column of numbers.'));
@@ -89,8 +90,10 @@ export function drawChart({ columns, rows }) {
   if (columns !== drawn.columns) {
     const up = chooser('Value', columns, column => column.number, columns.findLastIndex(column => column.number));
     const across = chooser('By', columns, () => true, Math.max(0, columns.findIndex(column => !column.number)));
-    drawn = { columns, rows, up, across, figure: html('div') };
-    pane.replaceChildren(html('div', { class: 'bar' }, up, 'by', across), drawn.figure);
+    drawn = { columns, rows, up, across, cut: html('p', { class: 'error' }), figure: html('div') };
+    pane.replaceChildren(html('div', { class: 'bar' }, up, 'by', across), drawn.cut, drawn.figure);
   }
+  drawn.cut.hidden = total <= rows.length;
+  drawn.cut.textContent = drawn.cut.hidden ? '' : `This chart has only the first ${number(rows.length)} of ${number(total)} rows. Group them, or use ORDER BY and LIMIT.`;
   if (drawn.count !== rows.length) drawFigure();
 }

@@ -15,8 +15,9 @@ function colour() {
   const copy = document.createDocumentFragment();
   pieces.forEach(piece => copy.append(piece));
   area.previousElementSibling.replaceChildren(copy, '\n');
-  // Only for this tab: statements can hold passwords.
-  sessionStorage.setItem('sql', area.value);
+  // The browser keeps this on disk, and brings it back with the tab.
+  if (/password/i.test(area.value)) sessionStorage.removeItem('sql');
+  else sessionStorage.setItem('sql', area.value);
 }
 
 export function setText(sql) {

@@ -27,7 +27,7 @@ export async function runSql(sql, mode = 'run', handlers = {}, signal) {
     for (const line of lines) {
       const [[kind, news]] = Object.entries(JSON.parse(line));
       if (kind === 'final') return news;
-      if (kind === 'error') throw new Error(`${news.code}: ${news.message}${pointTo(sql, news.offset)}`);
+      if (kind === 'error') throw Object.assign(new Error(`${news.code}: ${news.message}${pointTo(sql, news.offset)}`), { code: news.code });
       handlers[kind]?.(news);
     }
   }

@@ -5,11 +5,17 @@ import { poll, runSql } from './node.js';
 import { setText } from './editor.js';
 
 let queries = [];
+/** The button of each query in the list of running ones, by its name. */
+const buttons = new Map();
+const nameOf = query => `${query.id} ON NODE ${query.node}`;
 
-async function cancel(query, button) {
+async function cancel(query, { target: button, pointerType }) {
+  // A finger does not hover, so the list may have moved as it came down.
+  if (pointerType === 'touch' && !confirm(`Cancel this query of ${query.user}?\n\n${query.text}`)) return;
   button.disabled = true;
   try {
-    await runSql(`CANCEL QUERY ${query.id} ON NODE ${query.node}`);
+    await runSql(`CANCEL QUERY ${nameOf(query)}`);
+    button.textContent = 'Cancelled';
     refresh();
   } catch (failure) {
     button.replaceWith(html('span', { class: 'quiet', title: failure.message }, 'not cancelled'));
@@ -30,15 +36,31 @@ const COLUMNS = [
   ['Retries', 'number', query => number(query.counts.retries)],
   ['Hedges', 'number', query => number(query.counts.hedges)],
 ];
-const CANCEL = ['', '', query => html('button', { click: event => cancel(query, event.target) }, 'Cancel')];
 const hasEnded = query => ['final', 'failed', 'cancelled'].includes(query.state);
+
+function cancelButton(query) {
+  const button = html('button', { click: event => cancel(query, event) }, 'Cancel');
+  buttons.set(nameOf(query), button);
+  return button;
+}
+
+/** While the pointer or the keyboard is in the list, no row moves: Cancel must hit the query that was aimed at. */
+function drawRunning(running) {
+  const held = buttons.size > 0 && byId('running').matches(':hover, :has(:focus-visible)');
+  byId('running-count').textContent = `${count(running.length, 'statement')}${held ? ' · the list holds still while you are in it' : ''}`;
+  if (held) {
+    const names = new Set(running.map(nameOf));
+    buttons.forEach((button, name) => names.has(name) || Object.assign(button, { disabled: true, textContent: 'Ended' }));
+  } else {
+    buttons.clear();
+    byId('running').replaceChildren(...table([...COLUMNS, ['', '', cancelButton]], running, 'Nothing is running.'));
+  }
+}
 
 function draw() {
   const words = byId('query-filter').value.toLowerCase();
   const chosen = queries.filter(query => `${query.state} ${query.user} ${query.text}`.toLowerCase().includes(words));
-  const running = chosen.filter(query => !hasEnded(query));
-  byId('running-count').textContent = count(running.length, 'statement');
-  byId('running').replaceChildren(...table([...COLUMNS, CANCEL], running, 'Nothing is running.'));
+  drawRunning(chosen.filter(query => !hasEnded(query)));
   byId('ended').replaceChildren(...table(COLUMNS, chosen.filter(hasEnded).reverse(), 'None so far.'));
 }
 

@@ -10,19 +10,28 @@ import { drawPlan } from './plan.js';
 import { drawRows } from './rows.js';
 
 const BUTTONS = ['run', 'explain', 'analyze'];
+const OUTCOME_UNKNOWN = '40003';
 
 const newResult = () => ({ columns: null, rows: [], total: 0, progress: null, plan: null, startedAt: performance.now() });
 let result = newResult();
 let cancel = null;
+/** What the node has said of the text as a whole: whether it only reads, and whether a COMMIT in it has saved changes. */
+let script = {};
 
 const redraw = coalesced(draw);
 
 function draw() {
   if (cancel) setStatus('incomplete', 'Incomplete', `${soFar()} · ${elapsed()}`);
+  else if (result.final) showFinal();
   drawMap(result.progress);
   drawBounds(cancel && result.progress?.bounds, result.columns);
   if (byId('chart').hidden) drawRows(result);
   else drawChart(result);
+}
+
+function showFinal() {
+  if (byId('chart').hidden || total() === result.rows.length) setStatus('final', 'Final', result.final);
+  else setStatus('', 'Partial chart', result.final);
 }
 
 function setStatus(state, label, summary) {
@@ -47,6 +56,8 @@ const handlers = {
   rows: rows => { result.firstRow ??= elapsed(); result.rows.push(...rows); redraw(); },
   progress: progress => { result.progress = progress; result.total = progress.rows; redraw(); },
   notice: text => say('notice', text),
+  reads: only => { script.onlyReads = only; },
+  saved: statement => { script.saved = true; say('notice', `The COMMIT in statement ${statement} saved its changes.`); },
 };
 
 function succeed(mode, tag) {
@@ -56,7 +67,7 @@ function succeed(mode, tag) {
   } else if (mode !== 'run') {
     setStatus('', 'Explained', 'The query was not run.');
   } else if (result.columns) {
-    setStatus('final', 'Final', `${count(total(), 'row')}${shown()} · ${result.firstRow ? `first after ${result.firstRow} · ` : ''}final after ${elapsed()}`);
+    result.final = `${count(total(), 'row')}${shown()} · ${result.firstRow ? `first after ${result.firstRow} · ` : ''}final after ${elapsed()}`;
   } else {
     setStatus('final', 'Done', `${tag} · ${elapsed()}`);
   }
@@ -65,9 +76,12 @@ function succeed(mode, tag) {
 function fail(failure) {
   const cancelled = failure.name === 'AbortError';
   const rows = total() === 0 ? 'No result.' : `Incomplete: ${count(total(), 'row')}${shown()}, all true, but not the whole answer.`;
-  setStatus('failed', cancelled ? 'Cancelled' : 'Failed', rows);
-  if (!cancelled) say('error', failure instanceof TypeError ? 'The connection to the node was lost.' : failure.message);
-  if ((cancelled || failure instanceof TypeError) && !result.columns) say('notice', 'If this was a write, it may have been saved all the same.');
+  const lost = failure instanceof TypeError;
+  const inDoubt = failure.code === OUTCOME_UNKNOWN || ((cancelled || lost) && !script.onlyReads);
+  setStatus('failed', inDoubt ? 'Outcome unknown' : script.saved ? 'Partly saved' : cancelled ? 'Cancelled' : 'Failed', rows);
+  if (!cancelled) say('error', lost ? 'The connection to the node was lost.' : failure.message);
+  if (inDoubt) say('notice', 'Its changes may have been saved all the same. Check before you run it again.');
+  else if (script.saved) say('notice', 'Nothing after that was saved. Run only the statements that follow it again.');
 }
 
 function setRunning(controller) {
@@ -82,6 +96,7 @@ async function run(mode) {
   byId('messages').replaceChildren();
   byId('explained').hidden = mode === 'run';
   byId('editor-page').classList.toggle('explaining', mode !== 'run');
+  script = { onlyReads: mode !== 'run' };
   handlers.start();
   setRunning(new AbortController());
   const clock = setInterval(redraw, 100);
@@ -103,10 +118,12 @@ function showAs(view) {
   draw();
 }
 
-BUTTONS.forEach(mode => byId(mode).addEventListener('click', () => run(mode)));
+// A quick write ends before the second click of a double click, or a held key's next repeat.
+BUTTONS.forEach(mode => byId(mode).addEventListener('click', event => event.detail <= 1 && run(mode)));
+byId('run').addEventListener('keydown', event => event.key === 'Enter' && event.repeat && event.preventDefault());
 ['table', 'chart'].forEach(view => byId(`as-${view}`).addEventListener('click', () => showAs(view)));
 byId('cancel').addEventListener('click', () => cancel.abort());
 byId('table').addEventListener('scroll', redraw);
-byId('sql').addEventListener('keydown', event => event.key === 'Enter' && (event.ctrlKey || event.metaKey) && run('run'));
+byId('sql').addEventListener('keydown', event => event.key === 'Enter' && (event.ctrlKey || event.metaKey) && !event.repeat && run('run'));
 showPlan(null);
 draw();

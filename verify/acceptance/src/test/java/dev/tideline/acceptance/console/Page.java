@@ -16,6 +16,7 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
@@ -64,6 +65,19 @@ final class Page implements AutoCloseable {
 
     void click(String selector) {
         browser.findElement(By.cssSelector(selector)).click();
+    }
+
+    void pointAt(String selector) {
+        List<?> centre = (List<?>) script("""
+                const box = document.querySelector(arguments[0]).getBoundingClientRect();
+                return [box.x + box.width / 2, box.y + box.height / 2]""", selector);
+        new Actions(browser)
+                .moveToLocation(((Number) centre.get(0)).intValue(), ((Number) centre.get(1)).intValue())
+                .perform();
+    }
+
+    void clickWherePointed() {
+        new Actions(browser).click().perform();
     }
 
     void run(String sql) {
