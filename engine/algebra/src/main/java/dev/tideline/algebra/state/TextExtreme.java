@@ -2,6 +2,7 @@ package dev.tideline.algebra.state;
 
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Dictionary;
+import dev.tideline.columns.LongVector;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
@@ -60,7 +61,11 @@ public final class TextExtreme implements Accumulator {
     public void add(int[] groups, int count, List<Vector> arguments) {
         Vector[] columns = arguments.toArray(Vector[]::new);
         Map<Entry, byte[]> copies = new HashMap<>();
-        for (int row = 0; row < count; row++) {
+        Vector keys = columns[columns.length - 1];
+        Object[] bestKeys = best[columns.length - 1];
+        for (int row = nextContender(keys, bestKeys, groups, 0, count);
+                row < count;
+                row = nextContender(keys, bestKeys, groups, row + 1, count)) {
             if (wins(columns, row, groups[row])) {
                 for (int argument = 0; argument < columns.length; argument++) {
                     keep(argument, groups[row], copy(columns, argument, row, copies));
@@ -96,6 +101,20 @@ public final class TextExtreme implements Accumulator {
     @Override
     public long retainedBytes() {
         return heldBytes + 8L * best.length * best[0].length;
+    }
+
+    /** Most rows lose by their key alone, and most keys are times or integers, which a tight loop can pass over. */
+    private int nextContender(Vector keys, Object[] bestKeys, int[] groups, int from, int count) {
+        int row = from;
+        if (keys instanceof LongVector longs) {
+            long[] values = longs.values();
+            while (row < count
+                    && bestKeys[groups[row]] instanceof Long held
+                    && (greatest ? values[row] < held : values[row] > held)) {
+                row++;
+            }
+        }
+        return row;
     }
 
     private boolean wins(Vector[] columns, int row, int group) {
