@@ -227,6 +227,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [Some parameters were stored otherwise than in PostgreSQL](parameters-are-stored-as-other-values.md): dates out of range, and padding.
 - [Carriage returns and bad bytes were changed silently](carriage-returns-are-altered.md): in scripts, and in COPY.
 - [The console saved bytes that are not UTF-8 as U+FFFD](console-saves-bad-bytes.md): only a script could send them.
+- [Slips in the console did harm](slips-in-the-console.md)
 - [The shell hung on a frozen node](shell-hangs-on-a-frozen-first-node.md): though it had been given others.
 - [`status` hung while a node was frozen](status-hangs-while-a-node-is-frozen.md): it logged in to each with no limit.
 - [`status` hid voters that could not vote](status-hides-voters-that-cannot-vote.md): and `restart` then stopped all writes.
@@ -277,6 +278,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A LIMIT above DISTINCT did not end a recursion that had left the gateway](a-limit-does-not-end-rounds.md)
 - [string_agg ignored a sorted subquery](string-agg-ignores-a-sorted-subquery.md)
 - [Two calls of string_agg did not line up](lists-do-not-line-up.md)
+- [Calls of arg_max take one row](arg-max-takes-one-row.md): tie-breakers from the calls before, at first 2.6 times slower.
+- [`\w` dropped the vowels of Indic words](letters-are-alphabetic.md)
 - [An analyst's aggregate could replace a window function](own-aggregate-replaces-window-function.md)
 - [A parameter changed its type between uses](parameter-changes-type-between-uses.md)
 - [ROLLUP merged columns that are alike](rollup-merges-columns-that-are-alike.md)

@@ -2,6 +2,8 @@
 
 2027-01-05
 
+Its decision on `arg_min` and `arg_max` has been [replaced](arg-max-takes-one-row.md).
+
 **How it showed.** Found by an independent review of 82c65289. Over the rows (b, 1) and (a, 2), `string_agg(name, ','), string_agg(pieces::text, ',')` gave `a,b` and `1,2`. No order of the rows gives
 that, and a reader pairs the wrong amount with each name. It was the same among the ties of an `ORDER BY`, and over a window. The differences listed it as
 "sorts by its text".
