@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A result boiled down to two numbers, so that thousands can be checked after the clock has stopped. */
 public final class Digest {
@@ -43,7 +44,7 @@ public final class Digest {
     }
 
     /** Takes PostgreSQL's text forms. */
-    public void add(String[] values) {
+    public void add(@Nullable String... values) {
         if (keepsRows) {
             kept.add(values.clone());
         }

@@ -19,13 +19,13 @@ import java.util.Map;
  * The nodes under test. They are started with a checkout's own {@code ./tideline up}, so any build can be measured,
  * with its own flags.
  */
-final class Testbed {
+public final class Testbed {
     /**
      * @param environment added to the nodes' own
      * @param options more of them, for {@code ./tideline up}
      */
-    record Layout(int nodes, int cores, long megabytes, Map<String, String> environment, List<String> options) {
-        Layout(int nodes, int cores, long megabytes, Map<String, String> environment) {
+    public record Layout(int nodes, int cores, long megabytes, Map<String, String> environment, List<String> options) {
+        public Layout(int nodes, int cores, long megabytes, Map<String, String> environment) {
             this(nodes, cores, megabytes, environment, List.of());
         }
 
@@ -54,7 +54,7 @@ final class Testbed {
     private boolean closed;
 
     /** @param checkout null for the build that is running */
-    Testbed(Path checkout, Path directory, int port, int firstCpu, Layout layout) {
+    public Testbed(Path checkout, Path directory, int port, int firstCpu, Layout layout) {
         this.checkout = checkout;
         this.directory = directory;
         this.port = port;
@@ -83,7 +83,7 @@ final class Testbed {
         return builder;
     }
 
-    Layout layout() {
+    public Layout layout() {
         return layout;
     }
 
@@ -98,7 +98,7 @@ final class Testbed {
     }
 
     /** Starts the nodes that are not running. */
-    synchronized void start() throws IOException, InterruptedException {
+    public synchronized void start() throws IOException, InterruptedException {
         if (closed) {
             throw new InterruptedException("The benchmark has ended.");
         }
@@ -132,20 +132,20 @@ final class Testbed {
         LocalCluster.open(folder()).ifPresent(LocalCluster::stop);
     }
 
-    synchronized void close() {
+    public synchronized void close() {
         closed = true;
         stop();
     }
 
-    Path folder() {
+    public Path folder() {
         return directory.resolve("nodes-" + layout.nodes());
     }
 
-    LocalCluster cluster() {
+    public LocalCluster cluster() {
         return LocalCluster.open(folder()).orElseThrow();
     }
 
-    List<String> urls() {
+    public List<String> urls() {
         LocalCluster cluster = cluster();
         return cluster.nodes().stream().map(cluster::url).toList();
     }
@@ -163,12 +163,12 @@ final class Testbed {
     }
 
     /** Whether this machine has a processor for each core of these nodes. Nodes that are not pinned may share. */
-    boolean fits(Layout other) {
+    public boolean fits(Layout other) {
         Cpus needed = Cpus.range(firstCpu, other.nodes() * other.cores());
         return firstCpu == LocalCluster.NOT_PINNED || Cpus.ALL.numbers().containsAll(needed.numbers());
     }
 
-    Cpus cpus() {
+    public Cpus cpus() {
         return firstCpu == LocalCluster.NOT_PINNED ? Cpus.ALL : Cpus.range(firstCpu, layout.nodes() * layout.cores());
     }
 

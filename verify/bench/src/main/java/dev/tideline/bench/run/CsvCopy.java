@@ -17,7 +17,7 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.PGCopyOutputStream;
 
 /** Loads generated rows as CSV, for builds too old to read today's binary batches. */
-final class CsvCopy {
+public final class CsvCopy {
     private CsvCopy() {}
 
     static long load(String url, String table, String loadId, Loader.Source source) throws SQLException, IOException {
@@ -33,7 +33,7 @@ final class CsvCopy {
     }
 
     /** No generated text holds a quote, so none is escaped. */
-    private static void write(List<Column> columns, Batch batch, OutputStream out) {
+    public static void write(List<Column> columns, Batch batch, OutputStream out) {
         ByteArrayOutputStream lines = new ByteArrayOutputStream();
         for (int row = 0; row < batch.size(); row++) {
             for (int column = 0; column < columns.size(); column++) {

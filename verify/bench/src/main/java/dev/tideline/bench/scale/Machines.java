@@ -12,14 +12,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A cluster on other machines, some of which may be missing. A node's number is its place in the list of hosts. */
-record Machines(List<String> hosts) {
+public record Machines(List<String> hosts) {
     private static final int MOST_GATEWAYS = 40;
 
     int count() {
         return hosts.size();
     }
 
-    String url(int node) {
+    public String url(int node) {
         String host = hosts.get(node);
         return "postgresql://tideline@%s/tideline"
                 .formatted(host.contains(":") ? host : host + ":" + Connections.DEFAULT_PORT);

@@ -15,11 +15,13 @@ import java.util.List;
  * are heavily skewed, and ten sensors make a fifth of all readings.
  */
 public final class Freight {
-    private static final int DEPOTS = 50_000;
-    private static final int CUSTOMERS = 200_000;
-    private static final long FIRST_SECOND = LocalDate.of(2026, 1, 1).toEpochDay() * 86_400;
+    public static final int DAYS = 90;
+    public static final int DEPOTS = 50_000;
+    public static final int CUSTOMERS = 200_000;
+    public static final long FIRST_SECOND = LocalDate.of(2026, 1, 1).toEpochDay() * 86_400;
     private static final List<String> CARRIERS = numbered("carrier-", 40);
-    private static final List<String> STATUSES =
+    public static final List<String> TIERS = List.of("gold", "silver", "standard");
+    public static final List<String> STATUSES =
             List.of("lost", "damaged", "held", "delivered", "picked_up", "in_transit");
     private static final double[] STATUS_SHARES = {0.0002, 0.004, 0.03, 0.15, 0.28};
     private static final double[] TIER_SHARES = {0.02, 0.2};
@@ -51,6 +53,16 @@ public final class Freight {
         return new Freight(rows, rows, seed, 0).workload();
     }
 
+    /** The rows of shipment_events, which go on past the last that {@link #workload} has, into the next day. */
+    public static NumberedRows endlessEvents(long rows, long seed) {
+        return (NumberedRows) workload(rows, seed).table("shipment_events").slices();
+    }
+
+    /** The shipment that has had half of its events when so many rows end. */
+    public static long newestShipment(long rows) {
+        return rows / 8 + rows / 480;
+    }
+
     /** Chains of one to four groupings over shipment_events. */
     public static List<Template> chains() {
         return Workload.readTemplates("freight/chains.sql");
@@ -67,7 +79,7 @@ public final class Freight {
                 rows,
                 List.of(
                         longs(i -> shipment(i, 0)),
-                        longs(this::moment),
+                        longs(i -> i < rows ? moment(i) : arrivalMoment(i)),
                         longs(i -> draws.zipf(shipment(i, 0), 1, CUSTOMERS)),
                         oneOf(CARRIERS, i -> draws.zipf(shipment(i, 0), 2, CARRIERS.size())),
                         longs(i -> draws.zipf(i, 3, DEPOTS)),
@@ -125,7 +137,7 @@ public final class Freight {
                 List.of(
                         longs(i -> i),
                         texts(i -> "customer-" + i),
-                        oneOf(List.of("gold", "silver", "standard"), i -> band(draws.uniform(i, 40), TIER_SHARES))));
+                        oneOf(TIERS, i -> band(draws.uniform(i, 40), TIER_SHARES))));
     }
 
     private long shipment(long row, int salt) {
@@ -142,6 +154,12 @@ public final class Freight {
 
     private long moment(long row) {
         return (FIRST_SECOND + (long) (row * 7_776_000.0 / rows)) * 1_000_000;
+    }
+
+    /** Events go on at 20,000 a second, and one in fifty is reported up to a week late. */
+    private long arrivalMoment(long row) {
+        long lateSeconds = draws.uniform(row, 12) < 0.02 ? draws.below(row, 13, 7 * 86_400) : 0;
+        return (FIRST_SECOND + DAYS * 86_400L + (row - rows) / 20_000 - lateSeconds) * 1_000_000;
     }
 
     private static int band(double draw, double[] upperBounds) {

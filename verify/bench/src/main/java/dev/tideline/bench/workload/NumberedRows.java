@@ -60,7 +60,8 @@ public record NumberedRows(long rows, List<Generator> columns) implements Genera
         }
     }
 
-    private Batch batch(long[] numbers, int count) {
+    /** The rows that have these numbers. */
+    public Batch batch(long[] numbers, int count) {
         return new Batch(
                 count,
                 columns.stream().map(column -> column.generate(numbers, count)).toList());

@@ -1,0 +1,125 @@
+package dev.tideline.bench.day;
+
+import dev.tideline.bench.day.Result.Outcome;
+import dev.tideline.bench.oracle.DayData;
+import dev.tideline.bench.oracle.Queries;
+import dev.tideline.bench.scale.Machines;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "day",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        sortOptions = false,
+        description = {
+            "Measures a working day: analysts on every node, events arriving, and nodes that slow down or die.",
+            "Every answer is checked once the clock has stopped. The last line sums up as name=value pairs. The exit"
+                    + " code is 1 if an answer was wrong."
+        })
+public final class DayCommand implements Callable<Integer> {
+    @Option(names = "--rows", description = "Events that are loaded before the day.")
+    private long rows = 100_000_000;
+
+    @Option(names = "--seed", description = "For the data, the queries and the schedule; by default, a fresh one.")
+    private long seed = System.currentTimeMillis();
+
+    @Mixin
+    private DayOptions options = new DayOptions();
+
+    @Mixin
+    private LocalNodes localNodes = new LocalNodes();
+
+    @Option(names = "--baseline", paramLabel = "RECORD", description = "The record.tsv of the build to compare with.")
+    private @Nullable Path baselineFile;
+
+    @Option(names = "--out", description = "Where to save record.tsv, report.md and the nodes' logs.")
+    private Path out = Path.of(System.getProperty("tideline.root", "."), "target", "benchmarks", "day");
+
+    @Option(names = "--check", paramLabel = "RECORD", description = "Run nothing, but check and report this record.tsv.")
+    private @Nullable Path recordFile;
+
+    @Option(names = "--hosts", split = ",", paramLabel = "HOST", description = "Use these loaded nodes, and only save the record, so that they need not wait for the check. verify/bench/machine gives this and the next two.")
+    private List<String> hosts = List.of();
+
+    @Option(names = "--data-seed", description = "That the hosts were loaded with.")
+    private @Nullable Long loadedSeed;
+
+    @Option(names = "--faults-at", split = ",", paramLabel = "TIME", description = "The Unix times at which hosts become slow, the leader dies, and the last host does.")
+    private List<Long> faultTimes = List.of();
+
+    @Override
+    public Integer call() throws Exception {
+        DayRecord saved = recordFile == null ? null : DayRecord.read(recordFile);
+        DayRecord earlier = baselineFile == null ? null : DayRecord.read(baselineFile);
+        String mistake = earlier != null && earlier.rows() != (saved == null ? rows : saved.rows())
+                ? "The baseline was measured on another number of rows: %,d.".formatted(earlier.rows())
+                : mistakeInOptions();
+        if (mistake != null) {
+            System.err.println(mistake);
+            return 2;
+        }
+        Sample baseline = new Sample(earlier == null ? List.of() : earlier.results());
+        Path file = Files.createDirectories(out).resolve("record.tsv");
+        DayRecord run = saved == null ? measure(baseline) : saved;
+        run.write(file);
+        if (!hosts.isEmpty()) {
+            System.out.println("No answer is checked yet. On any machine, run: ./tideline bench day --check " + file);
+            return 0;
+        }
+        Progress.say("Checking the answers.");
+        DayRecord checked = run.checked();
+        checked.write(file);
+        String report = (earlier == null ? "" : "Baseline: seed %d. %s\n\n".formatted(earlier.querySeed(), earlier.setUp()))
+                + new DayReport(checked, baseline).text();
+        Files.writeString(out.resolve("report.md"), report);
+        Progress.say("The record and this report are in " + out + ".\n");
+        System.out.print(report);
+        return new Sample(checked.results()).count(Outcome.WRONG) == 0 ? 0 : 1;
+    }
+
+    private @Nullable String mistakeInOptions() {
+        if (rows < 1 || options.seconds < 1 || options.rate < 1 || options.commits < 1 || options.patience < 1 || options.events < 0) {
+            return "--rows, --seconds, --rate, --commits and --patience must be at least 1, and --events at least 0.";
+        }
+        if (options.phases.contains(DayPhase.RATE) && !options.phases.contains(DayPhase.UNLOADED) && baselineFile == null) {
+            return "The phase rate takes its limit from the phase unloaded, or from --baseline. Give one of them.";
+        }
+        if (!hosts.isEmpty() && faultTimes.size() != 3) {
+            return "--hosts needs three times in --faults-at.";
+        }
+        return null;
+    }
+
+    private DayRecord measure(Sample baseline) throws Exception {
+        Progress.say("Seed " + seed + ".");
+        Queries queries = new Queries(new DayData(rows, dataSeed()), seed);
+        if (hosts.isEmpty()) {
+            return localNodes.with(
+                    queries.data().workload(),
+                    out,
+                    nodes -> drive(queries, nodes.urls(), new LocalFaults(nodes.cluster(), new SplittableRandom(seed)), localNodes.describe(), baseline));
+        }
+        List<String> urls = IntStream.range(0, hosts.size()).mapToObj(new Machines(hosts)::url).toList();
+        return drive(queries, urls, new TimetabledFaults(hosts.size(), faultTimes), hosts.size() + " machines.", baseline);
+    }
+
+    private DayRecord drive(Queries queries, List<String> urls, Faults faults, String cluster, Sample baseline) throws Exception {
+        try (ClientPool clients = new ClientPool(urls, options.analysts, options.settings())) {
+            List<Result> results = new DayDriver(options, queries, urls, faults, clients).run(baseline);
+            return new DayRecord(rows, dataSeed(), seed, cluster + " " + options.describe(), results);
+        }
+    }
+
+    private long dataSeed() {
+        return loadedSeed == null ? seed : loadedSeed;
+    }
+}

@@ -1,0 +1,175 @@
+package dev.tideline.bench.day;
+
+import dev.tideline.bench.day.Result.Outcome;
+import dev.tideline.bench.oracle.Queries;
+import dev.tideline.cli.Loader;
+import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.columns.Column;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.TimeoutException;
+
+/** Takes a loaded cluster through the phases, and records what every request got. It checks no answer. */
+final class DayDriver {
+    private static final int SECONDS_AFTER_DEATH = 10;
+    private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(60);
+    private static final Duration CALM_ANSWER = Duration.ofSeconds(1);
+
+    private final DayOptions options;
+    private final Queries queries;
+    private final List<String> urls;
+    private final Faults faults;
+    private final ClientPool clients;
+    private final Dispatcher dispatcher;
+    private final List<Result> results = new ArrayList<>();
+    private final List<Column> columns;
+    private long nextRow;
+
+    DayDriver(DayOptions options, Queries queries, List<String> urls, Faults faults, ClientPool clients) throws SQLException, IOException {
+        this.options = options;
+        this.queries = queries;
+        this.urls = urls;
+        this.faults = faults;
+        this.clients = clients;
+        this.dispatcher = new Dispatcher(clients, Duration.ofSeconds(options.patience));
+        this.columns = new Loader(urls.getFirst()).columns("shipment_events");
+        this.nextRow = queries.data().settledRows();
+    }
+
+    /** If the cluster does not recover from a phase, the day ends there. */
+    List<Result> run(Sample baseline) throws SQLException, InterruptedException {
+        long rows = number(options.settings() + "SELECT count(*) FROM shipment_events");
+        if (rows != nextRow) {
+            throw new IllegalStateException("shipment_events has %,d rows, and not %,d. Each day needs a freshly loaded cluster.".formatted(rows, nextRow));
+        }
+        for (DayPhase phase : EnumSet.copyOf(options.phases)) {
+            try {
+                switch (phase) {
+                    case WARM -> closedLoop(phase, Math.min(urls.size(), 16), options.seconds);
+                    case UNLOADED -> closedLoop(phase, 1, Math.ceilDiv(options.seconds, 2));
+                    case SETTLED -> queriesAlone(phase.label(), options.rate, options.seconds);
+                    case RATE -> searchRate(Targets.rateLimit(new Sample(results), baseline));
+                    case EVENTS, SLOW -> withEvents(phase, options.seconds);
+                    case LEADER_DIES, NODE_DIES -> withEvents(phase, Math.min(options.seconds, SECONDS_AFTER_DEATH));
+                }
+            } catch (SQLException | TimeoutException failure) {
+                System.out.printf("The day ends early, in %s: %s%n", phase.label(), failure.getMessage());
+                break;
+            }
+        }
+        return results;
+    }
+
+    private void closedLoop(DayPhase phase, int atOnce, int seconds) throws InterruptedException, TimeoutException {
+        awaitCalm();
+        keep(phase.label(), dispatcher.closedLoop(phase.label(), schedule(phase.label()), atOnce, Duration.ofSeconds(seconds)));
+    }
+
+    private void queriesAlone(String name, int rate, int seconds) throws InterruptedException, TimeoutException {
+        List<Arrival> arrivals = schedule(name).queries(rate, 0, seconds);
+        awaitCalm();
+        keep(name, dispatcher.openLoop(name, arrivals, Duration.ZERO, Set.of(), () -> {}));
+    }
+
+    private void searchRate(double limitMillis) throws InterruptedException, TimeoutException {
+        OptionalInt rate = OptionalInt.of(options.rate);
+        while (rate.isPresent()) {
+            queriesAlone(RateSearch.phase(rate.getAsInt()), rate.getAsInt(), Math.ceilDiv(options.seconds, 5));
+            rate = RateSearch.of(results, limitMillis).next(options.rate);
+        }
+    }
+
+    private void withEvents(DayPhase phase, int seconds) throws InterruptedException, SQLException, TimeoutException {
+        int leadSeconds = Math.min(3, seconds);
+        Duration leadIn = Duration.ofSeconds(leadSeconds);
+        Schedule schedule = schedule(phase.label());
+        List<Arrival> arrivals = new ArrayList<>(schedule.queries(options.rate, -leadSeconds, seconds));
+        arrivals.addAll(schedule.commits(options, columns, nextRow, -leadSeconds, seconds));
+        nextRow += arrivals.stream().mapToLong(arrival -> arrival.request().rows()).sum();
+        awaitCalm();
+        if (phase == DayPhase.EVENTS) {
+            keep(phase.label(), dispatcher.openLoop(phase.label(), arrivals, leadIn, Set.of(), () -> {}));
+            return;
+        }
+        int leader = (int) number("SELECT node FROM system.nodes WHERE leader");
+        Set<Integer> victims = faults.victims(phase, leader, clients.survivors());
+        faults.awaitTurn(phase, leadIn);
+        if (phase.kills()) {
+            clients.expectDeathOf(victims);
+        }
+        List<Job> jobs;
+        try {
+            jobs = dispatcher.openLoop(phase.label(), arrivals, leadIn, victims, () -> faults.impose(phase, victims));
+        } finally {
+            faults.lift();
+        }
+        if (phase.kills() && victims.stream().anyMatch(this::answers)) {
+            jobs.forEach(Job::cutOff);
+            throw new TimeoutException("Node " + victims + " did not die.");
+        }
+        keep(phase.label() + " " + victims, jobs);
+    }
+
+    private void keep(String title, List<Job> jobs) throws InterruptedException, TimeoutException {
+        Dispatcher.await(jobs, RECOVERY_LIMIT);
+        boolean inDoubt = jobs.stream().anyMatch(job -> !job.result.isDone());
+        jobs.forEach(Job::cutOff);
+        Sample phase = new Sample(jobs.stream().map(job -> job.result.join()).toList());
+        results.addAll(phase.results());
+        Progress.say("%s: %d queries, p99 %.0f ms; %d commits; %d failed, %d cut off"
+                .formatted(title, phase.queries().size(), phase.queries().p99(), phase.of(Traffic.COMMIT).size(), phase.count(Outcome.FAILED), phase.count(Outcome.CUT_OFF)));
+        if (inDoubt) {
+            throw new TimeoutException("Some commits were still not saved a minute after the phase.");
+        }
+    }
+
+    /** Keeps one phase's backlog out of the next. A cluster that stays slow is measured as it is. */
+    private void awaitCalm() throws InterruptedException, TimeoutException {
+        long deadline = System.nanoTime() + RECOVERY_LIMIT.toNanos();
+        long slowEnough = System.nanoTime() + dispatcher.patience().toNanos();
+        while (true) {
+            long start = System.nanoTime();
+            try {
+                number("SELECT count(*) FROM route_legs WHERE minutes > 300");
+                if (start > slowEnough || (clients.allConnected() && System.nanoTime() - start < CALM_ANSWER.toNanos())) {
+                    return;
+                }
+            } catch (SQLException failure) {
+                if (System.nanoTime() > deadline) {
+                    throw new TimeoutException("The cluster has not answered for a minute: " + failure.getMessage());
+                }
+            }
+            Thread.sleep(Duration.ofMillis(200));
+        }
+    }
+
+    private Schedule schedule(String phase) {
+        return new Schedule(queries, urls.size(), phase);
+    }
+
+    private boolean answers(int node) {
+        try (var _ = new StreamingClient(urls.get(node), CALM_ANSWER)) {
+            return true;
+        } catch (SQLException _) {
+            return false;
+        }
+    }
+
+    private long number(String sql) throws SQLException {
+        try (StreamingClient client = new StreamingClient(urls.get(clients.survivors().getFirst()))) {
+            client.limitSilence(RECOVERY_LIMIT);
+            List<String> values = new ArrayList<>();
+            client.run(sql, row -> values.add(row[0]));
+            if (values.isEmpty()) {
+                throw new SQLException("No row came for " + sql);
+            }
+            return Long.parseLong(values.getFirst());
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package dev.tideline.bench.day;
+
+import dev.tideline.bench.check.Digest;
+import dev.tideline.bench.day.Result.Outcome;
+import dev.tideline.bench.oracle.Answer;
+import dev.tideline.bench.oracle.Commit;
+import dev.tideline.bench.oracle.DayData;
+import dev.tideline.bench.oracle.Oracle;
+import dev.tideline.bench.oracle.Queries;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** All that clients sent and got in one run. It is enough to check the answers later, on another machine. */
+record DayRecord(long rows, long dataSeed, long querySeed, String setUp, List<Result> results) {
+    /** Raise the number whenever a seed comes to mean other data or queries. */
+    private static final String FORMAT = "working day 1";
+
+    static DayRecord read(Path file) throws IOException {
+        List<String> lines = Files.readAllLines(file);
+        if (lines.isEmpty() || !lines.getFirst().startsWith(FORMAT + "\t")) {
+            throw new IOException(file + " is not a record of this version of the working day.");
+        }
+        String[] header = lines.getFirst().split("\t", -1);
+        return new DayRecord(Long.parseLong(header[1]), Long.parseLong(header[2]), Long.parseLong(header[3]), header[4], lines.stream().skip(1).map(Result::parse).toList());
+    }
+
+    void write(Path file) throws IOException {
+        String header = "%s\t%d\t%d\t%d\t%s".formatted(FORMAT, rows, dataSeed, querySeed, setUp);
+        Files.write(file, Stream.concat(Stream.of(header), results.stream().map(Result::toLine)).toList());
+    }
+
+    /** The same, with every answer that no allowed snapshot gives marked as wrong. */
+    DayRecord checked() {
+        Queries queries = new Queries(new DayData(rows, dataSeed), querySeed);
+        List<Commit> commits = results.stream()
+                .filter(result -> result.request().isCommit() && result.tries() > 0)
+                .map(result -> new Commit(result.request().number(), result.request().rows(), result.sent(), result.reply().isEmpty() ? Commit.NEVER : result.ended()))
+                .toList();
+        Map<Result, Answer> answers = results.stream()
+                .filter(result -> !result.request().isCommit() && result.outcome() == Outcome.DONE)
+                .collect(Collectors.toMap(
+                        result -> result,
+                        result -> new Answer(result.request().query(queries), Digest.parse(result.reply()), result.sent(), result.ended())));
+        Set<Answer> wrong = new Oracle(queries.data(), commits).wrongAmong(List.copyOf(answers.values()));
+        List<Result> judged = results.stream()
+                .map(result -> {
+                    Answer answer = answers.get(result);
+                    return answer != null && wrong.contains(answer) ? result.asWrong(answer.query().sql()) : result;
+                })
+                .toList();
+        return new DayRecord(rows, dataSeed, querySeed, setUp, judged);
+    }
+}

@@ -1,0 +1,73 @@
+package dev.tideline.bench.day;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Hands arrivals to the clients, and waits a bounded time for them.
+ *
+ * @param patience how long after a phase's last arrival the unanswered are cut off
+ */
+record Dispatcher(ClientPool clients, Duration patience) {
+    /** Keeps to the schedule, whatever the cluster does. Runs {@code atZero} when the lead-in ends. */
+    List<Job> openLoop(String phase, List<Arrival> arrivals, Duration leadIn, Set<Integer> victims, Runnable atZero)
+            throws InterruptedException {
+        long zero = System.nanoTime() + leadIn.toNanos();
+        List<Job> jobs = new ArrayList<>();
+        boolean timed = false;
+        for (Arrival arrival : arrivals.stream().sorted(Comparator.comparingLong(Arrival::offsetNanos)).toList()) {
+            if (!timed && arrival.offsetNanos() >= 0) {
+                sleepUntil(zero);
+                atZero.run();
+                timed = true;
+            }
+            long planned = zero + arrival.offsetNanos();
+            sleepUntil(planned);
+            Job job = new Job(phase, arrival, planned, victims);
+            jobs.add(job);
+            clients.submit(job);
+        }
+        return drain(jobs);
+    }
+
+    /** Keeps so many queries running, each through a node of its own drawing. */
+    List<Job> closedLoop(String phase, Schedule schedule, int atOnce, Duration length) throws InterruptedException {
+        long end = System.nanoTime() + length.toNanos();
+        Semaphore places = new Semaphore(atOnce);
+        List<Job> jobs = new ArrayList<>();
+        while (System.nanoTime() < end && places.tryAcquire(end - System.nanoTime(), NANOSECONDS)) {
+            Job job = new Job(phase, schedule.query(0), System.nanoTime(), Set.of());
+            var _ = job.result.thenRun(places::release);
+            jobs.add(job);
+            clients.submit(job);
+        }
+        return drain(jobs);
+    }
+
+    static void await(List<Job> jobs, Duration limit) throws InterruptedException {
+        long deadline = System.nanoTime() + limit.toNanos();
+        while (System.nanoTime() < deadline && !jobs.stream().allMatch(job -> job.result.isDone())) {
+            Thread.sleep(Duration.ofMillis(20));
+        }
+    }
+
+    private List<Job> drain(List<Job> jobs) throws InterruptedException {
+        await(jobs, patience);
+        // The latest first, or a client that is freed would start one that is about to be cut off.
+        jobs.reversed().forEach(Job::cutOffUnlessInDoubt);
+        return jobs;
+    }
+
+    private static void sleepUntil(long time) {
+        while (System.nanoTime() < time) {
+            LockSupport.parkNanos(time - System.nanoTime());
+        }
+    }
+}

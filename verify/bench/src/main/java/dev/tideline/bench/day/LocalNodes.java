@@ -1,0 +1,110 @@
+package dev.tideline.bench.day;
+
+import dev.tideline.bench.large.Testbed;
+import dev.tideline.bench.run.Cpus;
+import dev.tideline.bench.run.Loading;
+import dev.tideline.bench.run.Venue;
+import dev.tideline.bench.workload.Workload;
+import dev.tideline.cli.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** A cluster on this machine that lasts for one day. */
+final class LocalNodes {
+    private static final int MAX_LOAD_MINUTES = 20;
+
+    interface Use {
+        DayRecord run(Testbed nodes) throws Exception;
+    }
+
+    @Option(names = "--build", paramLabel = "CHECKOUT", description = "Start the nodes with this checkout's ./tideline.")
+    private @Nullable Path build;
+
+    @Option(names = "--nodes")
+    private int nodes = 8;
+
+    @Option(names = "--cores", description = "For each node.")
+    private int cores = 2;
+
+    @Option(names = "--memory", description = "For each node.")
+    private String memory = "4g";
+
+    @Option(names = "--port")
+    private int port = 6439;
+
+    @Option(names = "--pin", paramLabel = "FIRST_CPU", description = "Pin each node to cores of its own, from this one up, and the clients to the rest. Give it for figures that are to be compared.")
+    private int firstCpu = LocalCluster.NOT_PINNED;
+
+    @Option(names = "--dir", description = "The nodes' data goes in a new folder here, which is deleted afterwards.")
+    private Path parent = Path.of(System.getProperty("java.io.tmpdir"));
+
+    String describe() {
+        return "%d nodes of %d cores and %s, %s%s."
+                .formatted(nodes, cores, memory, firstCpu == LocalCluster.NOT_PINNED ? "not pinned" : "pinned", build == null ? "" : ", of the build " + build.getFileName());
+    }
+
+    /** Starts and loads the nodes, and uses them. Afterwards, or if the program is ended, only their logs are left. */
+    DayRecord with(Workload workload, Path logs, Use use) throws Exception {
+        long megabytes = new LocalCluster.Settings(nodes, port, memory, cores, firstCpu).memoryBytes() >> 20;
+        Path folder = Files.createTempDirectory(Files.createDirectories(parent), "tideline-day-");
+        Testbed testbed = new Testbed(build, folder, port, firstCpu, new Testbed.Layout(nodes, cores, megabytes, Map.of()));
+        Runnable cleanUp = () -> {
+            testbed.close();
+            LocalCluster.open(testbed.folder()).ifPresent(cluster -> keepLogs(cluster, logs));
+            Venue.delete(folder);
+        };
+        Thread onExit = new Thread(cleanUp);
+        Runtime.getRuntime().addShutdownHook(onExit);
+        try {
+            if (!testbed.fits(testbed.layout())) {
+                throw new IllegalStateException("The nodes need processors %s, and there are only %s.".formatted(testbed.cpus(), Cpus.ALL));
+            }
+            testbed.start();
+            load(new Loading(workload, testbed.urls()));
+            try (var _ = Cpus.ALL.avoiding(testbed.cpus()).occupy()) {
+                return use.run(testbed);
+            }
+        } finally {
+            Runtime.getRuntime().removeShutdownHook(onExit);
+            cleanUp.run();
+        }
+    }
+
+    private static void load(Loading loading) throws Exception {
+        FutureTask<Boolean> task = new FutureTask<>(() -> {
+            Progress.say("Loading.");
+            loading.createTables();
+            loading.load(0, 1);
+            Progress.say("Waiting for the data to settle.");
+            loading.settle();
+            return true;
+        });
+        Thread.ofPlatform().daemon().start(task);
+        try {
+            task.get(MAX_LOAD_MINUTES, TimeUnit.MINUTES);
+        } catch (TimeoutException late) {
+            throw new IllegalStateException("The data had not settled after " + MAX_LOAD_MINUTES + " minutes.", late);
+        }
+    }
+
+    private static void keepLogs(LocalCluster cluster, Path logs) {
+        try {
+            for (int node : cluster.nodes()) {
+                if (Files.exists(cluster.log(node))) {
+                    Files.copy(cluster.log(node), logs.resolve("node-" + node + ".log"), StandardCopyOption.REPLACE_EXISTING);
+                }
+            }
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+}

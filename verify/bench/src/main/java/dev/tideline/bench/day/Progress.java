@@ -1,0 +1,12 @@
+package dev.tideline.bench.day;
+
+import java.lang.management.ManagementFactory;
+
+/** Lines that say how far the run has got, and after how long. */
+final class Progress {
+    private Progress() {}
+
+    static void say(String line) {
+        System.out.printf("[%3d s] %s%n", ManagementFactory.getRuntimeMXBean().getUptime() / 1000, line);
+    }
+}

@@ -1,0 +1,47 @@
+package dev.tideline.bench.day;
+
+import dev.tideline.bench.day.Result.Outcome;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+
+/** Some results, and their percentiles. */
+record Sample(List<Result> results) {
+    Sample only(Predicate<Result> wanted) {
+        return new Sample(results.stream().filter(wanted).toList());
+    }
+
+    Sample in(DayPhase phase) {
+        return only(result -> result.phase().equals(phase.label()));
+    }
+
+    Sample of(Traffic traffic) {
+        return only(result -> result.request().traffic() == traffic);
+    }
+
+    Sample queries() {
+        return only(result -> !result.request().isCommit());
+    }
+
+    Sample ownClients(boolean own) {
+        return only(result -> result.ownClient() == own);
+    }
+
+    int size() {
+        return results.size();
+    }
+
+    int count(Outcome outcome) {
+        return only(result -> result.outcome() == outcome).size();
+    }
+
+    double p99() {
+        return percentile(Result::millis, 0.99);
+    }
+
+    /** By nearest rank. NaN if there are no results. */
+    double percentile(ToDoubleFunction<Result> measure, double share) {
+        double[] sorted = results.stream().mapToDouble(measure).sorted().toArray();
+        return sorted.length == 0 ? Double.NaN : sorted[(int) Math.ceil(share * sorted.length) - 1];
+    }
+}

@@ -1,0 +1,85 @@
+package dev.tideline.bench.day;
+
+import dev.tideline.bench.day.Result.Outcome;
+import dev.tideline.bench.report.Check;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The working day's targets.
+ *
+ * @param baseline the results of the build to compare with, or none
+ */
+record Targets(Sample day, Sample baseline) {
+    enum Verdict {
+        MET,
+        MISSED,
+        NOT_MEASURED
+    }
+
+    /** @param eventsSaved false if the cluster shed some of the events that the figure was to be measured beside */
+    record Target(Check check, boolean eventsSaved) {
+        Verdict verdict() {
+            if (Double.isNaN(check.measured()) || Double.isNaN(check.limit())) {
+                return Verdict.NOT_MEASURED;
+            }
+            return eventsSaved && Double.isFinite(check.limit()) && check.isMet() ? Verdict.MET : Verdict.MISSED;
+        }
+    }
+
+    /** The p99 that a rate must hold: twice the baseline's unloaded p99, or without one, twice this run's. */
+    static double rateLimit(Sample day, Sample baseline) {
+        return 2 * (baseline.in(DayPhase.UNLOADED).size() > 0 ? baseline : day).in(DayPhase.UNLOADED).p99();
+    }
+
+    /** NaN if the run made no search. */
+    double highestRate(Sample run) {
+        RateSearch search = RateSearch.of(run.results(), rateLimit(day, baseline));
+        return search.steps().isEmpty() ? Double.NaN : search.highestHeld();
+    }
+
+    List<Target> all() {
+        List<Target> targets = new ArrayList<>();
+        Sample settled = day.in(DayPhase.SETTLED);
+        Sample events = day.in(DayPhase.EVENTS);
+        Sample slow = day.in(DayPhase.SLOW);
+        Sample healthy = day.of(Traffic.COMMIT).size() == 0 && events.size() == 0 ? settled : events;
+        Sample arriving = events.of(Traffic.COMMIT).size() == 0 ? new Sample(List.of()) : events;
+        for (Traffic traffic : Traffic.QUERIES) {
+            targets.add(beside(events, within("events arriving", traffic, arriving, settled, 1.25, 25)));
+        }
+        for (Traffic traffic : Traffic.values()) {
+            targets.add(beside(slow, within("slow node, others", traffic, slow.ownClients(false), healthy, 1.25, 25)));
+        }
+        for (Traffic traffic : Traffic.values()) {
+            targets.add(beside(slow, within("slow node, its clients", traffic, slow.ownClients(true), healthy, 1.25, 200)));
+        }
+        for (DayPhase phase : List.of(DayPhase.LEADER_DIES, DayPhase.NODE_DIES)) {
+            Sample after = day.in(phase);
+            for (Traffic traffic : Traffic.QUERIES) {
+                targets.add(beside(after, within(phase.label(), traffic, after, healthy, 2, 25)));
+            }
+            targets.add(beside(after, Check.atMost(phase.label() + ": commit", after.of(Traffic.COMMIT).p99(), 1500, "ms")));
+        }
+        targets.add(new Target(Check.atMost("failed, wrong or cut off", unanswered().size(), 0, "requests"), true));
+        for (Traffic traffic : Traffic.QUERIES) {
+            targets.add(new Target(within("settled, against the baseline", traffic, settled, baseline.in(DayPhase.SETTLED), 0.5, 0), true));
+        }
+        double before = highestRate(baseline);
+        targets.add(new Target(new Check("highest rate, against the baseline", before, highestRate(day), 4 * Math.max(1, before), "a second", true), true));
+        return targets;
+    }
+
+    /** The search for a rate overloads the cluster on purpose, so what it cuts off is not held against it. */
+    Sample unanswered() {
+        return day.only(result -> result.outcome() != Outcome.DONE && !(result.outcome() == Outcome.CUT_OFF && RateSearch.isStep(result)));
+    }
+
+    private static Target beside(Sample phase, Check check) {
+        return new Target(check, phase.of(Traffic.COMMIT).only(commit -> commit.reply().isEmpty()).size() == 0);
+    }
+
+    private static Check within(String title, Traffic traffic, Sample measured, Sample before, double factor, double slackMillis) {
+        return Check.within(title + ": " + traffic.label(), measured.of(traffic).p99(), before.of(traffic).p99(), factor, slackMillis);
+    }
+}

@@ -1,0 +1,69 @@
+package dev.tideline.bench.oracle;
+
+import dev.tideline.bench.workload.Freight;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import org.jspecify.annotations.Nullable;
+
+/** What a query can ask of an event: the columns of shipment_events in their order, then values that follow from them. All are held as longs. */
+enum Field {
+    SHIPMENT("e.shipment_id", Long.MAX_VALUE),
+    /** In seconds. */
+    TIME("e.event_time", Long.MAX_VALUE),
+    CUSTOMER("e.customer_id", Freight.CUSTOMERS),
+    CARRIER("e.carrier", 40),
+    DEPOT("e.depot_id", Freight.DEPOTS),
+    STATUS("e.status", 6),
+    PIECES("e.pieces", 200),
+    /** In tenths of a kilogram. */
+    WEIGHT("e.weight_kg", 200_000),
+    /** In cents. */
+    CHARGE("e.charge", 1_000_000),
+    DELAY("e.delay_minutes", Long.MAX_VALUE),
+    DAY("CAST(e.event_time AS DATE)", Freight.DAYS + 1),
+    REGION("d.region", 24),
+    TIER("c.tier", 3);
+
+    static final long NULL = Long.MIN_VALUE;
+
+    private static final DateTimeFormatter TIMESTAMP = DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss");
+
+    final String sql;
+    final long maxDistinct;
+
+    Field(String sql, long maxDistinct) {
+        this.sql = sql;
+        this.maxDistinct = maxDistinct;
+    }
+
+    /** As PostgreSQL prints it. */
+    @Nullable
+    String text(long value) {
+        if (value == NULL) {
+            return null;
+        }
+        return switch (this) {
+            case SHIPMENT, CUSTOMER, DEPOT, PIECES, DELAY -> Long.toString(value);
+            case TIME -> TIMESTAMP.format(LocalDateTime.ofEpochSecond(value, 0, ZoneOffset.UTC));
+            case CARRIER -> "carrier-" + value;
+            case STATUS -> Freight.STATUSES.get((int) value);
+            case WEIGHT -> BigDecimal.valueOf(value, 1).stripTrailingZeros().toPlainString();
+            case CHARGE -> BigDecimal.valueOf(value, 2).toPlainString();
+            case DAY -> LocalDate.ofEpochDay(value).toString();
+            case REGION -> "region-" + value;
+            case TIER -> Freight.TIERS.get((int) value);
+        };
+    }
+
+    String literal(long value) {
+        return switch (this) {
+            case SHIPMENT, CUSTOMER, DEPOT, PIECES, DELAY, WEIGHT, CHARGE -> String.valueOf(text(value));
+            case CARRIER, STATUS, REGION, TIER -> "'" + text(value) + "'";
+            case TIME -> "TIMESTAMP '" + text(value) + "'";
+            case DAY -> "DATE '" + text(value) + "'";
+        };
+    }
+}

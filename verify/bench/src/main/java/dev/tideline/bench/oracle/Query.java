@@ -1,0 +1,128 @@
+package dev.tideline.bench.oracle;
+
+import dev.tideline.bench.check.Digest;
+import dev.tideline.bench.workload.Freight;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** A query's text, and how its answer follows from a {@link Grouping} of the events. Each form states the two side by side. */
+public final class Query {
+    private final String sql;
+    private final Grouping grouping;
+    private final BiConsumer<Groups, Digest> finish;
+
+    private Query(String sql, Grouping grouping, BiConsumer<Groups, Digest> finish) {
+        this.sql = sql;
+        this.grouping = grouping;
+        this.finish = finish;
+    }
+
+    public String sql() {
+        return sql;
+    }
+
+    Grouping grouping() {
+        return grouping;
+    }
+
+    Digest answer(Groups groups) {
+        Digest digest = new Digest(sql);
+        finish.accept(groups, digest);
+        return digest;
+    }
+
+    static Query rows(List<Range> conditions, List<Field> columns) {
+        Grouping all = new Grouping(conditions, columns, List.of(Measure.COUNT));
+        return new Query("SELECT " + all.keyList() + " " + all.source(), all, (groups, out) -> groups.stream().forEach(group -> {
+            for (long copy = 0; copy < group[columns.size()]; copy++) {
+                out.add(all.text(Arrays.copyOf(group, columns.size())));
+            }
+        }));
+    }
+
+    static Query distinct(List<Range> conditions, List<Field> columns) {
+        Grouping all = new Grouping(conditions, columns, List.of());
+        return everyGroup("SELECT DISTINCT " + all.keyList() + " " + all.source(), all);
+    }
+
+    static Query grouped(List<Range> conditions, List<Field> keys, List<Measure> measures) {
+        Grouping all = new Grouping(conditions, keys, measures);
+        return everyGroup(all.sql(), all);
+    }
+
+    /** The key must be a number, since it breaks ties. */
+    static Query top(List<Range> conditions, Field key, Measure measure, int limit) {
+        Grouping all = new Grouping(conditions, List.of(key), List.of(measure));
+        Comparator<long[]> order = Comparator.<long[]>comparingLong(group -> group[1]).reversed().thenComparingLong(group -> group[0]);
+        return new Query(
+                all.sql() + " ORDER BY m0 DESC NULLS LAST, k0 LIMIT " + limit,
+                all,
+                (groups, out) -> groups.stream().sorted(order).limit(limit).forEachOrdered(group -> out.add(all.text(group))));
+    }
+
+    static Query keysAbove(List<Range> conditions, Field key, Measure measure, long threshold) {
+        Grouping all = new Grouping(conditions, List.of(key), List.of(measure));
+        return new Query(
+                "SELECT %s %s GROUP BY %s HAVING %s > %s".formatted(key.sql, all.source(), key.sql, measure.sql(), measure.text(threshold)),
+                all,
+                (groups, out) -> groups.stream().filter(group -> group[1] > threshold).forEach(group -> out.add(key.text(group[0]))));
+    }
+
+    static Query countDistinct(List<Range> conditions, Field key, Field counted) {
+        Grouping pairs = new Grouping(conditions, List.of(key, counted), List.of());
+        return new Query(
+                "SELECT %s, COUNT(DISTINCT %s) %s GROUP BY %s".formatted(key.sql, counted.sql, pairs.source(), key.sql),
+                pairs,
+                (groups, out) -> groups.stream()
+                        .collect(Collectors.groupingBy(pair -> pair[0], Collectors.counting()))
+                        .forEach((value, count) -> out.add(key.text(value), count.toString())));
+    }
+
+    /** For each outer key, the greatest measure that any inner key has under it. */
+    static Query regrouped(List<Range> conditions, Field outer, Field inner, Measure measure) {
+        Grouping pairs = new Grouping(conditions, List.of(outer, inner), List.of(measure));
+        return new Query("SELECT k0, MAX(m0) FROM (" + pairs.sql() + ") pairs GROUP BY k0", pairs, (groups, out) -> {
+            Map<Long, Long> greatest = new HashMap<>();
+            groups.stream().forEach(pair -> greatest.merge(pair[0], pair[2], Math::max));
+            greatest.forEach((key, value) -> out.add(outer.text(key), measure.text(value)));
+        });
+    }
+
+    /** Joins the events to themselves: a measure by key, over the subjects that had a delay above the threshold. */
+    static Query amongDelayed(List<Range> conditions, Field key, Measure measure, Field subject, long threshold) {
+        Measure worst = Measure.max(Field.DELAY);
+        Grouping pairs = new Grouping(conditions, List.of(key, subject), List.of(measure, worst));
+        String sql = "SELECT %s, %s %s AND %s IN (%s) GROUP BY %s"
+                .formatted(key.sql, measure.sql(), pairs.source(), subject.sql, keysAbove(conditions, subject, worst, threshold).sql, key.sql);
+        return new Query(sql, pairs, (groups, out) -> {
+            Set<Long> delayed = groups.stream().filter(pair -> pair[3] > threshold).map(pair -> pair[1]).collect(Collectors.toSet());
+            Map<Long, Long> totals = new HashMap<>();
+            groups.stream().filter(pair -> delayed.contains(pair[1])).forEach(pair -> totals.merge(pair[0], pair[2], measure::merge));
+            totals.forEach((value, total) -> out.add(key.text(value), measure.text(total)));
+        });
+    }
+
+    /** The depots that can be reached from one, or those that cannot. */
+    static Query reach(DayData data, int first, int minutesLimit, boolean reached) {
+        String sql = "WITH RECURSIVE reach(depot) AS (SELECT " + first
+                + " UNION SELECT l.dst FROM reach r JOIN route_legs l ON l.src = r.depot WHERE l.active AND l.minutes < "
+                + minutesLimit + ") "
+                + (reached ? "SELECT depot FROM reach" : "SELECT depot_id FROM depots WHERE depot_id NOT IN (SELECT depot FROM reach)");
+        return new Query(sql, Grouping.NOTHING, (_, out) -> {
+            BitSet reachable = data.reachable(first, minutesLimit);
+            IntStream.range(0, Freight.DEPOTS).filter(depot -> reachable.get(depot) == reached).forEach(depot -> out.add(Integer.toString(depot)));
+        });
+    }
+
+    private static Query everyGroup(String sql, Grouping all) {
+        return new Query(sql, all, (groups, out) -> groups.stream().forEach(group -> out.add(all.text(group))));
+    }
+}
