@@ -58,6 +58,9 @@ final class DayDriver {
                     case EVENTS, SLOW -> withEvents(phase, options.seconds);
                     case LEADER_DIES, NODE_DIES -> withEvents(phase, Math.min(options.seconds, SECONDS_AFTER_DEATH));
                 }
+                if (nextRow > rows) {
+                    dispatcher.audit(clients.survivors().getFirst()).forEach(job -> results.add(job.result.join()));
+                }
             } catch (SQLException | TimeoutException failure) {
                 System.out.printf("The day ends early, in %s: %s%n", phase.label(), failure.getMessage());
                 break;
@@ -86,7 +89,8 @@ final class DayDriver {
     }
 
     private void withEvents(DayPhase phase, int seconds) throws InterruptedException, SQLException, TimeoutException {
-        int leadSeconds = Math.min(3, seconds);
+        // The first lead-in is the longest, since the nodes have yet to compile the code for small commits.
+        int leadSeconds = Math.ceilDiv(options.seconds, phase == DayPhase.EVENTS ? 4 : 16);
         Duration leadIn = Duration.ofSeconds(leadSeconds);
         Schedule schedule = schedule(phase.label());
         List<Arrival> arrivals = new ArrayList<>(schedule.queries(options.rate, -leadSeconds, seconds));

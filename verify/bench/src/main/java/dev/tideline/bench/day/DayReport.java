@@ -42,13 +42,13 @@ final class DayReport {
         Sample all = day.in(phase);
         Sample main = phase == DayPhase.SLOW ? all.ownClients(false) : all;
         ReportTable table = table("class");
-        for (Traffic traffic : Traffic.values()) {
+        for (Traffic traffic : Traffic.TIMED) {
             addRow(table, traffic.label(), main.of(traffic));
         }
         for (Kind kind : Kind.values()) {
             addRow(table, "ad_hoc " + lowerCase(kind), adHoc(main, kind));
         }
-        for (Traffic traffic : Traffic.values()) {
+        for (Traffic traffic : Traffic.TIMED) {
             addRow(table, "own clients: " + traffic.label(), all.ownClients(true).of(traffic));
         }
         Sample commits = all.of(Traffic.COMMIT);

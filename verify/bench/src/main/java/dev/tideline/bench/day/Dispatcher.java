@@ -2,6 +2,7 @@ package dev.tideline.bench.day;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.tideline.bench.oracle.Queries;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -49,6 +50,11 @@ record Dispatcher(ClientPool clients, Duration patience) {
             clients.submit(job);
         }
         return drain(jobs);
+    }
+
+    List<Job> audit(int node) throws InterruptedException {
+        Arrival audit = new Arrival(0, node, new Request(Traffic.AUDIT, 0, 0), Queries.audit().sql());
+        return openLoop("audit", List.of(audit), Duration.ZERO, Set.of(), () -> {});
     }
 
     static void await(List<Job> jobs, Duration limit) throws InterruptedException {

@@ -19,6 +19,7 @@ record Request(Traffic traffic, long number, int rows) {
             case AD_HOC -> queries.adHoc(number);
             case DASHBOARD -> queries.dashboard(number);
             case LOOKUP -> queries.lookup(number);
+            case AUDIT -> Queries.audit();
             case COMMIT -> throw new IllegalStateException("A commit is not a query.");
         };
     }

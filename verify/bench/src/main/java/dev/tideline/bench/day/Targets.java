@@ -43,27 +43,26 @@ record Targets(Sample day, Sample baseline) {
         Sample settled = day.in(DayPhase.SETTLED);
         Sample events = day.in(DayPhase.EVENTS);
         Sample slow = day.in(DayPhase.SLOW);
-        Sample healthy = day.of(Traffic.COMMIT).size() == 0 && events.size() == 0 ? settled : events;
         Sample arriving = events.of(Traffic.COMMIT).size() == 0 ? new Sample(List.of()) : events;
         for (Traffic traffic : Traffic.QUERIES) {
-            targets.add(beside(events, within("events arriving", traffic, arriving, settled, 1.25, 25)));
+            targets.add(beside(events, within("events arriving", traffic, arriving, settled.of(traffic).p99(), 1.25, 25)));
         }
-        for (Traffic traffic : Traffic.values()) {
-            targets.add(beside(slow, within("slow node, others", traffic, slow.ownClients(false), healthy, 1.25, 25)));
+        for (Traffic traffic : Traffic.TIMED) {
+            targets.add(beside(slow, within("slow node, others", traffic, slow.ownClients(false), healthy(traffic), 1.25, 25)));
         }
-        for (Traffic traffic : Traffic.values()) {
-            targets.add(beside(slow, within("slow node, its clients", traffic, slow.ownClients(true), healthy, 1.25, 200)));
+        for (Traffic traffic : Traffic.TIMED) {
+            targets.add(beside(slow, within("slow node, its clients", traffic, slow.ownClients(true), healthy(traffic), 1.25, 200)));
         }
         for (DayPhase phase : List.of(DayPhase.LEADER_DIES, DayPhase.NODE_DIES)) {
             Sample after = day.in(phase);
             for (Traffic traffic : Traffic.QUERIES) {
-                targets.add(beside(after, within(phase.label(), traffic, after, healthy, 2, 25)));
+                targets.add(beside(after, within(phase.label(), traffic, after, healthy(traffic), 2, 25)));
             }
             targets.add(beside(after, Check.atMost(phase.label() + ": commit", after.of(Traffic.COMMIT).p99(), 1500, "ms")));
         }
         targets.add(new Target(Check.atMost("failed, wrong or cut off", unanswered().size(), 0, "requests"), true));
         for (Traffic traffic : Traffic.QUERIES) {
-            targets.add(new Target(within("settled, against the baseline", traffic, settled, baseline.in(DayPhase.SETTLED), 0.5, 0), true));
+            targets.add(new Target(within("settled, against the baseline", traffic, settled, baseline.in(DayPhase.SETTLED).of(traffic).p99(), 0.5, 0), true));
         }
         double before = highestRate(baseline);
         targets.add(new Target(new Check("highest rate, against the baseline", before, highestRate(day), 4 * Math.max(1, before), "a second", true), true));
@@ -75,11 +74,21 @@ record Targets(Sample day, Sample baseline) {
         return day.only(result -> result.outcome() != Outcome.DONE && !(result.outcome() == Outcome.CUT_OFF && RateSearch.isStep(result)));
     }
 
+    /** The p99 that a fault is held against: that with events arriving, but at most what that is allowed, or slow arrival would excuse a slow node. */
+    private double healthy(Traffic traffic) {
+        double settled = day.in(DayPhase.SETTLED).of(traffic).p99();
+        double events = day.in(DayPhase.EVENTS).of(traffic).p99();
+        if (day.of(Traffic.COMMIT).size() == 0) {
+            return settled;
+        }
+        return traffic == Traffic.COMMIT ? events : Math.min(events, 1.25 * settled + 25);
+    }
+
     private static Target beside(Sample phase, Check check) {
         return new Target(check, phase.of(Traffic.COMMIT).only(commit -> commit.reply().isEmpty()).size() == 0);
     }
 
-    private static Check within(String title, Traffic traffic, Sample measured, Sample before, double factor, double slackMillis) {
-        return Check.within(title + ": " + traffic.label(), measured.of(traffic).p99(), before.of(traffic).p99(), factor, slackMillis);
+    private static Check within(String title, Traffic traffic, Sample measured, double before, double factor, double slackMillis) {
+        return Check.within(title + ": " + traffic.label(), measured.of(traffic).p99(), before, factor, slackMillis);
     }
 }

@@ -8,9 +8,12 @@ enum Traffic {
     AD_HOC,
     DASHBOARD,
     LOOKUP,
-    COMMIT;
+    COMMIT,
+    /** Follows a phase with events, so that its last commits are read back too. */
+    AUDIT;
 
     static final List<Traffic> QUERIES = List.of(AD_HOC, DASHBOARD, LOOKUP);
+    static final List<Traffic> TIMED = List.of(AD_HOC, DASHBOARD, LOOKUP, COMMIT);
 
     String label() {
         return name().toLowerCase(Locale.ROOT);

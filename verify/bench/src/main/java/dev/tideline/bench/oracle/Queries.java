@@ -44,6 +44,11 @@ public record Queries(DayData data, long seed) {
         return Query.rows(List.of(Range.equal(Field.SHIPMENT, shipment)), List.of(Field.TIME, Field.DEPOT, Field.STATUS, Field.CHARGE));
     }
 
+    /** Totals that every event counts in. */
+    public static Query audit() {
+        return Query.grouped(List.of(Range.atLeast(Field.PIECES, 0)), List.of(Field.CARRIER), List.of(Measure.COUNT, Measure.sum(Field.CHARGE), Measure.sum(Field.DEPOT)));
+    }
+
     private static Range dates(int days, int daysAgo) {
         long end = Freight.FIRST_SECOND + (Freight.DAYS - daysAgo) * 86_400L;
         return new Range(Field.TIME, end - days * 86_400L, daysAgo == 0 ? Long.MAX_VALUE : end);
