@@ -37,15 +37,20 @@ final class ClientPool implements AutoCloseable {
         urls.forEach(_ -> queries.add(new LinkedBlockingQueue<>()));
         for (int analyst = 0; analyst < Math.max(analysts, urls.size()); analyst++) {
             int node = analyst % urls.size();
-            clients.add(new Client(node, analyst / urls.size(), queries.get(node), url -> Session.forQueries(url, settings)));
+            clients.add(new Client(
+                    node, analyst / urls.size(), queries.get(node), url -> Session.forQueries(url, settings)));
         }
         feedNodes(urls.size()).forEach(node -> clients.add(new Client(node, 0, commits, Session::forCommits)));
-        threads = clients.stream().map(client -> Thread.ofPlatform().daemon().start(client::run)).toList();
+        threads = clients.stream()
+                .map(client -> Thread.ofPlatform().daemon().start(client::run))
+                .toList();
     }
 
     /** Spread evenly, starting at the first node that verify/bench/machine slows. */
     static List<Integer> feedNodes(int nodes) {
-        return IntStream.range(0, FEEDS).mapToObj(feed -> (4 + feed * nodes / FEEDS) % nodes).toList();
+        return IntStream.range(0, FEEDS)
+                .mapToObj(feed -> (4 + feed * nodes / FEEDS) % nodes)
+                .toList();
     }
 
     void submit(Job job) {
@@ -62,7 +67,10 @@ final class ClientPool implements AutoCloseable {
     }
 
     List<Integer> survivors() {
-        return IntStream.range(0, urls.size()).filter(node -> !killed.contains(node)).boxed().toList();
+        return IntStream.range(0, urls.size())
+                .filter(node -> !killed.contains(node))
+                .boxed()
+                .toList();
     }
 
     @Override

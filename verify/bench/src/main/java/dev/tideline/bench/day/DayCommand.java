@@ -44,16 +44,28 @@ public final class DayCommand implements Callable<Integer> {
     @Option(names = "--out", description = "Where to save record.tsv, report.md and the nodes' logs.")
     private Path out = Path.of(System.getProperty("tideline.root", "."), "target", "benchmarks", "day");
 
-    @Option(names = "--check", paramLabel = "RECORD", description = "Run nothing, but check and report this record.tsv.")
+    @Option(
+            names = "--check",
+            paramLabel = "RECORD",
+            description = "Run nothing, but check and report this record.tsv.")
     private @Nullable Path recordFile;
 
-    @Option(names = "--hosts", split = ",", paramLabel = "HOST", description = "Use these loaded nodes, and only save the record, so that they need not wait for the check. verify/bench/machine gives this and the next two.")
+    @Option(
+            names = "--hosts",
+            split = ",",
+            paramLabel = "HOST",
+            description =
+                    "Use these loaded nodes, and only save the record, so that they need not wait for the check. verify/bench/machine gives this and the next two.")
     private List<String> hosts = List.of();
 
     @Option(names = "--data-seed", description = "That the hosts were loaded with.")
     private @Nullable Long loadedSeed;
 
-    @Option(names = "--faults-at", split = ",", paramLabel = "TIME", description = "The Unix times at which hosts become slow, the leader dies, and the last host does.")
+    @Option(
+            names = "--faults-at",
+            split = ",",
+            paramLabel = "TIME",
+            description = "The Unix times at which hosts become slow, the leader dies, and the last host does.")
     private List<Long> faultTimes = List.of();
 
     @Override
@@ -78,8 +90,9 @@ public final class DayCommand implements Callable<Integer> {
         Progress.say("Checking the answers.");
         DayRecord checked = run.checked();
         checked.write(file);
-        String report = (earlier == null ? "" : "Baseline: seed %d. %s\n\n".formatted(earlier.querySeed(), earlier.setUp()))
-                + new DayReport(checked, baseline).text();
+        String report =
+                (earlier == null ? "" : "Baseline: seed %d. %s\n\n".formatted(earlier.querySeed(), earlier.setUp()))
+                        + new DayReport(checked, baseline).text();
         Files.writeString(out.resolve("report.md"), report);
         Progress.say("The record and this report are in " + out + ".\n");
         System.out.print(report);
@@ -87,10 +100,17 @@ public final class DayCommand implements Callable<Integer> {
     }
 
     private @Nullable String mistakeInOptions() {
-        if (rows < 1 || options.seconds < 1 || options.rate < 1 || options.commits < 1 || options.patience < 1 || options.events < 0) {
+        if (rows < 1
+                || options.seconds < 1
+                || options.rate < 1
+                || options.commits < 1
+                || options.patience < 1
+                || options.events < 0) {
             return "--rows, --seconds, --rate, --commits and --patience must be at least 1, and --events at least 0.";
         }
-        if (options.phases.contains(DayPhase.RATE) && !options.phases.contains(DayPhase.UNLOADED) && baselineFile == null) {
+        if (options.phases.contains(DayPhase.RATE)
+                && !options.phases.contains(DayPhase.UNLOADED)
+                && baselineFile == null) {
             return "The phase rate takes its limit from the phase unloaded, or from --baseline. Give one of them.";
         }
         if (!hosts.isEmpty() && faultTimes.size() != 3) {
@@ -106,13 +126,22 @@ public final class DayCommand implements Callable<Integer> {
             return localNodes.with(
                     queries.data().workload(),
                     out,
-                    nodes -> drive(queries, nodes.urls(), new LocalFaults(nodes.cluster(), new SplittableRandom(seed)), localNodes.describe(), baseline));
+                    nodes -> drive(
+                            queries,
+                            nodes.urls(),
+                            new LocalFaults(nodes.cluster(), new SplittableRandom(seed)),
+                            localNodes.describe(),
+                            baseline));
         }
-        List<String> urls = IntStream.range(0, hosts.size()).mapToObj(new Machines(hosts)::url).toList();
-        return drive(queries, urls, new TimetabledFaults(hosts.size(), faultTimes), hosts.size() + " machines.", baseline);
+        List<String> urls = IntStream.range(0, hosts.size())
+                .mapToObj(new Machines(hosts)::url)
+                .toList();
+        return drive(
+                queries, urls, new TimetabledFaults(hosts.size(), faultTimes), hosts.size() + " machines.", baseline);
     }
 
-    private DayRecord drive(Queries queries, List<String> urls, Faults faults, String cluster, Sample baseline) throws Exception {
+    private DayRecord drive(Queries queries, List<String> urls, Faults faults, String cluster, Sample baseline)
+            throws Exception {
         try (ClientPool clients = new ClientPool(urls, options.analysts, options.settings())) {
             List<Result> results = new DayDriver(options, queries, urls, faults, clients).run(baseline);
             return new DayRecord(rows, dataSeed(), seed, cluster + " " + options.describe(), results);

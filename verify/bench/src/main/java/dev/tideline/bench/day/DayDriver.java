@@ -31,7 +31,8 @@ final class DayDriver {
     private final List<Column> columns;
     private long nextRow;
 
-    DayDriver(DayOptions options, Queries queries, List<String> urls, Faults faults, ClientPool clients) throws SQLException, IOException {
+    DayDriver(DayOptions options, Queries queries, List<String> urls, Faults faults, ClientPool clients)
+            throws SQLException, IOException {
         this.options = options;
         this.queries = queries;
         this.urls = urls;
@@ -46,7 +47,9 @@ final class DayDriver {
     List<Result> run(Sample baseline) throws SQLException, InterruptedException {
         long rows = number(options.settings() + "SELECT count(*) FROM shipment_events");
         if (rows != nextRow) {
-            throw new IllegalStateException("shipment_events has %,d rows, and not %,d. Each day needs a freshly loaded cluster.".formatted(rows, nextRow));
+            throw new IllegalStateException(
+                    "shipment_events has %,d rows, and not %,d. Each day needs a freshly loaded cluster."
+                            .formatted(rows, nextRow));
         }
         for (DayPhase phase : EnumSet.copyOf(options.phases)) {
             try {
@@ -71,7 +74,9 @@ final class DayDriver {
 
     private void closedLoop(DayPhase phase, int atOnce, int seconds) throws InterruptedException, TimeoutException {
         awaitCalm();
-        keep(phase.label(), dispatcher.closedLoop(phase.label(), schedule(phase.label()), atOnce, Duration.ofSeconds(seconds)));
+        keep(
+                phase.label(),
+                dispatcher.closedLoop(phase.label(), schedule(phase.label()), atOnce, Duration.ofSeconds(seconds)));
     }
 
     private void queriesAlone(String name, int rate, int seconds) throws InterruptedException, TimeoutException {
@@ -95,7 +100,8 @@ final class DayDriver {
         Schedule schedule = schedule(phase.label());
         List<Arrival> arrivals = new ArrayList<>(schedule.queries(options.rate, -leadSeconds, seconds));
         arrivals.addAll(schedule.commits(options, columns, nextRow, -leadSeconds, seconds));
-        nextRow += arrivals.stream().mapToLong(arrival -> arrival.request().rows()).sum();
+        nextRow +=
+                arrivals.stream().mapToLong(arrival -> arrival.request().rows()).sum();
         awaitCalm();
         if (phase == DayPhase.EVENTS) {
             keep(phase.label(), dispatcher.openLoop(phase.label(), arrivals, leadIn, Set.of(), () -> {}));
@@ -127,7 +133,13 @@ final class DayDriver {
         Sample phase = new Sample(jobs.stream().map(job -> job.result.join()).toList());
         results.addAll(phase.results());
         Progress.say("%s: %d queries, p99 %.0f ms; %d commits; %d failed, %d cut off"
-                .formatted(title, phase.queries().size(), phase.queries().p99(), phase.of(Traffic.COMMIT).size(), phase.count(Outcome.FAILED), phase.count(Outcome.CUT_OFF)));
+                .formatted(
+                        title,
+                        phase.queries().size(),
+                        phase.queries().p99(),
+                        phase.of(Traffic.COMMIT).size(),
+                        phase.count(Outcome.FAILED),
+                        phase.count(Outcome.CUT_OFF)));
         if (inDoubt) {
             throw new TimeoutException("Some commits were still not saved a minute after the phase.");
         }
@@ -141,7 +153,8 @@ final class DayDriver {
             long start = System.nanoTime();
             try {
                 number("SELECT count(*) FROM route_legs WHERE minutes > 300");
-                if (start > slowEnough || (clients.allConnected() && System.nanoTime() - start < CALM_ANSWER.toNanos())) {
+                if (start > slowEnough
+                        || (clients.allConnected() && System.nanoTime() - start < CALM_ANSWER.toNanos())) {
                     return;
                 }
             } catch (SQLException failure) {
@@ -166,7 +179,8 @@ final class DayDriver {
     }
 
     private long number(String sql) throws SQLException {
-        try (StreamingClient client = new StreamingClient(urls.get(clients.survivors().getFirst()))) {
+        try (StreamingClient client =
+                new StreamingClient(urls.get(clients.survivors().getFirst()))) {
             client.limitSilence(RECOVERY_LIMIT);
             List<String> values = new ArrayList<>();
             client.run(sql, row -> values.add(row[0]));

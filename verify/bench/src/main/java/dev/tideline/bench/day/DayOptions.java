@@ -11,7 +11,9 @@ final class DayOptions {
     @Option(names = "--phases", split = ",", paramLabel = "PHASE", description = "They run in the default's order.")
     List<DayPhase> phases = List.of(DayPhase.values());
 
-    @Option(names = "--seconds", description = "Of warm, settled, events and slow. Unloaded takes half, and each step of rate a fifth.")
+    @Option(
+            names = "--seconds",
+            description = "Of warm, settled, events and slow. Unloaded takes half, and each step of rate a fifth.")
     int seconds = 40;
 
     @Option(names = "--analysts", description = "Connections for queries. Every node gets at least one.")
@@ -20,26 +22,35 @@ final class DayOptions {
     @Option(names = "--rate", description = "Queries a second.")
     int rate = 50;
 
-    @Option(names = "--events", description = "Events a second, and a third of those at a peak. With 0, the faults meet settled data.")
+    @Option(
+            names = "--events",
+            description = "Events a second, and a third of those at a peak. With 0, the faults meet settled data.")
     int events = 20_000;
 
     @Option(names = "--commits", description = "Commits a second at a peak.")
     int commits = 50;
 
-    @Option(names = "--patience", description = "Seconds after a phase's last arrival at which the unanswered are cut off.")
+    @Option(
+            names = "--patience",
+            description = "Seconds after a phase's last arrival at which the unanswered are cut off.")
     int patience = 10;
 
-    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for the analysts' connections, such as tideline.hedging=off.")
+    @Option(
+            names = "--set",
+            paramLabel = "NAME=VALUE",
+            description = "A setting for the analysts' connections, such as tideline.hedging=off.")
     Map<String, String> settings = new LinkedHashMap<>();
 
     String settings() {
         return settings.entrySet().stream()
-                .map(setting -> "SET %s = '%s';".formatted(setting.getKey(), setting.getValue().replace("'", "''")))
+                .map(setting -> "SET %s = '%s';"
+                        .formatted(setting.getKey(), setting.getValue().replace("'", "''")))
                 .collect(Collectors.joining());
     }
 
     String describe() {
         return "%d analysts, %d queries and %d events a second, up to %d commits a second, phases of %d s. %s"
-                .formatted(analysts, rate, events, commits, seconds, settings()).strip();
+                .formatted(analysts, rate, events, commits, seconds, settings())
+                .strip();
     }
 }

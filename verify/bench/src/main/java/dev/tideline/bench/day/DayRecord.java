@@ -27,12 +27,20 @@ record DayRecord(long rows, long dataSeed, long querySeed, String setUp, List<Re
             throw new IOException(file + " is not a record of this version of the working day.");
         }
         String[] header = lines.getFirst().split("\t", -1);
-        return new DayRecord(Long.parseLong(header[1]), Long.parseLong(header[2]), Long.parseLong(header[3]), header[4], lines.stream().skip(1).map(Result::parse).toList());
+        return new DayRecord(
+                Long.parseLong(header[1]),
+                Long.parseLong(header[2]),
+                Long.parseLong(header[3]),
+                header[4],
+                lines.stream().skip(1).map(Result::parse).toList());
     }
 
     void write(Path file) throws IOException {
         String header = "%s\t%d\t%d\t%d\t%s".formatted(FORMAT, rows, dataSeed, querySeed, setUp);
-        Files.write(file, Stream.concat(Stream.of(header), results.stream().map(Result::toLine)).toList());
+        Files.write(
+                file,
+                Stream.concat(Stream.of(header), results.stream().map(Result::toLine))
+                        .toList());
     }
 
     /** The same, with every answer that no allowed snapshot gives marked as wrong. */
@@ -40,18 +48,28 @@ record DayRecord(long rows, long dataSeed, long querySeed, String setUp, List<Re
         Queries queries = new Queries(new DayData(rows, dataSeed), querySeed);
         List<Commit> commits = results.stream()
                 .filter(result -> result.request().isCommit() && result.tries() > 0)
-                .map(result -> new Commit(result.request().number(), result.request().rows(), result.sent(), result.reply().isEmpty() ? Commit.NEVER : result.ended()))
+                .map(result -> new Commit(
+                        result.request().number(),
+                        result.request().rows(),
+                        result.sent(),
+                        result.reply().isEmpty() ? Commit.NEVER : result.ended()))
                 .toList();
         Map<Result, Answer> answers = results.stream()
                 .filter(result -> !result.request().isCommit() && result.outcome() == Outcome.DONE)
                 .collect(Collectors.toMap(
                         result -> result,
-                        result -> new Answer(result.request().query(queries), Digest.parse(result.reply()), result.sent(), result.ended())));
+                        result -> new Answer(
+                                result.request().query(queries),
+                                Digest.parse(result.reply()),
+                                result.sent(),
+                                result.ended())));
         Set<Answer> wrong = new Oracle(queries.data(), commits).wrongAmong(List.copyOf(answers.values()));
         List<Result> judged = results.stream()
                 .map(result -> {
                     Answer answer = answers.get(result);
-                    return answer != null && wrong.contains(answer) ? result.asWrong(answer.query().sql()) : result;
+                    return answer != null && wrong.contains(answer)
+                            ? result.asWrong(answer.query().sql())
+                            : result;
                 })
                 .toList();
         return new DayRecord(rows, dataSeed, querySeed, setUp, judged);

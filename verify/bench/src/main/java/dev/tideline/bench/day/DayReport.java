@@ -28,8 +28,10 @@ final class DayReport {
     }
 
     String text() {
-        StringBuilder text = new StringBuilder("## A working day\n\n%,d rows, data seed %d, seed %d. %s\n".formatted(run.rows(), run.dataSeed(), run.querySeed(), run.setUp()));
-        text.append("Times are ms from the planned start. A request that failed, was wrong or was cut off takes Infinity.\n");
+        StringBuilder text = new StringBuilder("## A working day\n\n%,d rows, data seed %d, seed %d. %s\n"
+                .formatted(run.rows(), run.dataSeed(), run.querySeed(), run.setUp()));
+        text.append(
+                "Times are ms from the planned start. A request that failed, was wrong or was cut off takes Infinity.\n");
         for (DayPhase phase : DayPhase.values()) {
             if (phase != DayPhase.WARM && day.in(phase).size() > 0) {
                 text.append(phase(phase));
@@ -49,7 +51,10 @@ final class DayReport {
             addRow(table, "ad_hoc " + lowerCase(kind), adHoc(main, kind));
         }
         for (Traffic traffic : Traffic.TIMED) {
-            addRow(table, "own clients: " + traffic.label(), all.ownClients(true).of(traffic));
+            addRow(
+                    table,
+                    "own clients: " + traffic.label(),
+                    all.ownClients(true).of(traffic));
         }
         Sample commits = all.of(Traffic.COMMIT);
         return "\n### %s\n\n%s\n%,d of %,d events saved. %d requests were sent again. The driver was %.1f ms late at p99.\n"
@@ -68,18 +73,27 @@ final class DayReport {
         search.steps().forEach((rate, step) -> addRow(table, rate.toString(), step));
         return search.steps().isEmpty()
                 ? ""
-                : "\n### rate\n\n%s\nThe highest rate that held a p99 of %.1f ms: %d a second.\n".formatted(table, search.limitMillis(), search.highestHeld());
+                : "\n### rate\n\n%s\nThe highest rate that held a p99 of %.1f ms: %d a second.\n"
+                        .formatted(table, search.limitMillis(), search.highestHeld());
     }
 
     /** Wrong answers first, then one example of each of the commonest errors. */
     private String errors() {
         String lines = day.only(result -> !result.error().isEmpty()).results().stream()
-                .collect(Collectors.groupingBy(result -> result.phase() + result.error().replaceAll("(?<= )\\d+", "")))
+                .collect(Collectors.groupingBy(
+                        result -> result.phase() + result.error().replaceAll("(?<= )\\d+", "")))
                 .values()
                 .stream()
-                .sorted(Comparator.<List<Result>, Outcome>comparing(alike -> alike.getFirst().outcome()).thenComparingInt(alike -> -alike.size()))
+                .sorted(Comparator.<List<Result>, Outcome>comparing(
+                                alike -> alike.getFirst().outcome())
+                        .thenComparingInt(alike -> -alike.size()))
                 .limit(MAX_ERRORS)
-                .map(alike -> "- %d %s in %s: %s\n".formatted(alike.size(), alike.getFirst().outcome(), alike.getFirst().phase(), alike.getFirst().error().replace('\n', ' ')))
+                .map(alike -> "- %d %s in %s: %s\n"
+                        .formatted(
+                                alike.size(),
+                                alike.getFirst().outcome(),
+                                alike.getFirst().phase(),
+                                alike.getFirst().error().replace('\n', ' ')))
                 .collect(Collectors.joining());
         return lines.isEmpty() ? "" : "\n### Errors\n\n" + lines;
     }
@@ -101,11 +115,17 @@ final class DayReport {
     private String lastLine() {
         StringBuilder line = new StringBuilder("requests=" + day.size());
         for (Outcome outcome : List.of(Outcome.WRONG, Outcome.FAILED, Outcome.CUT_OFF)) {
-            line.append(" %s=%d".formatted(lowerCase(outcome), targets.unanswered().count(outcome)));
+            line.append(
+                    " %s=%d".formatted(lowerCase(outcome), targets.unanswered().count(outcome)));
         }
         List<Target> all = targets.all();
         for (Verdict verdict : Verdict.values()) {
-            line.append(" %s=%d".formatted(lowerCase(verdict), all.stream().filter(target -> target.verdict() == verdict).count()));
+            line.append(" %s=%d"
+                    .formatted(
+                            lowerCase(verdict),
+                            all.stream()
+                                    .filter(target -> target.verdict() == verdict)
+                                    .count()));
         }
         for (DayPhase phase : DayPhase.values()) {
             if (phase != DayPhase.WARM && day.in(phase).size() > 0) {
@@ -117,15 +137,21 @@ final class DayReport {
 
     /** The main job's number: the geometric mean, over the kinds, of the p99 of every client's ad hoc queries. */
     private static double tail(Sample phase) {
-        return Math.exp(Arrays.stream(Kind.values()).mapToDouble(kind -> Math.log(adHoc(phase, kind).p99())).average().orElseThrow());
+        return Math.exp(Arrays.stream(Kind.values())
+                .mapToDouble(kind -> Math.log(adHoc(phase, kind).p99()))
+                .average()
+                .orElseThrow());
     }
 
     private static Sample adHoc(Sample sample, Kind kind) {
-        return sample.of(Traffic.AD_HOC).only(result -> Queries.adHocKind(result.request().number()) == kind);
+        return sample.of(Traffic.AD_HOC)
+                .only(result -> Queries.adHocKind(result.request().number()) == kind);
     }
 
     private static long events(Sample commits) {
-        return commits.results().stream().mapToLong(commit -> commit.request().rows()).sum();
+        return commits.results().stream()
+                .mapToLong(commit -> commit.request().rows())
+                .sum();
     }
 
     private static ReportTable table(String title) {
@@ -134,8 +160,15 @@ final class DayReport {
 
     private static void addRow(ReportTable table, String label, Sample sample) {
         if (sample.size() > 0) {
-            table.add(label, sample.size(), sample.percentile(Result::millis, 0.5), sample.p99(), sample.percentile(Result::millis, 1),
-                    sample.count(Outcome.FAILED), sample.count(Outcome.WRONG), sample.count(Outcome.CUT_OFF));
+            table.add(
+                    label,
+                    sample.size(),
+                    sample.percentile(Result::millis, 0.5),
+                    sample.p99(),
+                    sample.percentile(Result::millis, 1),
+                    sample.count(Outcome.FAILED),
+                    sample.count(Outcome.WRONG),
+                    sample.count(Outcome.CUT_OFF));
         }
     }
 

@@ -23,7 +23,9 @@ record Dispatcher(ClientPool clients, Duration patience) {
         long zero = System.nanoTime() + leadIn.toNanos();
         List<Job> jobs = new ArrayList<>();
         boolean timed = false;
-        for (Arrival arrival : arrivals.stream().sorted(Comparator.comparingLong(Arrival::offsetNanos)).toList()) {
+        for (Arrival arrival : arrivals.stream()
+                .sorted(Comparator.comparingLong(Arrival::offsetNanos))
+                .toList()) {
             if (!timed && arrival.offsetNanos() >= 0) {
                 sleepUntil(zero);
                 atZero.run();
@@ -53,7 +55,8 @@ record Dispatcher(ClientPool clients, Duration patience) {
     }
 
     List<Job> audit(int node) throws InterruptedException {
-        Arrival audit = new Arrival(0, node, new Request(Traffic.AUDIT, 0, 0), Queries.audit().sql());
+        Arrival audit = new Arrival(
+                0, node, new Request(Traffic.AUDIT, 0, 0), Queries.audit().sql());
         return openLoop("audit", List.of(audit), Duration.ZERO, Set.of(), () -> {});
     }
 

@@ -71,7 +71,16 @@ final class Job {
         long now = System.nanoTime();
         String label = now < planned - arrival.offsetNanos() ? phase + " lead-in" : phase;
         return result.complete(new Result(
-                label, arrival.request(), victims.contains(firstNode), planned, queued, sent, now, tries,
-                error.isEmpty() ? outcome : Outcome.FAILED, reply, error));
+                label,
+                arrival.request(),
+                victims.contains(firstNode),
+                planned,
+                queued,
+                sent,
+                now,
+                tries,
+                error.isEmpty() ? outcome : Outcome.FAILED,
+                reply,
+                error));
     }
 }

@@ -15,14 +15,18 @@ final class LocalFaults implements Faults {
     private @Nullable Slowdown slowdown;
 
     LocalFaults(LocalCluster cluster, RandomGenerator random) {
-        this.processes = cluster.nodes().stream().map(node -> cluster.process(node).orElseThrow()).toList();
+        this.processes = cluster.nodes().stream()
+                .map(node -> cluster.process(node).orElseThrow())
+                .toList();
         this.random = random;
     }
 
     /** Any but the leader is one with a feed, so that it has clients of every class. */
     @Override
     public Set<Integer> victims(DayPhase phase, int leader, List<Integer> alive) {
-        List<Integer> others = ClientPool.feedNodes(processes.size()).stream().filter(node -> node != leader && alive.contains(node)).toList();
+        List<Integer> others = ClientPool.feedNodes(processes.size()).stream()
+                .filter(node -> node != leader && alive.contains(node))
+                .toList();
         return Set.of(phase == DayPhase.LEADER_DIES ? leader : others.get(random.nextInt(others.size())));
     }
 

@@ -26,7 +26,10 @@ final class LocalNodes {
         DayRecord run(Testbed nodes) throws Exception;
     }
 
-    @Option(names = "--build", paramLabel = "CHECKOUT", description = "Start the nodes with this checkout's ./tideline.")
+    @Option(
+            names = "--build",
+            paramLabel = "CHECKOUT",
+            description = "Start the nodes with this checkout's ./tideline.")
     private @Nullable Path build;
 
     @Option(names = "--nodes")
@@ -41,7 +44,11 @@ final class LocalNodes {
     @Option(names = "--port")
     private int port = 6439;
 
-    @Option(names = "--pin", paramLabel = "FIRST_CPU", description = "Pin each node to cores of its own, from this one up, and the clients to the rest. Give it for figures that are to be compared.")
+    @Option(
+            names = "--pin",
+            paramLabel = "FIRST_CPU",
+            description =
+                    "Pin each node to cores of its own, from this one up, and the clients to the rest. Give it for figures that are to be compared.")
     private int firstCpu = LocalCluster.NOT_PINNED;
 
     @Option(names = "--dir", description = "The nodes' data goes in a new folder here, which is deleted afterwards.")
@@ -49,14 +56,20 @@ final class LocalNodes {
 
     String describe() {
         return "%d nodes of %d cores and %s, %s%s."
-                .formatted(nodes, cores, memory, firstCpu == LocalCluster.NOT_PINNED ? "not pinned" : "pinned", build == null ? "" : ", of the build " + build.getFileName());
+                .formatted(
+                        nodes,
+                        cores,
+                        memory,
+                        firstCpu == LocalCluster.NOT_PINNED ? "not pinned" : "pinned",
+                        build == null ? "" : ", of the build " + build.getFileName());
     }
 
     /** Starts and loads the nodes, and uses them. Afterwards, or if the program is ended, only their logs are left. */
     DayRecord with(Workload workload, Path logs, Use use) throws Exception {
         long megabytes = new LocalCluster.Settings(nodes, port, memory, cores, firstCpu).memoryBytes() >> 20;
         Path folder = Files.createTempDirectory(Files.createDirectories(parent), "tideline-day-");
-        Testbed testbed = new Testbed(build, folder, port, firstCpu, new Testbed.Layout(nodes, cores, megabytes, Map.of()));
+        Testbed testbed =
+                new Testbed(build, folder, port, firstCpu, new Testbed.Layout(nodes, cores, megabytes, Map.of()));
         Runnable cleanUp = () -> {
             testbed.close();
             LocalCluster.open(testbed.folder()).ifPresent(cluster -> keepLogs(cluster, logs));
@@ -66,7 +79,8 @@ final class LocalNodes {
         Runtime.getRuntime().addShutdownHook(onExit);
         try {
             if (!testbed.fits(testbed.layout())) {
-                throw new IllegalStateException("The nodes need processors %s, and there are only %s.".formatted(testbed.cpus(), Cpus.ALL));
+                throw new IllegalStateException(
+                        "The nodes need processors %s, and there are only %s.".formatted(testbed.cpus(), Cpus.ALL));
             }
             testbed.start();
             load(new Loading(workload, testbed.urls()));
@@ -100,7 +114,10 @@ final class LocalNodes {
         try {
             for (int node : cluster.nodes()) {
                 if (Files.exists(cluster.log(node))) {
-                    Files.copy(cluster.log(node), logs.resolve("node-" + node + ".log"), StandardCopyOption.REPLACE_EXISTING);
+                    Files.copy(
+                            cluster.log(node),
+                            logs.resolve("node-" + node + ".log"),
+                            StandardCopyOption.REPLACE_EXISTING);
                 }
             }
         } catch (IOException failure) {

@@ -20,7 +20,8 @@ record RateSearch(NavigableMap<Integer, Sample> steps, double limitMillis) {
         results.stream()
                 .filter(result -> result.phase().startsWith(PREFIX))
                 .collect(Collectors.groupingBy(Result::phase))
-                .forEach((phase, step) -> steps.put(Integer.parseInt(phase.substring(PREFIX.length())), new Sample(step)));
+                .forEach((phase, step) ->
+                        steps.put(Integer.parseInt(phase.substring(PREFIX.length())), new Sample(step)));
         return new RateSearch(steps, limitMillis);
     }
 
@@ -30,7 +31,8 @@ record RateSearch(NavigableMap<Integer, Sample> steps, double limitMillis) {
 
     /** Zero if none held. */
     int highestHeld() {
-        return steps.headMap(lowestMissed().orElse(Integer.MAX_VALUE)).keySet().stream().reduce(0, Math::max);
+        return steps.headMap(lowestMissed().orElse(Integer.MAX_VALUE)).keySet().stream()
+                .reduce(0, Math::max);
     }
 
     /** Doubles or halves until one rate has held and one has not, and then narrows the gap. */
@@ -43,10 +45,15 @@ record RateSearch(NavigableMap<Integer, Sample> steps, double limitMillis) {
         } else {
             rate = held == 0 ? missed.getAsInt() / 2 : (int) Math.sqrt((double) held * missed.getAsInt());
         }
-        return rate == 0 || steps.containsKey(rate) || steps.size() == MAX_STEPS ? OptionalInt.empty() : OptionalInt.of(rate);
+        return rate == 0 || steps.containsKey(rate) || steps.size() == MAX_STEPS
+                ? OptionalInt.empty()
+                : OptionalInt.of(rate);
     }
 
     private OptionalInt lowestMissed() {
-        return steps.entrySet().stream().filter(step -> !(step.getValue().p99() <= limitMillis && Double.isFinite(limitMillis))).mapToInt(step -> step.getKey()).min();
+        return steps.entrySet().stream()
+                .filter(step -> !(step.getValue().p99() <= limitMillis && Double.isFinite(limitMillis)))
+                .mapToInt(step -> step.getKey())
+                .min();
     }
 }

@@ -13,8 +13,17 @@ import java.util.stream.Stream;
  * @param error the first that counts as a failure, or empty
  */
 record Result(
-        String phase, Request request, boolean ownClient, long planned, long queued, long sent, long ended, int tries,
-        Outcome outcome, String reply, String error) {
+        String phase,
+        Request request,
+        boolean ownClient,
+        long planned,
+        long queued,
+        long sent,
+        long ended,
+        int tries,
+        Outcome outcome,
+        String reply,
+        String error) {
     enum Outcome {
         DONE,
         WRONG,
@@ -33,7 +42,20 @@ record Result(
     }
 
     String toLine() {
-        return Stream.<Object>of(phase, request.traffic(), request.number(), request.rows(), ownClient, planned, queued, sent, ended, tries, outcome, reply, error)
+        return Stream.<Object>of(
+                        phase,
+                        request.traffic(),
+                        request.number(),
+                        request.rows(),
+                        ownClient,
+                        planned,
+                        queued,
+                        sent,
+                        ended,
+                        tries,
+                        outcome,
+                        reply,
+                        error)
                 .map(field -> field.toString().replaceAll("\\s", " "))
                 .collect(Collectors.joining("\t"));
     }

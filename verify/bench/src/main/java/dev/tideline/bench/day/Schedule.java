@@ -33,7 +33,11 @@ final class Schedule {
         Request request = tenth < 3
                 ? new Request(Traffic.AD_HOC, nextAdHoc++, 0)
                 : new Request(tenth < 8 ? Traffic.DASHBOARD : Traffic.LOOKUP, random.nextLong(), 0);
-        return new Arrival(offsetNanos, random.nextInt(nodes), request, request.query(queries).sql());
+        return new Arrival(
+                offsetNanos,
+                random.nextInt(nodes),
+                request,
+                request.query(queries).sql());
     }
 
     /** At independent random times, so they come in bursts. */
@@ -56,7 +60,11 @@ final class Schedule {
             for (int commit = 0; commit < commits; commit++) {
                 ByteArrayOutputStream csv = new ByteArrayOutputStream();
                 CsvCopy.write(columns, queries.data().batch(row, rows), csv);
-                arrivals.add(new Arrival(second * SECOND + random.nextLong(SECOND), 0, new Request(Traffic.COMMIT, row, rows), csv.toString(UTF_8)));
+                arrivals.add(new Arrival(
+                        second * SECOND + random.nextLong(SECOND),
+                        0,
+                        new Request(Traffic.COMMIT, row, rows),
+                        csv.toString(UTF_8)));
                 row += rows;
             }
         }

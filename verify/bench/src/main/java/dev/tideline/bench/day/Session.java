@@ -61,9 +61,13 @@ interface Session {
         @Override
         public String send(Arrival arrival) throws SQLException {
             try (Statement statement = connection.createStatement()) {
-                statement.execute("SET tideline.load_id = 'events from " + arrival.request().number() + "'");
+                statement.execute("SET tideline.load_id = 'events from "
+                        + arrival.request().number() + "'");
             }
-            CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY shipment_events FROM STDIN (FORMAT csv)");
+            CopyIn copy = connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyIn("COPY shipment_events FROM STDIN (FORMAT csv)");
             byte[] csv = arrival.text().getBytes(UTF_8);
             copy.writeToCopy(csv, 0, csv.length);
             return "COPY " + copy.endCopy();

@@ -29,7 +29,10 @@ record Targets(Sample day, Sample baseline) {
 
     /** The p99 that a rate must hold: twice the baseline's unloaded p99, or without one, twice this run's. */
     static double rateLimit(Sample day, Sample baseline) {
-        return 2 * (baseline.in(DayPhase.UNLOADED).size() > 0 ? baseline : day).in(DayPhase.UNLOADED).p99();
+        return 2
+                * (baseline.in(DayPhase.UNLOADED).size() > 0 ? baseline : day)
+                        .in(DayPhase.UNLOADED)
+                        .p99();
     }
 
     /** NaN if the run made no search. */
@@ -45,33 +48,65 @@ record Targets(Sample day, Sample baseline) {
         Sample slow = day.in(DayPhase.SLOW);
         Sample arriving = events.of(Traffic.COMMIT).size() == 0 ? new Sample(List.of()) : events;
         for (Traffic traffic : Traffic.QUERIES) {
-            targets.add(beside(events, within("events arriving", traffic, arriving, settled.of(traffic).p99(), 1.25, 25)));
+            targets.add(beside(
+                    events,
+                    within(
+                            "events arriving",
+                            traffic,
+                            arriving,
+                            settled.of(traffic).p99(),
+                            1.25,
+                            25)));
         }
         for (Traffic traffic : Traffic.TIMED) {
-            targets.add(beside(slow, within("slow node, others", traffic, slow.ownClients(false), healthy(traffic), 1.25, 25)));
+            targets.add(beside(
+                    slow, within("slow node, others", traffic, slow.ownClients(false), healthy(traffic), 1.25, 25)));
         }
         for (Traffic traffic : Traffic.TIMED) {
-            targets.add(beside(slow, within("slow node, its clients", traffic, slow.ownClients(true), healthy(traffic), 1.25, 200)));
+            targets.add(beside(
+                    slow,
+                    within("slow node, its clients", traffic, slow.ownClients(true), healthy(traffic), 1.25, 200)));
         }
         for (DayPhase phase : List.of(DayPhase.LEADER_DIES, DayPhase.NODE_DIES)) {
             Sample after = day.in(phase);
             for (Traffic traffic : Traffic.QUERIES) {
                 targets.add(beside(after, within(phase.label(), traffic, after, healthy(traffic), 2, 25)));
             }
-            targets.add(beside(after, Check.atMost(phase.label() + ": commit", after.of(Traffic.COMMIT).p99(), 1500, "ms")));
+            targets.add(beside(
+                    after,
+                    Check.atMost(
+                            phase.label() + ": commit", after.of(Traffic.COMMIT).p99(), 1500, "ms")));
         }
-        targets.add(new Target(Check.atMost("failed, wrong or cut off", unanswered().size(), 0, "requests"), true));
+        targets.add(
+                new Target(Check.atMost("failed, wrong or cut off", unanswered().size(), 0, "requests"), true));
         for (Traffic traffic : Traffic.QUERIES) {
-            targets.add(new Target(within("settled, against the baseline", traffic, settled, baseline.in(DayPhase.SETTLED).of(traffic).p99(), 0.5, 0), true));
+            targets.add(new Target(
+                    within(
+                            "settled, against the baseline",
+                            traffic,
+                            settled,
+                            baseline.in(DayPhase.SETTLED).of(traffic).p99(),
+                            0.5,
+                            0),
+                    true));
         }
         double before = highestRate(baseline);
-        targets.add(new Target(new Check("highest rate, against the baseline", before, highestRate(day), 4 * Math.max(1, before), "a second", true), true));
+        targets.add(new Target(
+                new Check(
+                        "highest rate, against the baseline",
+                        before,
+                        highestRate(day),
+                        4 * Math.max(1, before),
+                        "a second",
+                        true),
+                true));
         return targets;
     }
 
     /** The search for a rate overloads the cluster on purpose, so what it cuts off is not held against it. */
     Sample unanswered() {
-        return day.only(result -> result.outcome() != Outcome.DONE && !(result.outcome() == Outcome.CUT_OFF && RateSearch.isStep(result)));
+        return day.only(result -> result.outcome() != Outcome.DONE
+                && !(result.outcome() == Outcome.CUT_OFF && RateSearch.isStep(result)));
     }
 
     /** The p99 that a fault is held against: that with events arriving, but at most what that is allowed, or slow arrival would excuse a slow node. */
@@ -85,10 +120,16 @@ record Targets(Sample day, Sample baseline) {
     }
 
     private static Target beside(Sample phase, Check check) {
-        return new Target(check, phase.of(Traffic.COMMIT).only(commit -> commit.reply().isEmpty()).size() == 0);
+        return new Target(
+                check,
+                phase.of(Traffic.COMMIT)
+                                .only(commit -> commit.reply().isEmpty())
+                                .size()
+                        == 0);
     }
 
-    private static Check within(String title, Traffic traffic, Sample measured, double before, double factor, double slackMillis) {
+    private static Check within(
+            String title, Traffic traffic, Sample measured, double before, double factor, double slackMillis) {
         return Check.within(title + ": " + traffic.label(), measured.of(traffic).p99(), before, factor, slackMillis);
     }
 }

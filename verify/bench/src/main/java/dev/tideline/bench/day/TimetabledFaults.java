@@ -21,15 +21,19 @@ record TimetabledFaults(int nodes, List<Long> unixTimes) implements Faults {
         if (phase.kills()) {
             return Set.of(phase == DayPhase.LEADER_DIES ? leader : nodes - 1);
         }
-        return IntStream.range(0, Math.max(1, (nodes + 50) / 100)).mapToObj(victim -> 4 + 50 * victim).collect(Collectors.toSet());
+        return IntStream.range(0, Math.max(1, (nodes + 50) / 100))
+                .mapToObj(victim -> 4 + 50 * victim)
+                .collect(Collectors.toSet());
     }
 
     @Override
     public void awaitTurn(DayPhase phase, Duration leadIn) throws InterruptedException, TimeoutException {
-        Instant start = Instant.ofEpochSecond(unixTimes.get(ORDER.indexOf(phase))).minus(leadIn);
+        Instant start =
+                Instant.ofEpochSecond(unixTimes.get(ORDER.indexOf(phase))).minus(leadIn);
         Duration wait = Duration.between(Instant.now(), start);
         if (wait.isNegative()) {
-            throw new TimeoutException("The driver was %d s late for the fault.".formatted(wait.negated().toSeconds()));
+            throw new TimeoutException("The driver was %d s late for the fault."
+                    .formatted(wait.negated().toSeconds()));
         }
         Thread.sleep(wait);
     }

@@ -35,7 +35,9 @@ public final class DayData {
         workload = new Workload(
                 settledRows,
                 all.schema(),
-                all.tables().stream().filter(table -> !table.name().equals("sensor_events")).toList(),
+                all.tables().stream()
+                        .filter(table -> !table.name().equals("sensor_events"))
+                        .toList(),
                 List.of());
         events = Freight.endlessEvents(settledRows, seed);
         regions = numbered(whole("depots").column(2), DayData::suffix);
@@ -70,7 +72,11 @@ public final class DayData {
 
     /** Settled events at even intervals. */
     Events sample(int rows) {
-        return unpack(events.batch(LongStream.range(0, rows).map(step -> step * settledRows() / rows).toArray(), rows));
+        return unpack(events.batch(
+                LongStream.range(0, rows)
+                        .map(step -> step * settledRows() / rows)
+                        .toArray(),
+                rows));
     }
 
     /** The depots that active legs shorter than the limit lead to, and the first. */
@@ -90,7 +96,9 @@ public final class DayData {
     }
 
     private Events unpack(Batch batch) {
-        long[] seconds = Arrays.stream(longs(batch.column(1))).map(micros -> micros / 1_000_000).toArray();
+        long[] seconds = Arrays.stream(longs(batch.column(1)))
+                .map(micros -> micros / 1_000_000)
+                .toArray();
         long[] customers = longs(batch.column(2));
         long[] depots = longs(batch.column(4));
         return new Events(Arrays.stream(Field.values())
@@ -105,9 +113,14 @@ public final class DayData {
                     case WEIGHT -> tenths(batch.column(7));
                     case CHARGE -> longs(batch.column(8));
                     case DELAY -> longs(batch.column(9));
-                    case DAY -> Arrays.stream(seconds).map(second -> second / 86_400).toArray();
-                    case REGION -> Arrays.stream(depots).map(depot -> regions[(int) depot]).toArray();
-                    case TIER -> Arrays.stream(customers).map(customer -> tiers[(int) customer]).toArray();
+                    case DAY ->
+                        Arrays.stream(seconds).map(second -> second / 86_400).toArray();
+                    case REGION ->
+                        Arrays.stream(depots).map(depot -> regions[(int) depot]).toArray();
+                    case TIER ->
+                        Arrays.stream(customers)
+                                .map(customer -> tiers[(int) customer])
+                                .toArray();
                 })
                 .toArray(long[][]::new));
     }
@@ -134,7 +147,9 @@ public final class DayData {
         TextVector texts = (TextVector) vector;
         long[] numbers = new long[texts.dictionary().size()];
         Arrays.setAll(numbers, code -> number.applyAsLong(texts.dictionary().string(code)));
-        return Arrays.stream(texts.codes(), 0, vector.size()).mapToLong(code -> numbers[code]).toArray();
+        return Arrays.stream(texts.codes(), 0, vector.size())
+                .mapToLong(code -> numbers[code])
+                .toArray();
     }
 
     /** The number in a name such as carrier-12. */

@@ -29,7 +29,8 @@ final class Groups {
     }
 
     Stream<long[]> stream() {
-        return IntStream.range(0, size).mapToObj(group -> Arrays.copyOfRange(cells, group * width, (group + 1) * width));
+        return IntStream.range(0, size)
+                .mapToObj(group -> Arrays.copyOfRange(cells, group * width, (group + 1) * width));
     }
 
     Groups copy() {
@@ -45,7 +46,8 @@ final class Groups {
         if (rows.length == 0) {
             return;
         }
-        long[][] columns = Stream.concat(grouping.keys().stream(), grouping.measures().stream().map(Measure::field))
+        long[][] columns = Stream.concat(
+                        grouping.keys().stream(), grouping.measures().stream().map(Measure::field))
                 .map(events::column)
                 .toArray(long[][]::new);
         long[] group = new long[width];

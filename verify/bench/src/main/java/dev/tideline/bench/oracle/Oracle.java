@@ -33,12 +33,14 @@ public final class Oracle {
     public Oracle(DayData data, List<Commit> commits) {
         this.data = data;
         this.commits = commits;
-        this.eventsByFirstRow = commits.parallelStream().collect(Collectors.toMap(Commit::firstRow, commit -> data.events(commit.firstRow(), commit.rows())));
+        this.eventsByFirstRow = commits.parallelStream()
+                .collect(Collectors.toMap(Commit::firstRow, commit -> data.events(commit.firstRow(), commit.rows())));
     }
 
     public Set<Answer> wrongAmong(List<Answer> answers) {
         Set<Answer> wrong = ConcurrentHashMap.newKeySet();
-        Set<Grouping> groupings = answers.stream().map(answer -> answer.query().grouping()).collect(Collectors.toSet());
+        Set<Grouping> groupings =
+                answers.stream().map(answer -> answer.query().grouping()).collect(Collectors.toSet());
         new SettledScan(data).inRounds(groupings, settled -> {
             forEach(answers, settled, MAX_WITNESS_GROUPS, Trial::noteWhatItSaw);
             forEach(answers, settled, Integer.MAX_VALUE, trial -> {
@@ -51,7 +53,9 @@ public final class Oracle {
     }
 
     private void forEach(List<Answer> answers, Map<Grouping, Groups> settled, int maxGroups, Consumer<Trial> action) {
-        List<Commit> known = commits.stream().map(commit -> commit.seenAt(seenByFirstRow.getOrDefault(commit.firstRow(), Commit.NEVER))).toList();
+        List<Commit> known = commits.stream()
+                .map(commit -> commit.seenAt(seenByFirstRow.getOrDefault(commit.firstRow(), Commit.NEVER)))
+                .toList();
         answers.parallelStream().forEach(answer -> {
             Groups groups = settled.get(answer.query().grouping());
             if (groups != null && groups.size() <= maxGroups) {

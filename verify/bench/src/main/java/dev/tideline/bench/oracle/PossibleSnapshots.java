@@ -17,16 +17,23 @@ record PossibleSnapshots(long start, List<Commit> open) {
     /** Tries each snapshot, given as the open commits that it holds, until one passes. */
     boolean anyMatch(Predicate<List<Commit>> test) {
         // Commits mostly take effect in the order of their acknowledgements, so this saves most of the search.
-        List<Commit> likely = open.stream().sorted(Comparator.comparingLong(Commit::visible)).toList();
+        List<Commit> likely =
+                open.stream().sorted(Comparator.comparingLong(Commit::visible)).toList();
         for (int count = 0; count <= likely.size(); count++) {
             if (test.test(likely.subList(0, count))) {
                 return true;
             }
         }
-        return LongStream.concat(LongStream.of(start), open.stream().mapToLong(Commit::sent).filter(sent -> sent > start))
+        return LongStream.concat(
+                        LongStream.of(start),
+                        open.stream().mapToLong(Commit::sent).filter(sent -> sent > start))
                 .anyMatch(instant -> anySubset(
-                        open.stream().filter(commit -> commit.visible() < instant).toList(),
-                        open.stream().filter(commit -> commit.sent() <= instant && commit.visible() >= instant).toList(),
+                        open.stream()
+                                .filter(commit -> commit.visible() < instant)
+                                .toList(),
+                        open.stream()
+                                .filter(commit -> commit.sent() <= instant && commit.visible() >= instant)
+                                .toList(),
                         test));
     }
 

@@ -8,7 +8,8 @@ import java.util.random.RandomGenerator;
 /** What analysts ask. Each query follows from the seed and a number, so a record of a run need not hold its text. */
 public record Queries(DayData data, long seed) {
     private static final int PANELS = 400;
-    private static final List<Kind> PANEL_KINDS = List.of(Kind.SUM, Kind.MAXIMUM, Kind.SUM, Kind.DISTINCT, Kind.SUM, Kind.FILTER, Kind.CHAINED);
+    private static final List<Kind> PANEL_KINDS =
+            List.of(Kind.SUM, Kind.MAXIMUM, Kind.SUM, Kind.DISTINCT, Kind.SUM, Kind.FILTER, Kind.CHAINED);
     private static final List<Integer> PANEL_DAYS = List.of(7, 1, 30, 7, 14);
 
     /** Consecutive numbers take the kinds in turn. */
@@ -32,7 +33,8 @@ public record Queries(DayData data, long seed) {
     public Query dashboard(long number) {
         RandomGenerator random = random(number);
         int panel = (int) (PANELS * Math.pow(random.nextDouble(), 2));
-        Range dates = dates(PANEL_DAYS.get(panel % PANEL_DAYS.size()), random.nextBoolean() ? 0 : 1 + (int) skewed(random, 30));
+        Range dates = dates(
+                PANEL_DAYS.get(panel % PANEL_DAYS.size()), random.nextBoolean() ? 0 : 1 + (int) skewed(random, 30));
         return new QueryShapes(data, random(~panel), List.of(dates)).draw(PANEL_KINDS.get(panel % PANEL_KINDS.size()));
     }
 
@@ -41,12 +43,17 @@ public record Queries(DayData data, long seed) {
         RandomGenerator random = random(number);
         long newest = Freight.newestShipment(data.settledRows());
         long shipment = random.nextBoolean() ? random.nextLong(newest + 1) : newest - skewed(random, newest);
-        return Query.rows(List.of(Range.equal(Field.SHIPMENT, shipment)), List.of(Field.TIME, Field.DEPOT, Field.STATUS, Field.CHARGE));
+        return Query.rows(
+                List.of(Range.equal(Field.SHIPMENT, shipment)),
+                List.of(Field.TIME, Field.DEPOT, Field.STATUS, Field.CHARGE));
     }
 
     /** Totals that every event counts in. */
     public static Query audit() {
-        return Query.grouped(List.of(Range.atLeast(Field.PIECES, 0)), List.of(Field.CARRIER), List.of(Measure.COUNT, Measure.sum(Field.CHARGE), Measure.sum(Field.DEPOT)));
+        return Query.grouped(
+                List.of(Range.atLeast(Field.PIECES, 0)),
+                List.of(Field.CARRIER),
+                List.of(Measure.COUNT, Measure.sum(Field.CHARGE), Measure.sum(Field.DEPOT)));
     }
 
     private static Range dates(int days, int daysAgo) {

@@ -41,11 +41,14 @@ public final class Query {
 
     static Query rows(List<Range> conditions, List<Field> columns) {
         Grouping all = new Grouping(conditions, columns, List.of(Measure.COUNT));
-        return new Query("SELECT " + all.keyList() + " " + all.source(), all, (groups, out) -> groups.stream().forEach(group -> {
-            for (long copy = 0; copy < group[columns.size()]; copy++) {
-                out.add(all.text(Arrays.copyOf(group, columns.size())));
-            }
-        }));
+        return new Query(
+                "SELECT " + all.keyList() + " " + all.source(),
+                all,
+                (groups, out) -> groups.stream().forEach(group -> {
+                    for (long copy = 0; copy < group[columns.size()]; copy++) {
+                        out.add(all.text(Arrays.copyOf(group, columns.size())));
+                    }
+                }));
     }
 
     static Query distinct(List<Range> conditions, List<Field> columns) {
@@ -61,19 +64,24 @@ public final class Query {
     /** The key must be a number, since it breaks ties. */
     static Query top(List<Range> conditions, Field key, Measure measure, int limit) {
         Grouping all = new Grouping(conditions, List.of(key), List.of(measure));
-        Comparator<long[]> order = Comparator.<long[]>comparingLong(group -> group[1]).reversed().thenComparingLong(group -> group[0]);
+        Comparator<long[]> order =
+                Comparator.<long[]>comparingLong(group -> group[1]).reversed().thenComparingLong(group -> group[0]);
         return new Query(
                 all.sql() + " ORDER BY m0 DESC NULLS LAST, k0 LIMIT " + limit,
                 all,
-                (groups, out) -> groups.stream().sorted(order).limit(limit).forEachOrdered(group -> out.add(all.text(group))));
+                (groups, out) ->
+                        groups.stream().sorted(order).limit(limit).forEachOrdered(group -> out.add(all.text(group))));
     }
 
     static Query keysAbove(List<Range> conditions, Field key, Measure measure, long threshold) {
         Grouping all = new Grouping(conditions, List.of(key), List.of(measure));
         return new Query(
-                "SELECT %s %s GROUP BY %s HAVING %s > %s".formatted(key.sql, all.source(), key.sql, measure.sql(), measure.text(threshold)),
+                "SELECT %s %s GROUP BY %s HAVING %s > %s"
+                        .formatted(key.sql, all.source(), key.sql, measure.sql(), measure.text(threshold)),
                 all,
-                (groups, out) -> groups.stream().filter(group -> group[1] > threshold).forEach(group -> out.add(key.text(group[0]))));
+                (groups, out) -> groups.stream()
+                        .filter(group -> group[1] > threshold)
+                        .forEach(group -> out.add(key.text(group[0]))));
     }
 
     static Query countDistinct(List<Range> conditions, Field key, Field counted) {
@@ -101,11 +109,22 @@ public final class Query {
         Measure worst = Measure.max(Field.DELAY);
         Grouping pairs = new Grouping(conditions, List.of(key, subject), List.of(measure, worst));
         String sql = "SELECT %s, %s %s AND %s IN (%s) GROUP BY %s"
-                .formatted(key.sql, measure.sql(), pairs.source(), subject.sql, keysAbove(conditions, subject, worst, threshold).sql, key.sql);
+                .formatted(
+                        key.sql,
+                        measure.sql(),
+                        pairs.source(),
+                        subject.sql,
+                        keysAbove(conditions, subject, worst, threshold).sql,
+                        key.sql);
         return new Query(sql, pairs, (groups, out) -> {
-            Set<Long> delayed = groups.stream().filter(pair -> pair[3] > threshold).map(pair -> pair[1]).collect(Collectors.toSet());
+            Set<Long> delayed = groups.stream()
+                    .filter(pair -> pair[3] > threshold)
+                    .map(pair -> pair[1])
+                    .collect(Collectors.toSet());
             Map<Long, Long> totals = new HashMap<>();
-            groups.stream().filter(pair -> delayed.contains(pair[1])).forEach(pair -> totals.merge(pair[0], pair[2], measure::merge));
+            groups.stream()
+                    .filter(pair -> delayed.contains(pair[1]))
+                    .forEach(pair -> totals.merge(pair[0], pair[2], measure::merge));
             totals.forEach((value, total) -> out.add(key.text(value), measure.text(total)));
         });
     }
@@ -115,10 +134,14 @@ public final class Query {
         String sql = "WITH RECURSIVE reach(depot) AS (SELECT " + first
                 + " UNION SELECT l.dst FROM reach r JOIN route_legs l ON l.src = r.depot WHERE l.active AND l.minutes < "
                 + minutesLimit + ") "
-                + (reached ? "SELECT depot FROM reach" : "SELECT depot_id FROM depots WHERE depot_id NOT IN (SELECT depot FROM reach)");
+                + (reached
+                        ? "SELECT depot FROM reach"
+                        : "SELECT depot_id FROM depots WHERE depot_id NOT IN (SELECT depot FROM reach)");
         return new Query(sql, Grouping.NOTHING, (_, out) -> {
             BitSet reachable = data.reachable(first, minutesLimit);
-            IntStream.range(0, Freight.DEPOTS).filter(depot -> reachable.get(depot) == reached).forEach(depot -> out.add(Integer.toString(depot)));
+            IntStream.range(0, Freight.DEPOTS)
+                    .filter(depot -> reachable.get(depot) == reached)
+                    .forEach(depot -> out.add(Integer.toString(depot)));
         });
     }
 

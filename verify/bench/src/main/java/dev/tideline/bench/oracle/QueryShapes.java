@@ -25,9 +25,10 @@ import java.util.stream.Stream;
 record QueryShapes(DayData data, RandomGenerator random, List<Range> dates) {
     private static final List<Field> FEW_VALUES = List.of(CARRIER, DAY, STATUS, REGION, TIER);
     private static final List<Field> MANY_VALUES = List.of(CUSTOMER, DEPOT);
-    private static final List<Measure> TOTALS = List.of(Measure.COUNT, Measure.sum(CHARGE), Measure.sum(PIECES), Measure.sum(DELAY));
-    private static final List<Measure> EXTREMES =
-            List.of(Measure.max(DELAY), Measure.max(WEIGHT), Measure.max(CHARGE), Measure.min(CHARGE), Measure.max(TIME));
+    private static final List<Measure> TOTALS =
+            List.of(Measure.COUNT, Measure.sum(CHARGE), Measure.sum(PIECES), Measure.sum(DELAY));
+    private static final List<Measure> EXTREMES = List.of(
+            Measure.max(DELAY), Measure.max(WEIGHT), Measure.max(CHARGE), Measure.min(CHARGE), Measure.max(TIME));
 
     Query draw(Kind kind) {
         return switch (kind) {
@@ -35,7 +36,8 @@ record QueryShapes(DayData data, RandomGenerator random, List<Range> dates) {
             case SUM -> sum();
             case MAXIMUM -> maximum();
             case DISTINCT -> distinct();
-            case REACHABILITY -> Query.reach(data, random.nextInt(Freight.DEPOTS), random.nextInt(150, 400), random.nextInt(3) > 0);
+            case REACHABILITY ->
+                Query.reach(data, random.nextInt(Freight.DEPOTS), random.nextInt(150, 400), random.nextInt(3) > 0);
             case CHAINED -> chained();
         };
     }
@@ -47,22 +49,30 @@ record QueryShapes(DayData data, RandomGenerator random, List<Range> dates) {
             default -> where(Range.below(CHARGE, -random.nextLong(480_000, 498_000)), broad());
         };
         List<Field> details = some(List.of(TIME, CUSTOMER, CARRIER, DEPOT, WEIGHT, CHARGE, DELAY, REGION), 4);
-        return Query.rows(rare, Stream.concat(Stream.of(SHIPMENT), details.stream()).toList());
+        return Query.rows(
+                rare, Stream.concat(Stream.of(SHIPMENT), details.stream()).toList());
     }
 
     private Query sum() {
         return switch (random.nextInt(4)) {
             case 0 -> Query.top(where(broad()), any(MANY_VALUES), any(TOTALS), random.nextInt(5, 100));
-            case 1 -> Query.keysAbove(where(status("held"), broad()), any(MANY_VALUES), Measure.COUNT, random.nextLong(5, 100));
+            case 1 ->
+                Query.keysAbove(
+                        where(status("held"), broad()), any(MANY_VALUES), Measure.COUNT, random.nextLong(5, 100));
             default -> Query.grouped(where(broad()), some(FEW_VALUES, 2), some(TOTALS, 3));
         };
     }
 
     private Query maximum() {
         return switch (random.nextInt(4)) {
-            case 0 -> Query.grouped(where(carrier(), Range.below(DEPOT, random.nextLong(500, 10_000))), List.of(DEPOT), some(EXTREMES, 2));
+            case 0 ->
+                Query.grouped(
+                        where(carrier(), Range.below(DEPOT, random.nextLong(500, 10_000))),
+                        List.of(DEPOT),
+                        some(EXTREMES, 2));
             case 1 -> Query.keysAbove(where(broad()), any(MANY_VALUES), Measure.max(DELAY), random.nextLong(500, 3000));
-            case 2 -> Query.keysAbove(where(trouble(), broad()), SHIPMENT, Measure.max(DELAY), random.nextLong(100, 500));
+            case 2 ->
+                Query.keysAbove(where(trouble(), broad()), SHIPMENT, Measure.max(DELAY), random.nextLong(100, 500));
             default -> Query.grouped(where(broad()), some(FEW_VALUES, 2), some(EXTREMES, 2));
         };
     }
@@ -78,8 +88,14 @@ record QueryShapes(DayData data, RandomGenerator random, List<Range> dates) {
     private Query chained() {
         List<Range> conditions = where(trouble(), broad());
         return random.nextBoolean()
-                ? Query.regrouped(conditions, any(FEW_VALUES), any(MANY_VALUES), any(random.nextBoolean() ? TOTALS : EXTREMES))
-                : Query.amongDelayed(conditions, any(FEW_VALUES), any(TOTALS), any(List.of(CUSTOMER, DEPOT, SHIPMENT)), random.nextLong(30, 500));
+                ? Query.regrouped(
+                        conditions, any(FEW_VALUES), any(MANY_VALUES), any(random.nextBoolean() ? TOTALS : EXTREMES))
+                : Query.amongDelayed(
+                        conditions,
+                        any(FEW_VALUES),
+                        any(TOTALS),
+                        any(List.of(CUSTOMER, DEPOT, SHIPMENT)),
+                        random.nextLong(30, 500));
     }
 
     /** A condition that between a fiftieth and four fifths of the events meet. */

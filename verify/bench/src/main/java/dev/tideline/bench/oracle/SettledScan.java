@@ -18,10 +18,13 @@ record SettledScan(DayData data) {
     /** Hands over the groups in rounds that fit in memory, the smallest first. Each round generates the rows again. */
     void inRounds(Collection<Grouping> groupings, Consumer<Map<Grouping, Groups>> out) {
         Events sample = data.sample(SAMPLE_ROWS);
-        Map<Grouping, Double> bytes = groupings.parallelStream().collect(Collectors.toMap(grouping -> grouping, grouping -> estimateBytes(grouping, sample)));
+        Map<Grouping, Double> bytes = groupings.parallelStream()
+                .collect(Collectors.toMap(grouping -> grouping, grouping -> estimateBytes(grouping, sample)));
         List<Grouping> round = new ArrayList<>();
         double used = 0;
-        for (var entry : bytes.entrySet().stream().sorted(Comparator.comparingDouble(Map.Entry::getValue)).toList()) {
+        for (var entry : bytes.entrySet().stream()
+                .sorted(Comparator.comparingDouble(Map.Entry::getValue))
+                .toList()) {
             round.add(entry.getKey());
             used += entry.getValue();
             if (used > Runtime.getRuntime().maxMemory() / 3.0) {
@@ -37,8 +40,12 @@ record SettledScan(DayData data) {
 
     private double estimateBytes(Grouping grouping, Events sample) {
         double rows = (double) sample.select(grouping.conditions()).length / SAMPLE_ROWS * data.settledRows();
-        double keys = grouping.keys().stream().mapToDouble(key -> (double) key.maxDistinct).reduce(1, (left, right) -> left * right);
-        return Math.min(rows, keys) * 10 * (1 + grouping.keys().size() + grouping.measures().size());
+        double keys = grouping.keys().stream()
+                .mapToDouble(key -> (double) key.maxDistinct)
+                .reduce(1, (left, right) -> left * right);
+        return Math.min(rows, keys)
+                * 10
+                * (1 + grouping.keys().size() + grouping.measures().size());
     }
 
     private Map<Grouping, Groups> scan(List<Grouping> groupings) {
