@@ -1,16 +1,24 @@
 # The journal
 
-One entry for each decision: the problem, the options and their numbers, and what we guessed wrong. Most figures were taken on a busy
-machine, so trust their ratios. [The architecture](../docs/internals/architecture.md) says what is there now; this says why.
+[The architecture](../docs/internals/architecture.md) says what is there now, and this says why. Each entry records its own day, so it may describe code that has
+since been replaced. Most figures were taken on a busy machine, so trust their ratios.
 
-## The goal
+Tideline and these entries were written by language models. The testers, reviewers, readers and "independent reviews" that they cite were models too, which had
+not written the code that they checked.
+
+[Design decisions](#design-decisions) · [Reviews by models](#reviews-by-models) · [Bugs](#bugs)
+
+## Design decisions
+One entry for each: the problem, the options and their numbers, and what we guessed wrong.
+
+### The goal
 - [The main job](the-main-job.md): why the number is p99 time to the final answer, and why it takes a cluster.
 - [Measuring fairly](measuring-fairly.md): how the first benchmark leaned our way, and what was changed.
 - [A benchmark for large partitions](a-benchmark-for-large-partitions.md): checksums that cannot be skipped, failures as results, and what the old engine did with it.
 - [A benchmark for many machines](a-benchmark-for-many-machines.md): answers for billions of rows in one pass, and loading without small segments.
 - [Adding TPC-DS](adding-tpc-ds.md): ties and quotients against DuckDB, 99 of 99 right at scale 1, and the ten slowest plans.
 
-## When a row may leave
+### When a row may leave
 - [What monotonicity changed](what-monotonicity-changed.md): one bit for each operator is not enough; merging, leaving and finishing are separate questions.
 - [Merges are terms](merges-are-terms.md): the loop that runs and the formula that Z3 proves have one source.
 - [Proving the plan rules](proving-the-plan-rules.md): operators as functions in Coq, and how the proof is tied to the Java.
@@ -30,7 +38,7 @@ machine, so trust their ratios. [The architecture](../docs/internals/architectur
 - [Six rewrites for queries that nobody tuned](six-more-rewrites.md): empty branches, outer joins, ranks as keys, grouping sets, `DISTINCT` in one pass, and where two of them lost.
 - [`CREATE AGGREGATE`](create-aggregate.md): proving an analyst's merge while they wait, in exact fractions.
 
-## Slow and failing nodes
+### Slow and failing nodes
 - [Counting work once](counting-work-once.md): pieces, the ledger, and spreading a slow node's share.
 - [Finding a slow node](finding-a-slow-node.md): hedging within milliseconds, without blaming a node that is only busy.
 - [A budget for false alarms](a-budget-for-false-alarms.md): a healthy cluster that kept redoing its own work, a node that says it was stopped, and what is left of the tail.
@@ -64,7 +72,7 @@ machine, so trust their ratios. [The architecture](../docs/internals/architectur
 - [One-core nodes](one-core-nodes.md): keeping scans, the network thread and the collector out of each other's way.
 - [Waiting for the compiler](waiting-for-the-compiler.md): one method took it eight seconds, while the hot loops queued behind.
 
-## Work on rows
+### Work on rows
 - [The storage format](storage-format.md): our own bit-packed segments, with every type stored as ordered integers.
 - [Scanning from cold disks](reading-cold-disks.md): the disks ran at their cap, and read the wrong bytes.
 - [Scanning packed data](scanning-packed-data.md): compare before decoding, and decode only what survives.
@@ -84,7 +92,7 @@ machine, so trust their ratios. [The architecture](../docs/internals/architectur
 - [Windows from merges](windows-from-merges.md): windows, percentiles and best-per-key recursion, with one new step.
 - [Why nodes of several cores stand idle](idle-cores.md): the collector on two cores, options that did not help three, and a slow disk that did not show.
 
-## Keeping data
+### Keeping data
 - [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
 - [Formats that can grow](formats-that-can-grow.md): tags as bits and names as hashes, old folders read in place, and what an earlier build refuses.
 - [Any two bad disks](any-two-bad-disks.md): why a restart waits for all five voters, and what a former voter must remember.
@@ -107,7 +115,7 @@ machine, so trust their ratios. [The architecture](../docs/internals/architectur
 - [Tiles on disk](tiles-on-disk.md): segments that grow with their partition, and where reading a key range from tiles beats partitioning it locally.
 - [Netty, not gRPC](netty-not-grpc.md): one transport for everything, Raft included.
 
-## SQL and clients
+### SQL and clients
 - [A queue without a keeper](a-queue-without-a-keeper.md): fair seats for 400 clients, with no coordinator to wait for.
 - [How much of Calcite](how-much-of-calcite.md): it parses, and our own binder does the rest.
 - [Testing against PostgreSQL](testing-sql-against-postgresql.md): a real server as the oracle, for written and random queries.
@@ -121,14 +129,16 @@ machine, so trust their ratios. [The architecture](../docs/internals/architectur
 - [A catalog of views](a-catalog-of-views.md): what tools ask of `pg_catalog`, and how the shell hears of progress.
 - [Measuring each step](measuring-each-step.md): counts that pass through the ledger, hints that are certified, and a console without libraries.
 
-## Security
+### Security
 - [TLS on one core](tls-on-one-core.md): one key for all nodes, BoringSSL against the JDK, and where a role is checked.
 - [Hostile clients](hostile-clients.md): displacing idle sockets, shares of a gateway, and a throttle that locks nobody out.
 - [Fuzzing the ports](fuzzing-the-ports.md): one null that stopped every voter for good, and a Parquet file that never ended.
 
-## Checks by others
+### Building and testing
 - [The drill](the-drill.md): finding the snapshot that a query read, and testing for a third copy from outside.
 - [The soak](the-soak.md): telling a leak from noise, and what it found.
+
+## Reviews by models
 - [The first independent review](first-independent-review.md): what a fresh reader broke, what held, and what is still open.
 - [The second independent review](second-independent-review.md): random SQL under faults, one hang, and what is still open.
 - [The third independent review](third-independent-review.md): minus zero, one inserted row that displaced three rules, and a full heap that looked roomy.
