@@ -67,7 +67,8 @@ SELECT n FROM ticks WHERE d >= TIMESTAMPTZ '2023-09-03 01:00'
 SELECT n FROM ticks WHERE at IN ('2020-10-25 01:00', '2020-10-25 01:00+01', DATE '2023-09-03')
 SELECT n FROM ticks WHERE d IN (TIMESTAMPTZ '2020-10-25', TIMESTAMPTZ '2023-09-03')
 SELECT n FROM ticks WHERE at BETWEEN DATE '2020-10-25' AND TIMESTAMP '2020-10-25 01:30'
-SELECT a.n, b.n FROM ticks a JOIN ticks b ON a.at = b.t
+-- Without the cast, PostgreSQL merges the two as if the conversion kept order, and fails or loses rows.
+SELECT a.n, b.n FROM ticks a JOIN ticks b ON a.at = b.t::timestamptz
 SELECT at FROM ticks UNION SELECT t FROM ticks UNION SELECT d FROM ticks
 
 -- Groups and orders that may leave early

@@ -17,6 +17,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
@@ -69,6 +70,9 @@ final class ParquetWriter implements RowWriter {
                         : schema.addColumn(
                                 name, PhysicalType.FIXED_LEN_BYTE_ARRAY, OPTIONAL, WIDE_DECIMAL_BYTES, decimal);
             }
+            case TIMESTAMPTZ ->
+                schema.addColumn(
+                        name, PhysicalType.INT64, OPTIONAL, LogicalType.timestamp(true, LogicalType.TimeUnit.MICROS));
             case DATE -> schema.addColumn(name, PhysicalType.INT32, OPTIONAL, LogicalType.date());
             case TIMESTAMP ->
                 schema.addColumn(
@@ -89,6 +93,8 @@ final class ParquetWriter implements RowWriter {
             case REAL -> row.setFloat(index, Float.parseFloat(text));
             case DOUBLE -> row.setDouble(index, Double.parseDouble(text));
             case DECIMAL -> row.setDecimal(index, new BigDecimal(text).setScale(type.scale()));
+            case TIMESTAMPTZ ->
+                row.setTimestamp(index, Instant.EPOCH.plus((long) ValueText.parse(type, text), ChronoUnit.MICROS));
             case DATE -> row.setDate(index, LocalDate.ofEpochDay((long) ValueText.parse(type, text)));
             case TIMESTAMP ->
                 row.setLocalTimestamp(index, EPOCH.plus((long) ValueText.parse(type, text), ChronoUnit.MICROS));

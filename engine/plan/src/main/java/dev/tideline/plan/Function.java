@@ -162,6 +162,8 @@ public enum Function {
     TO_LOCAL,
     /** A TIMESTAMP, then the name of the zone whose clocks showed it. Gives the moment. */
     TO_MOMENT,
+    /** The same, for a value that is only compared. It cannot fail: one that is too late becomes the last moment. */
+    SATURATING_TO_MOMENT,
     /** A TIMESTAMPTZ, an interval and a zone. Months and days are added on the zone's clocks, and the rest as time that passes. */
     SHIFT_IN_ZONE,
     /** A TIMESTAMPTZ, a literal number of microseconds and a zone. Takes off what the local time has beyond a multiple of those. */

@@ -220,7 +220,9 @@ public final class TimeText {
         } else if (written != null) {
             TimeText offset = new TimeText(type, written.getBytes(StandardCharsets.UTF_8), 0, written.length());
             if (!offset.readOffset()) {
-                throw outOfRange();
+                throw new SqlException(
+                        SqlState.INVALID_ZONE_OFFSET,
+                        "time zone displacement out of range: \"" + Utf8.string(bytes, from, to) + "\"");
             }
             offsetSeconds = offset.offsetSeconds;
         }

@@ -39,6 +39,11 @@ public final class ZoneConversion {
         return time + amount;
     }
 
+    public long applySaturating(long time) {
+        long amount = amountAt(time);
+        return amount > 0 && time > Long.MAX_VALUE - amount ? Long.MAX_VALUE : time + amount;
+    }
+
     /** The least result for any time from this one on. */
     public long leastFrom(long time) {
         long cycles = cyclesBefore(time);

@@ -83,7 +83,7 @@ final class Compiler {
                     INTERVAL_MULTIPLY,
                     INTERVAL_DIVIDE,
                     INTERVAL_FIELD -> new RowByRow(call.type(), arguments, IntervalFunctions.of(call.function()));
-            case TO_LOCAL, TO_MOMENT, SHIFT_IN_ZONE, TRUNCATE_IN_ZONE, CAST_IN_ZONE ->
+            case TO_LOCAL, TO_MOMENT, SATURATING_TO_MOMENT, SHIFT_IN_ZONE, TRUNCATE_IN_ZONE, CAST_IN_ZONE ->
                 ZoneFunctions.of(call, arguments);
             case RANDOM -> new Chance(arguments);
             case PARTITION_OF -> new PartitionOf(call, arguments);

@@ -43,6 +43,9 @@ final class ZoneFunctions {
     }
 
     private static LongUnaryOperator mapping(Call call, Zone zone) {
+        if (call.function() == Function.SATURATING_TO_MOMENT) {
+            return zone.moments()::applySaturating;
+        }
         if (call.function() != Function.TRUNCATE_IN_ZONE) {
             return call.function() == Function.TO_LOCAL ? zone::toLocal : zone::toMoment;
         }

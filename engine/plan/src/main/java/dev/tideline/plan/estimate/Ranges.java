@@ -87,7 +87,7 @@ public final class Ranges {
                         : ExactRanges.of(call, arguments, nullable, mayFail);
             case DATE_TRUNC -> truncated(first.low(), arguments[1]);
             case EXTRACT -> extracted(first.low(), arguments[1], mayFail);
-            case TO_LOCAL, TO_MOMENT, TRUNCATE_IN_ZONE -> ZoneRanges.of(call, first);
+            case TO_LOCAL, TO_MOMENT, SATURATING_TO_MOMENT, TRUNCATE_IN_ZONE -> ZoneRanges.of(call, first);
             default -> unbounded(call, arguments, nullable, mayFail);
         };
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class ZoneRanges {
     private static final long SAFE = Ranges.SAFE_DAYS * Ranges.MICROSECONDS_PER_DAY;
     private static final Set<Function> BOUNDED =
-            Set.of(Function.TO_LOCAL, Function.TO_MOMENT, Function.TRUNCATE_IN_ZONE);
+            Set.of(Function.TO_LOCAL, Function.TO_MOMENT, Function.SATURATING_TO_MOMENT, Function.TRUNCATE_IN_ZONE);
 
     private ZoneRanges() {}
 
@@ -41,7 +41,8 @@ public final class ZoneRanges {
             return bounded(time, low -> low - step + 1, high -> high);
         }
         ZoneConversion conversion = call.function() == Function.TO_LOCAL ? zone.localTimes() : zone.moments();
-        return bounded(time, conversion::leastFrom, conversion::greatestUpTo);
+        Range converted = bounded(time, conversion::leastFrom, conversion::greatestUpTo);
+        return call.function() == Function.SATURATING_TO_MOMENT ? converted.withMayFail(time.mayFail()) : converted;
     }
 
     private static Optional<Zone> zoneOf(Call call) {

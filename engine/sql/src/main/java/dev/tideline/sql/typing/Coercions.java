@@ -72,6 +72,9 @@ public final class Coercions {
 
     /** As {@link #cast}, but a number that has too many digits for the type is still greater, or less, than all its values. */
     static Expression castToCompare(Expression expression, Type type) {
+        if (type.equals(Type.TIMESTAMPTZ) && !expression.type().equals(type)) {
+            return Moments.onlyCompared(cast(expression, type));
+        }
         boolean mayNotFit =
                 type.kind() == Type.Kind.DECIMAL && expression.type().wholeDigits() > type.wholeDigits();
         return mayNotFit ? new Call(Function.SATURATING_CAST, List.of(expression), type) : cast(expression, type);

@@ -41,6 +41,13 @@ record Moments(Expression zone) {
                 : Coercions.cast(new Call(Function.TO_LOCAL, List.of(value, zone), Type.TIMESTAMP), type);
     }
 
+    /** A conversion that cannot fail may be a join's key. */
+    static Expression onlyCompared(Expression moment) {
+        return moment instanceof Call call && call.function() == Function.TO_MOMENT
+                ? new Call(Function.SATURATING_TO_MOMENT, call.arguments(), call.type())
+                : moment;
+    }
+
     Expression toLocal(Expression moment) {
         return cast(moment, Type.TIMESTAMP);
     }

@@ -22,7 +22,7 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
             Set.of("now", "current_timestamp", "statement_timestamp", "transaction_timestamp", "clock_timestamp");
     private static final Set<String> MEANS =
             Set.of("avg", "variance", "var_pop", "var_samp", "stddev", "stddev_pop", "stddev_samp");
-    private static final Set<String> ROOTS = Set.of("sqrt", "exp", "ln", "log", "log10");
+    private static final Set<String> ROOTS = Set.of("sqrt", "exp", "ln", "log", "log10", "power", "pow");
     private static final Set<String> OTHERS = Set.of(
             "sum",
             "localtimestamp",
@@ -35,12 +35,20 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
     private static final String TODAY = cast(inUtc("now()"), Type.DATE);
 
     static boolean mayChange(String function, int dialect) {
-        return CLOCKS.contains(function) || OTHERS.contains(function) || wasDouble(function, dialect);
+        return CLOCKS.contains(function)
+                || OTHERS.contains(function)
+                || wasDouble(function, dialect)
+                || tookDoubles(function, dialect);
     }
 
     @Override
     public String argument(Call call, int index, String text) {
         Span argument = call.arguments().get(index);
+        if (tookDoubles(call.name(), dialect)) {
+            return isRoot(call) && types.get(argument) instanceof Type type && type.isDecimal()
+                    ? cast(text, Type.DOUBLE)
+                    : text;
+        }
         boolean becomesMoment = takesEitherTimestamp(call, index)
                 && (view.isUntyped(argument) || Type.DATE.equals(types.get(argument)));
         String time = becomesMoment && datesAreLocal ? cast(text, Type.TIMESTAMP) : text;
@@ -76,8 +84,18 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
     }
 
     private static boolean wasDouble(String function, int dialect) {
-        return (dialect <= Dialects.INTEGER_SUMS && MEANS.contains(function))
-                || (dialect <= Dialects.FIXED_QUOTIENTS && ROOTS.contains(function));
+        return dialect <= Dialects.INTEGER_SUMS && MEANS.contains(function);
+    }
+
+    private static boolean tookDoubles(String function, int dialect) {
+        return dialect <= Dialects.FIXED_QUOTIENTS && ROOTS.contains(function);
+    }
+
+    /** A small whole power was a product, and the logarithm to a base has no form for doubles. */
+    private boolean isRoot(Call call) {
+        return call.arguments().size() == 1
+                || (call.name().startsWith("pow")
+                        && !view.source(call.arguments().getLast()).strip().matches("[1-8]"));
     }
 
     private boolean takesEitherTimestamp(Call call, int index) {

@@ -163,6 +163,10 @@ final class ViewText {
         return at;
     }
 
+    String source(Span span) {
+        return source(span.from(), span.to());
+    }
+
     private String source(int from, int to) {
         return text.substring(tokens.get(from).offset(), tokens.get(to).offset());
     }

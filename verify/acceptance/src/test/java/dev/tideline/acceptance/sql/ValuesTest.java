@@ -137,11 +137,11 @@ class ValuesTest {
         assertThat(differences("""
                 SELECT to_timestamp(epoch) >= '2026-01-01 00:00:00+02' FROM moments
                 SELECT date_trunc('month', day) + interval '1 hour' IN ('2026-01-01 00:00-05', '2026-01-01') FROM moments
-                SELECT '2026-01-01 00:00:00+02' - now()
+                SELECT '2026-01-01 00:00:00+02' - to_timestamp(0)
                 SELECT coalesce(NULL, '2026-01-01 00:00:00+0530', now())
                 SELECT at FROM zoned_moments WHERE at >= '2026-01-01 00:00:00+02'
                 SELECT max(to_timestamp(epoch)) >= '2026-01-01 00:00:00+02' FROM moments
-                SELECT '2026-01-01 00:00:00+02' UNION SELECT now()
+                SELECT '2026-01-01 00:00:00+02' UNION SELECT to_timestamp(0)
                 SELECT * FROM generate_series('2026-01-01 00:00:00+02', to_timestamp(1767222000), '1 hour')
                 SELECT age(day, '2026-01-01 00:00:00+02') FROM moments""".lines())).isEmpty();
         assertThat(differences("""
