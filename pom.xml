@@ -26,6 +26,7 @@
     <module>verify/fuzz</module>
     <module>verify/acceptance</module>
     <module>verify/lint</module>
+    <module>verify/suite</module>
   </modules>
 
   <properties>
@@ -124,6 +125,12 @@
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
       <version>5.14.5</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <version>1.14.5</version>
       <scope>test</scope>
     </dependency>
     <dependency>

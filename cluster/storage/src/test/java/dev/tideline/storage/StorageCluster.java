@@ -70,10 +70,15 @@ final class StorageCluster implements AutoCloseable {
         return nodes[node];
     }
 
+    /** A loopback address of this process's own, so that it cannot take the port of another test's stopped node. */
+    private static String ownHost() {
+        long process = ProcessHandle.current().pid();
+        return "127.%d.%d.%d".formatted(1 + (process >> 16), process >> 8 & 255, process & 255);
+    }
+
     void start(int node) {
         while (transports[node] == null) {
-            addresses[node] =
-                    new Address("127.0.0.1", ThreadLocalRandom.current().nextInt(10_000, 32_768));
+            addresses[node] = new Address(ownHost(), ThreadLocalRandom.current().nextInt(17_000, 32_768));
             try {
                 transports[node] = new Transport(directory.toString(), node, addresses[node]);
             } catch (IOException _) {

@@ -84,9 +84,10 @@ class DrillTest {
                 .isZero();
     }
 
+    /** From a range that no other test draws from. */
     private static int freePorts() {
         return new Random()
-                .ints(20_000, 32_000)
+                .ints(17_000, 19_800)
                 .filter(first -> IntStream.range(first, first + MOST_NODES * LocalCluster.PORTS_PER_NODE)
                         .allMatch(LocalCluster::isFree))
                 .findFirst()

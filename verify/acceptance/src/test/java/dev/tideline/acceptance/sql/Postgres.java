@@ -19,14 +19,16 @@ public final class Postgres implements AutoCloseable {
 
     private final String data = Path.of(System.getProperty("java.io.tmpdir"), "tideline-postgres-" + System.nanoTime())
             .toString();
-    private final int port = ThreadLocalRandom.current()
-            .ints(14000, 15000)
-            .filter(LocalCluster::isFree)
-            .findFirst()
-            .orElseThrow();
+    private final int port;
 
     public Postgres() {
         run("initdb", "-D", data, "-U", "postgres", "-A", "trust", "-E", "UTF8", "--locale=C.UTF-8", "--no-sync");
+        // Chosen only now, so that another test has no time to take it.
+        port = ThreadLocalRandom.current()
+                .ints(14000, 15000)
+                .filter(LocalCluster::isFree)
+                .findFirst()
+                .orElseThrow();
         String options = "-p %d -k %s -c fsync=off -c jit=off".formatted(port, data);
         run("pg_ctl", "start", "-D", data, "-l", data + "/log", "-o", options);
     }

@@ -1,0 +1,133 @@
+package dev.tideline.suite;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tideline.suite.Weights.Weight;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Runs JUnit's console launcher in a compiled module's folder, in a new JVM each time. */
+record JUnitLauncher(Path root, List<String> properties, boolean includesLongTests) {
+    private static final Pattern DISCOVERED_CLASS =
+            Pattern.compile("\\[engine:[\\w-]+]/\\[class(?:-template)?:([\\w.$]+)]");
+
+    /** Tests have timeouts of their own. This one only keeps a hung JVM from taking the report of all others with it. */
+    private static final Duration HUNG_AFTER = Duration.ofMinutes(45);
+
+    private static final Duration LONG_TESTS_HUNG_AFTER = Duration.ofHours(6);
+
+    /** The module's classes that have tests, whatever their names. */
+    List<TestClass> discover(String module) throws IOException, InterruptedException {
+        List<String> command = launcher(module, "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
+        command.addAll(List.of(
+                "discover", "--scan-classpath=target/test-classes", "--include-classname=.*", "--details=flat"));
+        Process process = inFolderOf(module, command).start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        if (process.waitFor() != 0) {
+            throw new IOException("Cannot list the tests of " + module + ":\n" + output);
+        }
+        List<String> names = DISCOVERED_CLASS
+                .matcher(output)
+                .results()
+                .map(match -> match.group(1))
+                .distinct()
+                .toList();
+        requireDiscovered(root.resolve(module, "src/test/java"), names);
+        return names.stream()
+                .map(name -> new TestClass(module, name, Optional.empty()))
+                .toList();
+    }
+
+    /** JUnit's scan passes over a class that it cannot load without a word. */
+    private static void requireDiscovered(Path sources, List<String> names) throws IOException {
+        try (Stream<Path> files = Files.walk(sources)) {
+            List<String> missed = files.map(file -> sources.relativize(file).toString())
+                    .filter(file -> file.endsWith("Test.java"))
+                    .map(file -> file.replace(".java", "").replace('/', '.'))
+                    .filter(name -> !names.contains(name))
+                    .toList();
+            if (!missed.isEmpty()) {
+                throw new IOException("JUnit finds no test in " + missed);
+            }
+        }
+    }
+
+    Outcome run(TestClass test, Weight weight) throws IOException, InterruptedException {
+        Path folder = emptyFolder(root.resolve("target/tests", test.id()));
+        Path log = folder.resolve("output.log");
+        // Linux may share processors by session. Each node has its own, so tests that shared one would be starved.
+        List<String> command = new ArrayList<>(List.of("setsid", "--wait", "nice", "-n", "" + weight.niceness()));
+        // Left alone, the collector and the compiler of each JVM would size themselves for the whole machine.
+        command.addAll(
+                launcher(test.module(), "-Xms256m", "-Xmx8g", "-XX:ParallelGCThreads=4", "-XX:CICompilerCount=3"));
+        command.addAll(List.of(
+                "execute",
+                "--select-class=" + test.name(),
+                includesLongTests ? "--fail-if-no-tests" : "--exclude-tag=long",
+                "--include-classname=.*",
+                "--details=testfeed",
+                "--disable-banner",
+                "--disable-ansi-colors",
+                "--reports-dir=" + folder));
+        test.method().ifPresent(method -> command.add("--include-methodname=.*#" + method));
+        long startNanos = System.nanoTime();
+        Process process =
+                inFolderOf(test.module(), command).redirectOutput(log.toFile()).start();
+        if (!process.waitFor(includesLongTests ? LONG_TESTS_HUNG_AFTER : HUNG_AFTER)) {
+            stop(process);
+            Files.writeString(log, "\nThe JVM was stopped, since it seemed to hang.\n", StandardOpenOption.APPEND);
+        }
+        return Outcome.read(test, Duration.ofNanos(System.nanoTime() - startNanos), log, process.exitValue());
+    }
+
+    /** Gently at first, so that its shutdown hooks stop its clusters. */
+    private static void stop(Process process) throws InterruptedException {
+        process.destroy();
+        if (!process.waitFor(Duration.ofMinutes(1))) {
+            process.destroyForcibly().waitFor();
+        }
+    }
+
+    private List<String> launcher(String module, String... jvmOptions) throws IOException {
+        Path target = root.resolve(module, "target");
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-ea",
+                "--add-modules=jdk.incubator.vector",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                // A test that JUnit would ignore, such as a private one, fails instead.
+                "-Djunit.platform.discovery.issue.severity.critical=WARNING",
+                "-cp",
+                target.resolve("test-classes") + ":" + target.resolve("classes") + ":"
+                        + Files.readString(target.resolve("test-classpath.txt"))));
+        command.addAll(List.of(jvmOptions));
+        command.addAll(properties);
+        command.add("org.junit.platform.console.ConsoleLauncher");
+        return command;
+    }
+
+    private ProcessBuilder inFolderOf(String module, List<String> command) {
+        return new ProcessBuilder(command)
+                .directory(root.resolve(module).toFile())
+                .redirectErrorStream(true);
+    }
+
+    /** An earlier run's report must not stand in for one that was never written. */
+    private static Path emptyFolder(Path folder) throws IOException {
+        try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
+            for (Path file : files.toList()) {
+                Files.delete(file);
+            }
+        }
+        return folder;
+    }
+}
