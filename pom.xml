@@ -161,6 +161,13 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.4.2</version>
+        <configuration>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
@@ -205,7 +212,7 @@
   <profiles>
     <!--
       Adds the long tests: soaks, the full drill, planted faults and the largest models. Off because they are too slow
-      for CI: a whole run took 87 minutes on a very busy machine (docs/evidence/testing.md). Turn it on before a release, and
+      for CI: a whole run took 87 minutes on a very busy machine (journal/runs-under-faults.md). Turn it on before a release, and
       after a change to what they test. Its gain was not measured, and it has no journal entry of its own;
       journal/up-does-not-report-a-missing-voter.md is a bug that it found.
     -->

@@ -39,7 +39,7 @@ and the model's `FOUR_VOTERS` loses a commit. One check had gone without a succe
 ## Left as it is
 - Without TLS, other messages between nodes have only TCP's checksum.
 - `COMMIT` asks whether a block's earlier files are still there, and does not read them. Two copies that we damaged a moment before were counted, and would have waited for the scrub.
-- A write that is flushed before its Sync gets `CommandComplete` before it is saved, as in PostgreSQL. [The contract](../docs/evidence/contract.md) now says so.
+- A write that is flushed before its Sync gets `CommandComplete` before it is saved, as in PostgreSQL. [The contract](../docs/evidence/promises.md) now says so.
 - A view saved by 43ed0e0 answers rightly, but lists its old column types until it is created again.
 - A row that `USING KEY` later replaces may overflow first. That gives an error or the right answer, never a wrong one.
 - Any database name connects, to the only database. `load` reads a file twice if it is named twice, as by a folder and one inside it.

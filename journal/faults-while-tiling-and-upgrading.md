@@ -10,7 +10,7 @@
 | README 2 | Early rows are true, and in the final result. | kept |
 | README 3 | An acknowledged write has three copies, and survives any two crashes. | kept |
 | README 4 | An unreachable partition is an explicit error, and so is overflow. | kept |
-| [contract](../docs/evidence/contract.md) | A query holds every write acknowledged or seen before it began. Snapshots have one order. A refused write is not saved. | kept |
+| [contract](../docs/evidence/promises.md) | A query holds every write acknowledged or seen before it began. Snapshots have one order. A refused write is not saved. | kept |
 | [transactions](../docs/use/transactions.md) | A block is saved whole or not at all, and sees its own writes. `REPEATABLE READ` keeps its snapshot. A load id commits once. | kept |
 | [restarts](../docs/operate/restarts.md) | Any two old or empty disks are safe, and nodes that cannot be sure wait. | kept |
 | [storage](../docs/internals/storage.md) | Workers store each row once, however tasks are retried. Stand-ins take a slow node's files, which move home later. | kept |

@@ -25,5 +25,5 @@ The drill's `PAUSED_COMMITTER` does so under load, and Spin checks the rule in `
 `CommitTransaction` each have a new component. A commit that spans any node's restart reads all its files once more.
 
 **That wait breaks no promise.** The catalog takes writes whenever three voters are up and can write, and no limit on its size refuses this command. So the node waits only for an election, or while three
-voters are down or have full disks. That is more than the two that are promised, and [the contract](../docs/evidence/contract.md) lets a starting node wait until enough others are up. Nodes that are running go on reading.
+voters are down or have full disks. That is more than the two that are promised, and [the contract](../docs/evidence/promises.md) lets a starting node wait until enough others are up. Nodes that are running go on reading.
 Serving first would bring the bug back, as the model shows with `SERVE_FIRST`.

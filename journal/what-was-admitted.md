@@ -3,7 +3,7 @@
 2027-01-05
 
 An independent review listed every fault, exception and doubt that these pages and the documents admitted at 82c65289, and some small differences from PostgreSQL. Here each is judged against
-[the contract](../docs/evidence/contract.md) and the four promises. A caveat in the documents excuses nothing. A test that is named beside an open bug is expected to fail.
+[the contract](../docs/evidence/promises.md) and the four promises. A caveat in the documents excuses nothing. A test that is named beside an open bug is expected to fail.
 "Not tested" means that we have only the earlier admission, or a reading of the code.
 
 ## Data

@@ -17,6 +17,7 @@ import picocli.CommandLine.ScopeType;
 /** The commands of {@code ./tideline} that run a cluster or talk to one. */
 @Command(
         name = "./tideline",
+        versionProvider = VersionProvider.class,
         subcommands = {
             UpCommand.class,
             DownCommand.class,
@@ -35,6 +36,9 @@ public final class Main {
             scope = ScopeType.INHERIT,
             description = "Shows this help.")
     private boolean help;
+
+    @Option(names = "--version", versionHelp = true, description = "Shows the release, its build and its formats.")
+    private boolean version;
 
     public static void main(String[] arguments) {
         if (areGarbled(arguments)) {

@@ -26,7 +26,7 @@ enum Setting {
      * "all" gives a conventional engine to compare with, in which every exchange waits for all its input. Off because
      * rows then wait for the slowest partition, and it gained no speed: with one node slow, the first row took 18.9 ms
      * against 12.9, and the last 20.9 against 20.2 (docs/evidence/benchmarks.md). Turn it on to compare, or where a known issue
-     * in the README says so. It has no journal entry of its own; journal/spread-recursion.md times a recursion under
+     * says so. It has no journal entry of its own; journal/spread-recursion.md times a recursion under
      * it.
      */
     BARRIERS("tideline.barriers", "needed", oneOf("needed", "all")),

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 
 /**
- * Marks a test of a bug that is still open, and is among the README's known issues. The test asserts what is promised,
+ * Marks a test of a bug that is still open, and is in docs/operate/known-issues.md. The test asserts what is promised,
  * and is expected to fail. It is reported as skipped while it fails for the stated reason. Any other failure fails the
  * build, and so does passing, so that the mark goes when the bug does.
  */
@@ -41,7 +41,7 @@ public @interface KnownIssue {
                 Assumptions.abort("Known issue " + issue.name() + ": " + failure.getMessage());
             }
             throw new AssertionError(
-                    issue.name() + " no longer shows. Remove this @KnownIssue, and its line in the README.");
+                    issue.name() + " no longer shows. Remove this @KnownIssue, and its line in the known issues.");
         }
     }
 }

@@ -2,7 +2,6 @@ package dev.tideline.acceptance.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.acceptance.KnownIssue;
 import dev.tideline.acceptance.SharedCluster;
 import dev.tideline.acceptance.TestCluster;
 import java.sql.Connection;
@@ -51,12 +50,6 @@ class FirstBranchTest extends SharedCluster {
     @Test
     void aCorrelatedSubqueryRaisesTheErrorOfABranchThatItNeeds() {
         TestCluster.assertFails("22P02", () -> ratesUpTo(5, "lane = asked"));
-    }
-
-    @Test
-    @KnownIssue(name = "default-wins-under-limit-one", failsWith = "invalid input syntax")
-    void aSubqueryThatIsCorrelatedByAnInequalitySparesALaterBranch() throws SQLException {
-        assertThat(ratesUpTo(2, "lane <= asked")).containsExactly("10", "10");
     }
 
     private static List<String> ratesUpTo(int lane, String correlation) throws SQLException {

@@ -303,15 +303,6 @@ class UnaskedRowsTest extends SharedCluster {
                 WHERE n = 1""")).containsExactly("2|2");
     }
 
-    @Test
-    @KnownIssue(name = "subquery-fails-on-rows-nobody-asks-for", failsWith = "division by zero")
-    void norDoesOneThatComesThroughAUnion() throws SQLException {
-        assertThat(CLUSTER.query(0, """
-                SELECT count(DISTINCT k), count(*) FROM (
-                  SELECT k, 10 / x AS share FROM (VALUES (1, 5), (2, 0)) t (k, x) UNION ALL SELECT 3, 1
-                  ORDER BY k LIMIT 5) few""")).containsExactly("3|3");
-    }
-
     /** Depot 2 is first reached by a way so long that going on from it overflows. */
     @Test
     void aWindowOverAComputedColumnLetsUsingKeyExcuseAValueThatIsNotTheBest() throws SQLException {

@@ -43,7 +43,7 @@ class FormatsTest {
 
     private static final String GROWN = """
             These have grown compatibly. Record them, so that later builds are held to them too:
-                mvn -q -pl verify/acceptance -am test -Dtest=FormatsTest -Dtideline.record
+                ./tideline test FormatsTest -Dtideline.record
             """;
 
     private static final List<Field> CODECS = new ClassFileImporter()
