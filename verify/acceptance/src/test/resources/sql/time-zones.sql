@@ -74,6 +74,7 @@ SELECT at FROM ticks UNION SELECT t FROM ticks UNION SELECT d FROM ticks
 -- Groups and orders that may leave early
 SELECT at::date, count(*), min(at), max(at::timestamp) FROM ticks GROUP BY 1
 SELECT date_trunc('day', at), count(*) FROM ticks GROUP BY 1 ORDER BY 1
+SELECT date_trunc('month', d)::date, to_char(date_trunc('day', at), 'DD'), date_trunc('day', at) + INTERVAL '1 day' FROM ticks GROUP BY date_trunc('month', d), date_trunc('day', at)
 SELECT date_trunc('hour', at), count(*) FROM ticks GROUP BY 1
 SELECT date_trunc('hour', at::timestamp), count(*) FROM ticks GROUP BY 1
 SELECT at::timestamp, n FROM ticks ORDER BY 1, 2

@@ -108,7 +108,8 @@ public final class Zone {
     /** As {@link #named}, but empty if there is none. */
     public static Optional<Zone> find(String written) {
         String name = written.toUpperCase(Locale.ROOT);
-        if (ABBREVIATIONS.get(name) instanceof Integer minutes) {
+        Integer minutes = ABBREVIATIONS.get(name);
+        if (minutes != null) {
             return minutes == 0 ? Optional.of(UTC) : fixed(name, minutes * 60L);
         }
         return name.startsWith(REGION_MARK)

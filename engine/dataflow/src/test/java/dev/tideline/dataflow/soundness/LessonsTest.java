@@ -51,7 +51,7 @@ class LessonsTest {
     private final Map<String, String> contents = new HashMap<>();
 
     @ParameterizedTest
-    @ValueSource(strings = {"thresholds", "merges", "seals", "bounds", "joins", "recursion", "rewrites"})
+    @ValueSource(strings = {"thresholds", "merges", "seals", "zones", "bounds", "joins", "recursion", "rewrites"})
     void lessonsHold(String name) throws IOException {
         Path file = FOLDER.resolve(name + ".lessons");
         String written = Files.readString(file);

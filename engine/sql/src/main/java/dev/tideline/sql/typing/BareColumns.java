@@ -110,7 +110,7 @@ public final class BareColumns {
     /** The time that a zone converts to this result, if all earlier times give less, and all later ones more. */
     private static Optional<Literal> onlySource(Call call, long result) {
         boolean toLocal = call.function() == Function.TO_LOCAL;
-        if (!toLocal && call.function() != Function.TO_MOMENT
+        if (!toLocal && call.function() != Function.TO_MOMENT && call.function() != Function.SATURATING_TO_MOMENT
                 || !(call.arguments().getLast() instanceof Literal(String name, Type _))
                 || !(Zone.find(name).orElse(null) instanceof Zone zone)
                 || !Ranges.FOUR_DIGIT_TIMES.covers(Range.exactly(result))) {

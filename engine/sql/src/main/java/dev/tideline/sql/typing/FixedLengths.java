@@ -28,6 +28,10 @@ public final class FixedLengths {
         Expression first = arguments.getFirst();
         Expression last = arguments.getLast();
         Optional<Expression> lowered = switch (original.function()) {
+            case CAST ->
+                passedThroughUtc(first)
+                        .filter(_ -> original.type().isTime())
+                        .map(time -> Coercions.cast(time, original.type()));
             case SHIFT_IN_ZONE -> shiftInZone(first, arguments.get(1), new Moments(last));
             case SHIFT -> micros(last).map(micros -> new Call(Function.ADD, List.of(first, micros), Type.TIMESTAMP));
             case INTERVAL_FIELD ->
@@ -42,6 +46,16 @@ public final class FixedLengths {
             default -> Optional.empty();
         };
         return lowered.orElse(new Call(original.function(), arguments, original.type()));
+    }
+
+    /** A date or a timestamp loses nothing by becoming a moment in UTC, so a cast back can start from it. */
+    private static Optional<Expression> passedThroughUtc(Expression moment) {
+        return moment instanceof Call cast
+                        && cast.function() == Function.CAST
+                        && cast.type().equals(Type.TIMESTAMPTZ)
+                ? Optional.of(cast.arguments().getFirst())
+                        .filter(time -> time.type().isTime())
+                : Optional.empty();
     }
 
     /** In a zone only hours have a fixed length. Days have one on its clocks. */

@@ -24,14 +24,7 @@ record Moments(Expression zone) {
     /** Converts a TIMESTAMPTZ to a date, a timestamp or a text, or one of those to a TIMESTAMPTZ. */
     Expression cast(Expression value, Type type) {
         if (isUtc()) {
-            // A date or a timestamp loses nothing by passing through UTC.
-            return type.isTime()
-                            && value.type().equals(Type.TIMESTAMPTZ)
-                            && value instanceof Call inner
-                            && inner.function() == Function.CAST
-                            && inner.arguments().getFirst().type().isTime()
-                    ? Coercions.cast(inner.arguments().getFirst(), type)
-                    : new Call(Function.CAST, List.of(value), type);
+            return new Call(Function.CAST, List.of(value), type);
         }
         if (!type.isTime() || !value.type().isTime()) {
             return new Call(Function.CAST_IN_ZONE, List.of(value, zone), type);

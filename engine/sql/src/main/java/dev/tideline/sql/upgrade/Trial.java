@@ -10,6 +10,7 @@ import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.estimate.ZoneRanges;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
@@ -97,10 +98,8 @@ final class Trial {
         Cancellation.check();
         arguments.forEach(this::note);
         Type from = arguments.getFirst().type();
-        if (function == Function.TO_LOCAL
-                || function == Function.TO_MOMENT
-                || function == Function.SHIFT_IN_ZONE
-                || function == Function.TRUNCATE_IN_ZONE) {
+        if (function == Function.SHIFT_IN_ZONE
+                || ZoneRanges.convertedTime(expression).isPresent()) {
             traits.add(Trait.USES_ZONE);
         }
         if ((function == Function.SHIFT_IN_ZONE && mayHaveHours(arguments.get(1)))

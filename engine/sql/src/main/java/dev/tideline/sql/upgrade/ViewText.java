@@ -28,7 +28,7 @@ final class ViewText {
     interface Rewrite {
         String argument(Call call, int index, String text);
 
-        /** @param text the call, with its arguments rewritten */
+        /** Is given the call's text with its arguments rewritten. */
         String call(Call call, String text);
     }
 

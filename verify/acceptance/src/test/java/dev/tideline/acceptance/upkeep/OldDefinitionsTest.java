@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class OldDefinitionsTest {
     @ParameterizedTest
-    @CsvSource({"0, 3500, v35", "1, 3550, v35", "4, 3600, v36"})
+    @CsvSource({"0, 3500, v35", "1, 3550, v13 v35", "4, 3600, v36"})
     void viewsKeepTheirAnswersAndOnlyDeclaredScalesRound(int revision, int portInArchive, String lost)
             throws Exception {
         try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {

@@ -1,0 +1,88 @@
+package dev.tideline.sql.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.wire.Dialects;
+import dev.tideline.operators.expression.Evaluator;
+import dev.tideline.sql.Planner;
+import dev.tideline.sql.upgrade.ViewUpgrade.Kept;
+import dev.tideline.sql.upgrade.ViewUpgrade.Lost;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Views that went through several upgrades, and awkward texts. OldDefinitionsTest compares answers with the old builds' own. */
+class ViewUpgradeTest {
+    private static final Table T = new Table(
+            1,
+            "t",
+            List.of(new Column("n", Type.BIGINT, true), new Column("started_at", Type.TIMESTAMPTZ, true)),
+            List.of(),
+            1);
+
+    @Test
+    void aViewThatMeansTheSameKeepsItsText() {
+        String query = "SELECT sum(n) AS now, 'now()' /* now() */ FROM t";
+        assertThat(upgrade(query, Dialects.IMITATED_ZONES, Type.decimal(38, 0), Type.TEXT))
+                .isEqualTo(new Kept(query));
+    }
+
+    @Test
+    void aCommentDoesNotSwallowWhatIsAdded() {
+        assertThat(upgrade(
+                        "SELECT sum(n) -- all\n / 4, current_date -- today\nFROM t; -- end",
+                        Dialects.INTEGER_SUMS,
+                        Type.BIGINT,
+                        Type.DATE))
+                .isEqualTo(new Kept(
+                        "SELECT CAST(sum(n) -- all\n AS BIGINT) / 4, CAST(timezone('UTC', now()) AS DATE)\nFROM t"));
+    }
+
+    @Test
+    void afterAnEarlierUpgradeASumIsABigintOnlyWhereNothingElseIsTaken() {
+        assertThat(upgrade(
+                        "SELECT sum(n) & 7, sum(n) / 4 FROM t", Dialects.IMITATED_ZONES, Type.BIGINT, Type.numeric(18)))
+                .isEqualTo(new Kept("SELECT CAST(sum(n) AS BIGINT) & 7, sum(n) / 4 FROM t"));
+    }
+
+    /** It was saved as 2, and last answered 2.5. A cast would give 3. */
+    @Test
+    void aViewWhoseTypesContradictItsLastAnswersIsNotGuessedAt() {
+        assertThat(upgrade("SELECT sum(n) / 4 FROM t", Dialects.FIXED_QUOTIENTS, Type.BIGINT))
+                .isInstanceOf(Lost.class);
+    }
+
+    @Test
+    void aViewThatNoLongerBindsIsLost() {
+        assertThat(upgrade("SELECT gone FROM system.queries", Dialects.IMITATED_ZONES, Type.BIGINT))
+                .isInstanceOf(Lost.class);
+    }
+
+    @Test
+    void theStartOfAQueryIsKeptUnlessTheSessionsZoneWouldCount() {
+        assertThat(upgrade("SELECT started_at FROM system.queries", Dialects.IMITATED_ZONES, Type.TIMESTAMP))
+                .isEqualTo(
+                        new Kept(
+                                "SELECT timezone('UTC', \"c0\") FROM (\nSELECT started_at FROM system.queries\n) AS saved (\"c0\")"));
+        assertThat(upgrade(
+                        "SELECT n FROM system.queries WHERE started_at < now()", Dialects.IMITATED_ZONES, Type.BIGINT))
+                .isInstanceOf(Lost.class);
+    }
+
+    private static ViewUpgrade.Outcome upgrade(String query, int dialect, Type... recorded) {
+        List<Column> columns = IntStream.range(0, recorded.length)
+                .mapToObj(index -> new Column("c" + index, recorded[index], true))
+                .toList();
+        return ViewUpgrade.of(
+                query,
+                dialect,
+                columns,
+                new Planner.Context(_ -> Optional.of(T), List.of(), Instant.EPOCH),
+                Evaluator::fold);
+    }
+}
