@@ -109,6 +109,9 @@ final class DayDriver {
         }
         int leader = (int) number("SELECT node FROM system.nodes WHERE leader");
         Set<Integer> victims = faults.victims(phase, leader, clients.survivors());
+        if (!clients.survivors().containsAll(victims)) {
+            throw new TimeoutException("Node " + victims + " is dead already.");
+        }
         faults.awaitTurn(phase, leadIn);
         if (phase.kills()) {
             clients.expectDeathOf(victims);

@@ -22,7 +22,7 @@ import java.util.function.BooleanSupplier;
 
 /** Clients that each ask again as soon as they are answered. A failure is recorded, and stops nothing. */
 final class Analysts {
-    /** A query that has not ended this long after its phase did has failed. */
+    /** A query that has not ended this long after its phase did is cut off. */
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     private final Machines machines;
@@ -31,6 +31,7 @@ final class Analysts {
     private final Queue<Template.Instance> waiting;
     private final Queue<Attempt> attempts = new ConcurrentLinkedQueue<>();
     private final Map<StreamingClient, Integer> connections = new ConcurrentHashMap<>();
+    private final Set<StreamingClient> cutOff = ConcurrentHashMap.newKeySet();
     private final Map<String, Integer> complaints = new ConcurrentHashMap<>();
     private final long start = System.nanoTime();
 
@@ -66,11 +67,18 @@ final class Analysts {
                         .limit(8)
                         .forEach(entry -> System.out.printf("  %d x %s%n", entry.getValue(), entry.getKey()));
         return attempts.stream()
-                .map(attempt -> attempt.outcome() == Outcome.ORPHANED && up.contains(attempt.gateway())
-                        ? new Attempt(attempt.start(), attempt.gateway(), attempt.timing(), Outcome.FAILED)
-                        : attempt)
+                .map(attempt -> new Attempt(attempt.start(), attempt.gateway(), attempt.timing(), blame(attempt.outcome(), up.contains(attempt.gateway()))))
                 .sorted(Comparator.comparingDouble(Attempt::start))
                 .toList();
+    }
+
+    /** Only a gateway that turns out to be dead excuses a connection that was lost or closed. */
+    private static Outcome blame(Outcome outcome, boolean gatewayLives) {
+        return switch (outcome) {
+            case RIGHT, WRONG, FAILED -> outcome;
+            case ORPHANED -> gatewayLives ? Outcome.FAILED : Outcome.ORPHANED;
+            case CUT_OFF -> gatewayLives ? Outcome.CUT_OFF : Outcome.ORPHANED;
+        };
     }
 
     /** A machine without power says nothing, so its clients are cut off from here. Returns the nodes that are up. */
@@ -81,6 +89,7 @@ final class Analysts {
                 Set<Integer> up = System.nanoTime() < deadline ? machines.up() : Set.of();
                 connections.forEach((connection, gateway) -> {
                     if (!up.contains(gateway)) {
+                        cutOff.add(connection);
                         connection.close();
                     }
                 });
@@ -92,7 +101,9 @@ final class Analysts {
     private void askThrough(int gateway, BooleanSupplier enough) {
         Template.Instance query = waiting.poll();
         double began = seconds();
+        BooleanSupplier wasCutOff = () -> false;
         try (StreamingClient client = new StreamingClient(machines.url(gateway))) {
+            wasCutOff = () -> cutOff.contains(client);
             connections.put(client, gateway);
             client.run(settings);
             for (; query != null; query = enough.getAsBoolean() ? null : waiting.poll()) {
@@ -116,7 +127,9 @@ final class Analysts {
                 }
             }
         } catch (SQLException failure) {
-            if (query != null) {
+            if (query != null && wasCutOff.getAsBoolean()) {
+                unanswered(query, began, gateway, Outcome.CUT_OFF);
+            } else if (query != null) {
                 failed(query, began, gateway, failure);
             }
             LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
@@ -130,11 +143,15 @@ final class Analysts {
                         failure.getSQLState(),
                         String.valueOf(failure.getMessage()).replaceAll("\\d+", "N"));
         complaints.merge(reason.substring(0, Math.min(reason.length(), 200)), 1, Integer::sum);
+        unanswered(query, began, gateway, Machines.isConnectionLost(failure) ? Outcome.ORPHANED : Outcome.FAILED);
+    }
+
+    private void unanswered(Template.Instance query, double began, int gateway, Outcome outcome) {
         double millis = (seconds() - began) * 1000;
         attempts.add(new Attempt(
                 began,
                 gateway,
                 new Timing(query, millis, millis, millis, Digest.ofCount(0)),
-                Machines.isConnectionLost(failure) ? Outcome.ORPHANED : Outcome.FAILED));
+                outcome));
     }
 }

@@ -15,7 +15,9 @@ record Attempt(double start, int gateway, Timing timing, Outcome outcome) {
         WRONG,
         FAILED,
         /** Its gateway died. */
-        ORPHANED
+        ORPHANED,
+        /** The benchmark closed its connection, though its gateway lived. */
+        CUT_OFF
     }
 
     double end() {

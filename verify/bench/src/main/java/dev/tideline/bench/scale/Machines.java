@@ -13,8 +13,6 @@ import java.util.stream.IntStream;
 
 /** A cluster on other machines, some of which may be missing. A node's number is its place in the list of hosts. */
 public record Machines(List<String> hosts) {
-    private static final int MOST_GATEWAYS = 40;
-
     int count() {
         return hosts.size();
     }
@@ -25,13 +23,16 @@ public record Machines(List<String> hosts) {
                 .formatted(host.contains(":") ? host : host + ":" + Connections.DEFAULT_PORT);
     }
 
-    /** From the far end, because the slow machines and the voters are at the near one. */
     List<Integer> gateways(int clients) throws SQLException {
-        Set<Integer> up = up();
-        return IntStream.iterate(count() - 1, node -> node >= 0, node -> node - 1)
-                .filter(up::contains)
-                .limit(Math.min(clients, Math.min(MOST_GATEWAYS, count() / 2)))
-                .boxed()
+        return spread(up(), clients);
+    }
+
+    /** At even intervals, so that every cell has its share. A lone client gets the last node, which is neither slowed nor a voter. */
+    static List<Integer> spread(Set<Integer> up, int clients) {
+        List<Integer> nodes = up.stream().sorted().toList().reversed();
+        int gateways = Math.min(clients, nodes.size());
+        return IntStream.range(0, gateways)
+                .mapToObj(gateway -> nodes.get(gateway * nodes.size() / gateways))
                 .toList();
     }
 

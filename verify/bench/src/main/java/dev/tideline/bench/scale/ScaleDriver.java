@@ -80,13 +80,14 @@ record ScaleDriver(Machines machines, ExpectedAnswers answers, RunRecords record
         records.keep(name, attempts);
         Timings timings = Attempt.timings(attempts);
         System.out.printf(
-                "%s: %d queries by %d in %.0f s; %d wrong, %d failed, %d orphaned; median %.1f, p99 %.1f, worst %.1f ms%n",
+                "%s: %d queries by %d in %.0f s; %d wrong, %d failed, %d cut off, %d orphaned; median %.1f, p99 %.1f, worst %.1f ms%n",
                 name,
                 attempts.size(),
                 clients,
                 analysts.seconds(),
                 Attempt.count(attempts, Outcome.WRONG),
                 Attempt.count(attempts, Outcome.FAILED),
+Attempt.count(attempts, Outcome.CUT_OFF),
                 Attempt.count(attempts, Outcome.ORPHANED),
                 timings.median(),
                 timings.p99(),

@@ -70,7 +70,8 @@ record Verdicts(RunRecords records, Scorecard scorecard) {
                 "no wrong answer, and no failure on a live gateway",
                 "%,d queries.".formatted(all.size()),
                 Check.atMost("wrong", Attempt.count(all, Outcome.WRONG), 0, "queries"),
-                Check.atMost("failed", Attempt.count(all, Outcome.FAILED), 0, "queries"));
+                Check.atMost("failed", Attempt.count(all, Outcome.FAILED), 0, "queries"),
+Check.atMost("cut off", Attempt.count(all, Outcome.CUT_OFF), 0, "queries"));
     }
 
     private void tail(Phase phase, String condition) {
@@ -103,6 +104,7 @@ record Verdicts(RunRecords records, Scorecard scorecard) {
                 new Check("machines lost", Double.NaN, records.get("crowd_lost_nodes"), 2, "machines", true),
                 Check.atMost("wrong", Attempt.count(attempts, Outcome.WRONG), 0, "queries"),
                 Check.atMost("failed on a live gateway", Attempt.count(attempts, Outcome.FAILED), 0, "queries"),
+Check.atMost("cut off", Attempt.count(attempts, Outcome.CUT_OFF), 0, "queries"),
                 Check.atMost("commits read back wrong", records.get("crowd_lost_writes"), 0, "commits"));
     }
 
