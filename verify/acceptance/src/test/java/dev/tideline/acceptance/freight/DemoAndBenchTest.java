@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.acceptance.Finished;
 import dev.tideline.acceptance.TestCluster;
 import dev.tideline.cli.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -35,12 +37,11 @@ class DemoAndBenchTest {
     /** Trino and Spark are left out: they take minutes to install and to warm up. */
     @Test
     void theTableOfTargetsIsMeasuredAndSaved(@TempDir Path out) {
-        Finished bench = run(
-                "bench --targets tail,moving,streaming,chains,gateway,skew,crowd,shop,cost,lost,duckdb --rows 200000"
-                        + " --nodes 5 --pin -1 --memory 1g --per-kind 5 --warm-up 5 --out " + out);
+        Finished bench = run("bench --targets tail,moving,streaming,modes,shop,cost,lost,duckdb --rows 200000"
+                + " --nodes 5 --pin -1 --memory 1g --per-kind 5 --warm-up 5 --out " + out);
         assertThat(out.resolve("targets.md"))
                 .content()
-                .contains(" 0 wrong", "the leader killed mid-query", "unfusable_4", "never_ordered", "zstd Parquet")
+                .contains(" 0 wrong", "the leader killed mid-query", "hedging alone", "never_ordered", "zstd Parquet")
                 .doesNotContain("NOT MEASURED");
         assertThat(out.resolve("timings.csv")).content().containsPattern("\"slow.failing\",\\w+,reachability,");
         assertThat(out.resolve("tails.svg")).content().startsWith("<svg").doesNotContain("NaN");
@@ -56,6 +57,22 @@ class DemoAndBenchTest {
                 .containsPattern("crowd \\w+: together .* 16/16 right");
         assertThat(bench.lines().getLast()).endsWith("of 4 rows met, 0 wrong answers");
         assertThat(out.resolve("large.md")).content().contains("reach_with_origin", "sealed_totals first");
+    }
+
+    /** The stream is light and no node is slowed, so that nothing here depends on speed. */
+    @Test
+    void theWorkingDayChecksAnswersBesideCommitsAndADeath(@TempDir Path out) throws IOException {
+        Finished day =
+                run("bench day --rows 200000 --nodes 5 --cores 1 --memory 768m --analysts 20 --seconds 2 --rate 5"
+                        + " --events 20 --commits 2 --patience 60 --phases settled,events,leader_dies --out " + out);
+        assertThat(day.output()).contains("### leader_dies", "ad_hoc ");
+        assertThat(day.lines().getLast()).as(day.output()).matches("requests=\\d+ wrong=0 failed=0 cut_off=0 met=.*");
+
+        Path record = out.resolve("record.tsv");
+        Files.writeString(record, Files.readString(record).replaceFirst("(?m)^events[^\\t]*\\tCOMMIT.*\\n", ""));
+        Finished forged = Finished.tideline("bench", "day", "--check", record.toString(), "--out", out.toString());
+        assertThat(forged.exitCode()).isOne();
+        assertThat(forged.lines().getLast()).containsPattern(" wrong=[1-9]");
     }
 
     private static Finished run(String command) {

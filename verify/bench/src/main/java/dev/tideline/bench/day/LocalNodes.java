@@ -1,8 +1,8 @@
 package dev.tideline.bench.day;
 
-import dev.tideline.bench.large.Testbed;
 import dev.tideline.bench.run.Cpus;
 import dev.tideline.bench.run.Loading;
+import dev.tideline.bench.run.Testbed;
 import dev.tideline.bench.run.Venue;
 import dev.tideline.bench.workload.Workload;
 import dev.tideline.cli.LocalCluster;

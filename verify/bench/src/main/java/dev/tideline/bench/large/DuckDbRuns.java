@@ -7,6 +7,7 @@ import dev.tideline.bench.check.Digest;
 import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.peers.Peer;
 import dev.tideline.bench.run.Cpus;
+import dev.tideline.bench.run.Testbed;
 import dev.tideline.bench.workload.Template;
 import dev.tideline.bench.workload.Workload;
 import java.lang.management.ManagementFactory;

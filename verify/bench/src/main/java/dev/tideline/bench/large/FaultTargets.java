@@ -1,6 +1,8 @@
 package dev.tideline.bench.large;
 
 import dev.tideline.bench.report.Check;
+import dev.tideline.bench.run.PageCache;
+import dev.tideline.bench.run.Testbed;
 import dev.tideline.bench.workload.Template;
 import dev.tideline.bench.workload.Workload;
 import java.util.ArrayList;

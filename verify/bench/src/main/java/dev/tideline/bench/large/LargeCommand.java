@@ -6,6 +6,7 @@ import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.run.Cpus;
 import dev.tideline.bench.run.Loading;
 import dev.tideline.bench.run.Runner;
+import dev.tideline.bench.run.Testbed;
 import dev.tideline.bench.run.Venue;
 import dev.tideline.bench.workload.LargeFreight;
 import dev.tideline.cli.LocalCluster;

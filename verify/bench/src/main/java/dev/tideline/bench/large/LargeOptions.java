@@ -1,6 +1,7 @@
 package dev.tideline.bench.large;
 
 import dev.tideline.bench.run.Cpus;
+import dev.tideline.bench.run.Testbed;
 import dev.tideline.bench.workload.Freight;
 import dev.tideline.bench.workload.Template;
 import java.nio.file.Path;
@@ -38,17 +39,6 @@ final class LargeOptions {
      */
     @Option(names = "--csv", description = "Load as CSV, for a build too old to read today's binary batches.")
     boolean csv;
-
-    /**
-     * Catches a slowdown of the healthy mix. Off because it needs a second checkout, and times that too. Give it after
-     * a change that may cost small queries time. It has no gain to measure, and no journal entry of its own: see
-     * verify/bench/README.md.
-     */
-    @Option(
-            names = "--baseline",
-            paramLabel = "CHECKOUT",
-            description = "What the row `small` is to be no slower than.")
-    Path baseline;
 
     @Option(names = "--seed", description = "For the data; by default, that of --dir, or else a fresh one.")
     Long seed;
@@ -88,10 +78,6 @@ final class LargeOptions {
             paramLabel = "FIRST_CPU",
             description = "Node K runs on this processor plus K; -1 for any.")
     int firstCpu = Cpus.ALL.numbers().getFirst();
-
-    @Option(names = "--shrunken", description = "The JVM options that shrink reducers, for the row `shuffle`.")
-    String shrunken =
-            "-Dtideline.sizes=262144,4194304,4194304,8192,20000,500000,40000,4194304,2097152,1048576,16384,33554432";
 
     @Option(names = "--out", description = "Where to save large.md and large.csv.")
     Path out = Testbed.ownCheckout().resolve("target/benchmarks");

@@ -6,6 +6,7 @@ import dev.tideline.bench.report.ReportTable;
 import dev.tideline.bench.run.Cpus;
 import dev.tideline.bench.run.Loading;
 import dev.tideline.bench.run.Meters;
+import dev.tideline.bench.run.Testbed;
 import dev.tideline.bench.workload.LargeFreight;
 import dev.tideline.bench.workload.Template;
 import java.util.ArrayList;

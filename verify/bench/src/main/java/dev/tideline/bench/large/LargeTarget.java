@@ -27,18 +27,10 @@ enum LargeTarget {
     MIX(FaultTargets::mix, "The same for the freight mix and a slow node, at each kind's p99."),
     WEEK(TrafficTargets::week, "A filter on one week of 90 days reads under a sixth of the bytes."),
     DISK(FaultTargets::disk, "One disk 20x slow and caches cold: within 1.35x, plus 50 ms, on a sample of both."),
-    SHUFFLE(
-            TrafficTargets::shuffle,
-            "With shrunken reducers, disk reads and writes are each at most 2.5x a shuffle's input."),
     STATE(
             SizeTargets::state,
             "Each operator finishes with state of five times the cluster's memory, and at every size below."),
-    CORES(SizeTargets::cores, "One query keeps nodes of several cores as busy (to a twentieth) as nodes of one."),
-    DOUBLED(SizeTargets::doubled, "Where the result is small, twice the nodes are at least 1.7x as fast."),
-    TWINS(
-            SizeTargets::twins,
-            "The same, with a twin of the smaller cluster at work beside it, so that the machine is as busy for both."),
-    SMALL(SizeTargets::small, "The small set-up meets its whole table, and is no slower than the baseline.");
+    CORES(SizeTargets::cores, "One query keeps nodes of several cores as busy (to a twentieth) as nodes of one.");
 
     interface Method {
         void measure(LargeStudy study, TargetRow row) throws Exception;

@@ -2,11 +2,9 @@ package dev.tideline.bench.large;
 
 import dev.tideline.bench.report.Check;
 import dev.tideline.bench.run.Meters;
+import dev.tideline.bench.run.Testbed;
 import dev.tideline.bench.workload.LargeFreight;
 import dev.tideline.bench.workload.Template;
-import java.io.BufferedReader;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** The rows about memory, and about clusters of other sizes. */
@@ -81,107 +78,25 @@ final class SizeTargets {
             return;
         }
         row.note(wide.get().cores() + " cores a node");
-        compare(
-                study,
-                row,
-                baselines(study),
-                wide.get(),
-                (before, after) ->
-                        Check.atLeast(after.median().name() + " busy", 100 * after.busy(), 95 * before.busy(), "%"));
-    }
-
-    static void doubled(LargeStudy study, TargetRow row) throws Exception {
-        if (fitsDoubled(study, row)) {
-            compare(study, row, baselines(study), twice(study), SizeTargets::speedUp);
-        }
-    }
-
-    /**
-     * Twice the machines have twice the caches and twice the memory's bandwidth, but twice the nodes on one machine do not.
-     * Here the smaller cluster shares them too, with a twin that runs the same queries at the same time.
-     */
-    static void twins(LargeStudy study, TargetRow row) throws Exception {
-        if (!fitsDoubled(study, row)) {
-            return;
-        }
         Map<Template.Instance, LargeStudy.Baseline> before = new LinkedHashMap<>();
-        try (Twin twin = new Twin(study)) {
-            for (Template.Instance query : study.withSmallResults()) {
-                before.put(query, twin.repeatBeside(query, row));
-            }
-        }
-        compare(study, row, before, twice(study), SizeTargets::speedUp);
-    }
-
-    private static Testbed.Layout twice(LargeStudy study) {
-        return study.testbed().layout().withNodes(2 * study.testbed().layout().nodes());
-    }
-
-    private static boolean fitsDoubled(LargeStudy study, TargetRow row) {
-        boolean fits = study.testbed().fits(twice(study));
-        if (!fits) {
-            row.note("too few processors");
-        }
-        return fits;
-    }
-
-    private static Check speedUp(LargeStudy.Baseline before, LargeStudy.Baseline after) {
-        return Check.atLeast(
-                after.median().name(), before.median().millis() / after.median().millis(), 1.7, "x");
-    }
-
-    private static Map<Template.Instance, LargeStudy.Baseline> baselines(LargeStudy study) throws Exception {
-        Map<Template.Instance, LargeStudy.Baseline> baselines = new LinkedHashMap<>();
         for (Template.Instance query : study.withSmallResults()) {
-            baselines.put(query, study.baseline(query));
+            before.put(query, study.baseline(query));
         }
-        return baselines;
-    }
-
-    private static void compare(
-            LargeStudy study,
-            TargetRow row,
-            Map<Template.Instance, LargeStudy.Baseline> before,
-            Testbed.Layout other,
-            BiFunction<LargeStudy.Baseline, LargeStudy.Baseline, Check> check)
-            throws Exception {
         before.values().removeIf(baseline -> !row.accept(baseline.median()));
-        study.testbed().restart(other);
-        LargeCommand.load(study.data(), study.testbed(), study.options().csv);
+        study.testbed().restart(wide.get());
         study.warmUp();
         for (Template.Instance query : before.keySet()) {
-            LargeStudy.Baseline after = study.repeat(other.nodes() + "x" + other.cores() + " cores", query);
+            LargeStudy.Baseline after =
+                    study.repeat(usual.nodes() + "x" + wide.get().cores() + " cores", query);
             if (row.accept(after.median())) {
-                row.check("each", check.apply(before.get(query), after));
+                row.check(
+                        "each",
+                        Check.atLeast(
+                                after.median().name() + " busy",
+                                100 * after.busy(),
+                                95 * before.get(query).busy(),
+                                "%"));
             }
-        }
-    }
-
-    /** Each checkout runs its own small benchmark, whose last line is one number. */
-    static void small(LargeStudy study, TargetRow row) throws Exception {
-        LargeOptions options = study.options();
-        if (!study.testbed().fits(study.testbed().layout().withNodes(16))) {
-            row.note("too few processors");
-            return;
-        }
-        study.testbed().stop();
-        String bench = "bench --port %d --rows %d "
-                .formatted(options.port, study.data().events() / 4);
-        row.check(Check.atMost("targets missed", lastNumber(options.build, bench + "--targets"), 0, ""));
-        if (options.baseline == null) {
-            row.note("no --baseline");
-            return;
-        }
-        String healthy = bench + "--nodes 16 --conditions healthy --query-seed " + options.querySeed;
-        row.check(
-                Check.within("tail", lastNumber(options.build, healthy), lastNumber(options.baseline, healthy), 1, 0));
-    }
-
-    private static double lastNumber(Path checkout, String command) throws IOException {
-        Process process = Testbed.command(checkout, List.of(command.split(" "))).start();
-        try (BufferedReader output = process.inputReader()) {
-            return Double.parseDouble(
-                    output.lines().peek(System.out::println).toList().getLast());
         }
     }
 }

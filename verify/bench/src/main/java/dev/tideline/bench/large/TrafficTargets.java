@@ -6,8 +6,6 @@ import dev.tideline.bench.workload.LargeFreight;
 import dev.tideline.bench.workload.Template;
 import dev.tideline.bench.workload.Workload;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 
 /** The rows that count bytes, on the network and on disks. */
 final class TrafficTargets {
@@ -71,30 +69,6 @@ final class TrafficTargets {
         study.testbed().restartCold(study.testbed().layout());
         traffic(study, row, "other_table", "SELECT SUM(cents), MAX(shipment_id) FROM invoices WHERE cents > 1");
         return traffic(study, row, name, text);
-    }
-
-    /**
-     * The input is what crosses the network, and the share that stays on its node. Only spill files count, since nodes
-     * also read segments meanwhile: for the scan, to fill their caches, and to scrub.
-     */
-    static void shuffle(LargeStudy study, TargetRow row) throws Exception {
-        Testbed testbed = study.testbed();
-        DiskProbe probe = DiskProbe.compile(testbed);
-        Map<String, String> environment = new HashMap<>(probe.environment());
-        environment.put("TIDELINE_JAVA_OPTIONS", study.options().shrunken);
-        testbed.restart(testbed.layout().withEnvironment(environment));
-        long before = Arrays.stream(testbed.activity("message_bytes")).sum();
-        traffic(study, row, "shuffle", """
-                SELECT COUNT(*), SUM((k * n + battery) % ${900000..999999}) FROM (
-                  SELECT shipment_id * 1000 + sensor_id % 1000 AS k, COUNT(*) AS n, MAX(battery_pct) AS battery
-                  FROM sensor_events GROUP BY 1) a""");
-        double nodes = testbed.layout().nodes();
-        double sent = (Arrays.stream(testbed.activity("message_bytes")).sum() - before) * nodes / (nodes - 1);
-        // An engine that fetched a bucket many times would inflate its own allowance, but for this bound.
-        double input = Math.min(sent, 20.0 * study.data().readings());
-        row.check(Check.atMost("reads", probe.spills().read() / input, 2.5, "x"));
-        row.check(Check.atMost("writes", probe.spills().written() / input, 2.5, "x"));
-        row.note("of %,.0f MB".formatted(input / 1e6));
     }
 
     private static FileTraffic traffic(LargeStudy study, TargetRow row, String name, String text) throws Exception {

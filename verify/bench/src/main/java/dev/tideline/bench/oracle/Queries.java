@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
 
 /** What analysts ask. Each query follows from the seed and a number, so a record of a run need not hold its text. */
 public record Queries(DayData data, long seed) {
+    private static final List<Kind> KINDS = List.of(Kind.values());
     private static final int PANELS = 400;
     private static final List<Kind> PANEL_KINDS =
             List.of(Kind.SUM, Kind.MAXIMUM, Kind.SUM, Kind.DISTINCT, Kind.SUM, Kind.FILTER, Kind.CHAINED);
@@ -14,7 +15,7 @@ public record Queries(DayData data, long seed) {
 
     /** Consecutive numbers take the kinds in turn. */
     public static Kind adHocKind(long number) {
-        return Kind.values()[Math.floorMod(number, Kind.values().length)];
+        return KINDS.get(Math.floorMod(number, KINDS.size()));
     }
 
     /** A new shape. A third read all days, a third the latest, and a third some days in the past. */

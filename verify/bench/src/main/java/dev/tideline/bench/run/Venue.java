@@ -90,19 +90,6 @@ public final class Venue {
         };
     }
 
-    /** Stops the nodes and starts them again, with security or without. The folder's own setting stays as it is. */
-    public void restart(boolean secured) throws IOException {
-        cluster().stop();
-        cluster = LocalCluster.open(directory).orElseThrow();
-        if (cluster.passwordFile().isPresent() != secured) {
-            LocalCluster trial = cluster.withSecretsIn(
-                    Files.createDirectories(directory.resolve(secured ? "trial-secrets" : "no-secrets")));
-            cluster = secured ? trial.secure() : trial;
-        }
-        cluster.start();
-        urls = cluster.nodes().stream().map(cluster::url).toList();
-    }
-
     public List<String> urls() {
         return urls;
     }

@@ -67,7 +67,11 @@ final class Analysts {
                         .limit(8)
                         .forEach(entry -> System.out.printf("  %d x %s%n", entry.getValue(), entry.getKey()));
         return attempts.stream()
-                .map(attempt -> new Attempt(attempt.start(), attempt.gateway(), attempt.timing(), blame(attempt.outcome(), up.contains(attempt.gateway()))))
+                .map(attempt -> new Attempt(
+                        attempt.start(),
+                        attempt.gateway(),
+                        attempt.timing(),
+                        blame(attempt.outcome(), up.contains(attempt.gateway()))))
                 .sorted(Comparator.comparingDouble(Attempt::start))
                 .toList();
     }
@@ -148,10 +152,7 @@ final class Analysts {
 
     private void unanswered(Template.Instance query, double began, int gateway, Outcome outcome) {
         double millis = (seconds() - began) * 1000;
-        attempts.add(new Attempt(
-                began,
-                gateway,
-                new Timing(query, millis, millis, millis, Digest.ofCount(0)),
-                outcome));
+        attempts.add(
+                new Attempt(began, gateway, new Timing(query, millis, millis, millis, Digest.ofCount(0)), outcome));
     }
 }

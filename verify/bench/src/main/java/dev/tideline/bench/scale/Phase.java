@@ -12,10 +12,6 @@ enum Phase {
     NETWORK,
     MOVING,
     KILLED,
-    /** A sum with few groups, and the least that it could take. */
-    FLOOR,
-    /** Which nodes a lookup by the partition key touches. */
-    LOOKUP,
     /** Forty clients while data loads, and machines lose power. */
     CROWD,
     /** Four hundred clients. */

@@ -43,8 +43,6 @@ record ScaleDriver(Machines machines, ExpectedAnswers answers, RunRecords record
             }
             case HEALTHY -> eachKind(phase, HEALTHY);
             case CPU, NETWORK, MOVING, KILLED -> eachKind(phase, FAILING);
-            case FLOOR -> new Floors(this).sum();
-            case LOOKUP -> new Floors(this).lookup();
             case CROWD -> new PowerLoss(this).measure();
             case THRONG -> {
                 List<Attempt> attempts = measure(phase.label(), analysts(HEALTHY, mix()), 400, seconds)
@@ -87,7 +85,7 @@ record ScaleDriver(Machines machines, ExpectedAnswers answers, RunRecords record
                 analysts.seconds(),
                 Attempt.count(attempts, Outcome.WRONG),
                 Attempt.count(attempts, Outcome.FAILED),
-Attempt.count(attempts, Outcome.CUT_OFF),
+                Attempt.count(attempts, Outcome.CUT_OFF),
                 Attempt.count(attempts, Outcome.ORPHANED),
                 timings.median(),
                 timings.p99(),

@@ -94,7 +94,16 @@ final class ScaleReport {
 
     private void listPhases(RunRecords cluster) throws IOException {
         ReportTable table = new ReportTable(
-                "phase", "runs", "queries", "wrong", "failed", "cut off", "lost their gateway", "median", "p99", "worst");
+                "phase",
+                "runs",
+                "queries",
+                "wrong",
+                "failed",
+                "cut off",
+                "lost their gateway",
+                "median",
+                "p99",
+                "worst");
         for (String phase : cluster.phases()) {
             List<Attempt> all = cluster.ofAllRuns(phase);
             Timings last = cluster.timings(phase);
@@ -104,7 +113,7 @@ final class ScaleReport {
                     all.size(),
                     Attempt.count(all, Outcome.WRONG),
                     Attempt.count(all, Outcome.FAILED),
-Attempt.count(all, Outcome.CUT_OFF),
+                    Attempt.count(all, Outcome.CUT_OFF),
                     Attempt.count(all, Outcome.ORPHANED),
                     last.median(),
                     last.p99(),

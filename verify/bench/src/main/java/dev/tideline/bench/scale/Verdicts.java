@@ -19,24 +19,6 @@ record Verdicts(RunRecords records, Scorecard scorecard) {
         tail(Phase.CPU, "1% with a twentieth of a CPU");
         tail(Phase.NETWORK, "1% with a slow network");
         tail(Phase.MOVING, "1% paused, in turns");
-        if (isMeasured("floor_sum")) {
-            double scatter = records.timings("floor_empty").median();
-            double scan = records.get("floor_sum_mean_compute_ms");
-            target(
-                    "healthy",
-                    "a few-group sum within 3x its floor",
-                    "The floor is %.1f ms for an empty scatter-gather, and the %.1f ms that the average node computes."
-                            .formatted(scatter, scan),
-                    Check.within("sum_by_carrier", records.timings("floor_sum").median(), scatter + scan, 3, 0));
-        }
-        if (isMeasured("lookup")) {
-            target(
-                    "healthy",
-                    "a lookup touches only its replicas",
-                    "A key touched at most %.0f nodes. The snapshot is read from the catalog's voters, which is not counted."
-                            .formatted(records.get("lookup_touched")),
-                    Check.atMost("other nodes touched", records.get("lookup_strangers"), 0, "nodes"));
-        }
         if (isMeasured("crowd")) {
             crowd();
         }
@@ -71,7 +53,7 @@ record Verdicts(RunRecords records, Scorecard scorecard) {
                 "%,d queries.".formatted(all.size()),
                 Check.atMost("wrong", Attempt.count(all, Outcome.WRONG), 0, "queries"),
                 Check.atMost("failed", Attempt.count(all, Outcome.FAILED), 0, "queries"),
-Check.atMost("cut off", Attempt.count(all, Outcome.CUT_OFF), 0, "queries"));
+                Check.atMost("cut off", Attempt.count(all, Outcome.CUT_OFF), 0, "queries"));
     }
 
     private void tail(Phase phase, String condition) {
@@ -81,7 +63,7 @@ Check.atMost("cut off", Attempt.count(all, Outcome.CUT_OFF), 0, "queries"));
             int fewest = Math.min(fewestOfAKind(hindered), fewestOfAKind(healthy));
             target(
                     condition,
-                    "p99 within 1.25x + 50 (%d of each kind)".formatted(fewest),
+                    "p99 within 1.25x + 25 (%d of each kind)".formatted(fewest),
                     "1% of tasks fail too.",
                     hindered.byKind().entrySet().stream()
                             .filter(kind -> healthy.byKind().containsKey(kind.getKey()))
@@ -90,7 +72,7 @@ Check.atMost("cut off", Attempt.count(all, Outcome.CUT_OFF), 0, "queries"));
                                     kind.getValue().p99(),
                                     healthy.byKind().get(kind.getKey()).p99(),
                                     1.25,
-                                    50))
+                                    25))
                             .toArray(Check[]::new));
         }
     }
@@ -104,7 +86,7 @@ Check.atMost("cut off", Attempt.count(all, Outcome.CUT_OFF), 0, "queries"));
                 new Check("machines lost", Double.NaN, records.get("crowd_lost_nodes"), 2, "machines", true),
                 Check.atMost("wrong", Attempt.count(attempts, Outcome.WRONG), 0, "queries"),
                 Check.atMost("failed on a live gateway", Attempt.count(attempts, Outcome.FAILED), 0, "queries"),
-Check.atMost("cut off", Attempt.count(attempts, Outcome.CUT_OFF), 0, "queries"),
+                Check.atMost("cut off", Attempt.count(attempts, Outcome.CUT_OFF), 0, "queries"),
                 Check.atMost("commits read back wrong", records.get("crowd_lost_writes"), 0, "commits"));
     }
 

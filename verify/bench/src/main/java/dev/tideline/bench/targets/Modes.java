@@ -4,13 +4,10 @@ import dev.tideline.bench.report.Plots;
 import dev.tideline.bench.report.ReportTable;
 import dev.tideline.bench.run.Timing;
 import dev.tideline.bench.run.Timings;
-import dev.tideline.bench.workload.Freight;
 import dev.tideline.bench.workload.Template;
-import dev.tideline.bench.workload.Workload;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** All four combinations of barriers and hedging, so that it is plain what each buys. */
 record Modes(Study study) {
@@ -35,7 +32,7 @@ record Modes(Study study) {
         int rounds = study.effort().rounds(33);
         ReportTable table = new ReportTable("cluster", "mode", "first row", "90% of rows", "final", "worst final");
         for (String cluster : CLUSTERS) {
-            Map<String, Timings> runs = inEachMode("modes", cluster, study.rounds(study.workload(), rounds));
+            Map<String, Timings> runs = inEachMode(cluster, study.rounds(study.workload(), rounds));
             runs.forEach((mode, timings) -> table.add(
                     cluster,
                     mode,
@@ -59,48 +56,12 @@ record Modes(Study study) {
                         table);
     }
 
-    void chains() throws Exception {
-        if (!study.isFreight()) {
-            return;
-        }
-        int rounds = study.effort().rounds(33);
-        Workload chains = study.workload().with(Freight.chains());
-        study.warmUp(chains, rounds * chains.templates().size());
-        ReportTable table = new ReportTable(
-                "cluster", "chain", Mode.BOTH.label, Mode.HEDGING.label, Mode.STREAMING.label, Mode.NEITHER.label);
-        for (String cluster : CLUSTERS) {
-            Map<String, Timings> runs = inEachMode("chains", cluster, study.rounds(chains, rounds));
-            for (Template chain : chains.templates()) {
-                table.add(Stream.concat(
-                                Stream.of(cluster, chain.name()),
-                                runs.values().stream()
-                                        .map(run -> run.only(chain::equals).median()))
-                        .toArray());
-            }
-            study.scorecard()
-                    .plot(
-                            "chains-" + cluster,
-                            Plots.dots(
-                                    "Chains of groupings, median time to final: " + cluster,
-                                    runs,
-                                    Timings::byQuery,
-                                    Timings::median));
-        }
-        study.scorecard()
-                .note(
-                        "Chains of one to four groupings",
-                        "Milliseconds to final, medians of %d runs. Fusable chains become one grouping in every mode."
-                                .formatted(rounds),
-                        table);
-    }
-
-    private Map<String, Timings> inEachMode(String part, String cluster, List<Template.Instance> queries)
-            throws Exception {
+    private Map<String, Timings> inEachMode(String cluster, List<Template.Instance> queries) throws Exception {
         Map<String, Timings> runs = new LinkedHashMap<>();
         for (Mode mode : Mode.values()) {
             runs.put(
                     mode.label,
-                    study.run(part + ": " + cluster + mode.suffix, cluster + mode.suffix, queries)
+                    study.run("modes: " + cluster + mode.suffix, cluster + mode.suffix, queries)
                             .timings());
         }
         return runs;

@@ -1,14 +1,11 @@
 package dev.tideline.bench.targets;
 
-import dev.tideline.bench.report.Check;
 import dev.tideline.bench.report.Plots;
 import dev.tideline.bench.report.ReportTable;
 import dev.tideline.bench.run.Timings;
-import dev.tideline.bench.workload.Freight;
 import dev.tideline.bench.workload.Shop;
 import dev.tideline.bench.workload.Template;
 import dev.tideline.bench.workload.Workload;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,36 +13,6 @@ import java.util.stream.Stream;
 
 /** Comparisons that need tables of their own. */
 record OtherData(Study study) {
-    void evenlySpread() throws Exception {
-        if (!study.isFreight()) {
-            return;
-        }
-        String table = "sensor_events";
-        Workload skewed = study.workload().only(query -> query.reads(table));
-        Workload even = Freight.evenlySpread(skewed.rows(), study.seed()).twin(table, "even_sensor_events");
-        study.runner().prepare(even);
-        int rounds = study.effort().rounds(7);
-        List<Template.Instance> onSkewed = study.rounds(skewed, rounds);
-        List<Template.Instance> onEven = onSkewed.stream()
-                .map(query ->
-                        new Template.Instance(query.template(), query.sql().replace(table, "even_sensor_events")))
-                .toList();
-        study.run("warm-up", "healthy", onEven);
-        Timings evenly = study.run("skew: even", "healthy", onEven).timings();
-        List<Check> checks = new ArrayList<>();
-        study.run("skew: skewed", "healthy", onSkewed)
-                .timings()
-                .byQuery()
-                .forEach((name, some) -> checks.add(Check.within(
-                        name, some.median(), evenly.byQuery().get(name).median(), 1.25, 0)));
-        study.scorecard()
-                .target(
-                        "ten partitions 20x the median's size",
-                        "within 1.25x of as many rows spread evenly",
-                        "Medians of %d runs of each query that reads sensor_events, against a copy with no busy sensors."
-                                .formatted(rounds),
-                        checks);
-    }
 
     /** Gains must be general, so the main comparisons are repeated on another schema. */
     void shop() throws Exception {

@@ -29,13 +29,11 @@ public final class Freight {
     private final long rows;
     private final long readings;
     private final Draws draws;
-    private final double busySensorShare;
 
-    private Freight(long rows, long readings, long seed, double busySensorShare) {
+    private Freight(long rows, long readings, long seed) {
         this.rows = rows;
         this.readings = readings;
         this.draws = new Draws(seed);
-        this.busySensorShare = busySensorShare;
     }
 
     /** With this many rows in each of the two event tables. */
@@ -45,12 +43,7 @@ public final class Freight {
 
     /** The readings cover the same days and shipments as the events, however many there are of each. */
     static Workload workload(long events, long readings, long seed) {
-        return new Freight(events, readings, seed, 0.2).workload();
-    }
-
-    /** The same, but with no busy sensors, so that all partitions are about the same size. */
-    public static Workload evenlySpread(long rows, long seed) {
-        return new Freight(rows, rows, seed, 0).workload();
+        return new Freight(events, readings, seed).workload();
     }
 
     /** The rows of shipment_events, which go on past the last that {@link #workload} has, into the next day. */
@@ -61,11 +54,6 @@ public final class Freight {
     /** The shipment that has had half of its events when so many rows end. */
     public static long newestShipment(long rows) {
         return rows / 8 + rows / 480;
-    }
-
-    /** Chains of one to four groupings over shipment_events. */
-    public static List<Template> chains() {
-        return Workload.readTemplates("freight/chains.sql");
     }
 
     private Workload workload() {
@@ -149,7 +137,7 @@ public final class Freight {
     }
 
     private long sensor(long row) {
-        return draws.uniform(row, 18) < busySensorShare ? draws.below(row, 19, 10) : 10 + draws.below(row, 20, 500_000);
+        return draws.uniform(row, 18) < 0.2 ? draws.below(row, 19, 10) : 10 + draws.below(row, 20, 500_000);
     }
 
     private long moment(long row) {

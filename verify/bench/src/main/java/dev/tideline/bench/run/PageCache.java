@@ -1,4 +1,4 @@
-package dev.tideline.bench.large;
+package dev.tideline.bench.run;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -15,7 +15,7 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 
 /** Makes Linux forget some files' contents, which needs no privileges and leaves other programs' files cached. */
-final class PageCache {
+public final class PageCache {
     private static final int READ_ONLY = 0;
     private static final int DONT_NEED = 4;
     private static final MethodHandle OPEN = function("open", ADDRESS, JAVA_INT);
@@ -25,7 +25,7 @@ final class PageCache {
     private PageCache() {}
 
     /** Files may come and go meanwhile. Pages that were never synced stay. */
-    static void evict(Path folder) throws IOException {
+    public static void evict(Path folder) throws IOException {
         for (File entry : Stream.ofNullable(folder.toFile().listFiles())
                 .flatMap(Stream::of)
                 .toList()) {

@@ -1,8 +1,7 @@
-package dev.tideline.bench.large;
+package dev.tideline.bench.run;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tideline.bench.run.Cpus;
 import dev.tideline.cli.LocalCluster;
 import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.columns.SqlState;
@@ -29,19 +28,15 @@ public final class Testbed {
             this(nodes, cores, megabytes, environment, List.of());
         }
 
-        Layout withOptions(String... more) {
+        public Layout withOptions(String... more) {
             return new Layout(nodes, cores, megabytes, environment, List.of(more));
         }
 
-        Layout withNodes(int count) {
-            return new Layout(count, cores, megabytes, environment, options);
-        }
-
-        Layout withSize(int otherCores, long otherMegabytes) {
+        public Layout withSize(int otherCores, long otherMegabytes) {
             return new Layout(nodes, otherCores, otherMegabytes, environment, options);
         }
 
-        Layout withEnvironment(Map<String, String> variables) {
+        public Layout withEnvironment(Map<String, String> variables) {
             return new Layout(nodes, cores, megabytes, variables, options);
         }
     }
@@ -62,12 +57,12 @@ public final class Testbed {
         this.layout = layout;
     }
 
-    static Path ownCheckout() {
+    public static Path ownCheckout() {
         return Path.of(System.getProperty("tideline.root", "."));
     }
 
     /** A command of a checkout's script. Our own is held to the running jars, even if the sources have changed since. */
-    static ProcessBuilder command(Path checkout, List<String> arguments) {
+    private static ProcessBuilder command(Path checkout, List<String> arguments) {
         List<String> words = new ArrayList<>(arguments);
         words.addFirst(requireNonNullElse(checkout, ownCheckout())
                 .resolve("tideline")
@@ -85,16 +80,6 @@ public final class Testbed {
 
     public Layout layout() {
         return layout;
-    }
-
-    /** As many nodes again, on the processors and ports that doubling these would take, with data of their own. */
-    Testbed twin() {
-        return new Testbed(
-                checkout,
-                directory.resolve("twin"),
-                port + layout.nodes() * LocalCluster.PORTS_PER_NODE,
-                firstCpu == LocalCluster.NOT_PINNED ? firstCpu : firstCpu + layout.nodes() * layout.cores(),
-                layout);
     }
 
     /** Starts the nodes that are not running. */
@@ -121,14 +106,13 @@ public final class Testbed {
         }
     }
 
-    /** Each number of nodes has a folder, and so data, of its own. */
-    void restart(Layout other) throws IOException, InterruptedException {
+    public void restart(Layout other) throws IOException, InterruptedException {
         stop();
         layout = other;
         start();
     }
 
-    void stop() {
+    public void stop() {
         LocalCluster.open(folder()).ifPresent(LocalCluster::stop);
     }
 
@@ -151,11 +135,11 @@ public final class Testbed {
     }
 
     /** The last node, so that any of the catalog's voters can be a victim. */
-    int gateway() {
+    public int gateway() {
         return layout.nodes() - 1;
     }
 
-    List<ProcessHandle> processes() {
+    public List<ProcessHandle> processes() {
         LocalCluster cluster = cluster();
         return cluster.nodes().stream()
                 .flatMap(node -> cluster.process(node).stream())
@@ -173,7 +157,7 @@ public final class Testbed {
     }
 
     /** One column of {@code system.activity}, by node. All zeros on a build too old to have that table. */
-    long[] activity(String column) throws SQLException {
+    public long[] activity(String column) throws SQLException {
         long[] values = new long[layout.nodes()];
         try (StreamingClient client = new StreamingClient(urls().getFirst())) {
             client.run(
@@ -188,7 +172,7 @@ public final class Testbed {
     }
 
     /** Restarts the nodes with nothing of their data in their own caches or the operating system's. */
-    void restartCold(Layout other) throws IOException, InterruptedException {
+    public void restartCold(Layout other) throws IOException, InterruptedException {
         restart(other);
         PageCache.evict(folder());
     }
