@@ -16,7 +16,7 @@ final class Job {
     private final long planned;
     private final long queued = System.nanoTime();
     private @Nullable Session session;
-    private int firstNode;
+    private boolean ownClient;
     private long sent;
     private int tries;
     private String error = "";
@@ -26,7 +26,7 @@ final class Job {
         this.arrival = arrival;
         this.planned = planned;
         this.victims = victims;
-        this.firstNode = arrival.request().isCommit() ? -1 : arrival.node();
+        this.ownClient = !arrival.request().isCommit() && victims.contains(arrival.node());
     }
 
     /** Returns false if it has been cut off, and must not be sent. */
@@ -35,9 +35,9 @@ final class Job {
             return false;
         }
         if (tries++ == 0) {
-            firstNode = node;
             sent = System.nanoTime();
         }
+        ownClient |= victims.contains(node);
         session = through;
         return true;
     }
@@ -73,7 +73,7 @@ final class Job {
         return result.complete(new Result(
                 label,
                 arrival.request(),
-                victims.contains(firstNode),
+                ownClient,
                 planned,
                 queued,
                 sent,

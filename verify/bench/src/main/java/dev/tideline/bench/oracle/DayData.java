@@ -101,28 +101,23 @@ public final class DayData {
                 .toArray();
         long[] customers = longs(batch.column(2));
         long[] depots = longs(batch.column(4));
-        return new Events(Arrays.stream(Field.values())
-                .map(field -> switch (field) {
-                    case SHIPMENT -> longs(batch.column(0));
-                    case TIME -> seconds;
-                    case CUSTOMER -> customers;
-                    case CARRIER -> numbered(batch.column(3), DayData::suffix);
-                    case DEPOT -> depots;
-                    case STATUS -> numbered(batch.column(5), Freight.STATUSES::indexOf);
-                    case PIECES -> longs(batch.column(6));
-                    case WEIGHT -> tenths(batch.column(7));
-                    case CHARGE -> longs(batch.column(8));
-                    case DELAY -> longs(batch.column(9));
-                    case DAY ->
-                        Arrays.stream(seconds).map(second -> second / 86_400).toArray();
-                    case REGION ->
-                        Arrays.stream(depots).map(depot -> regions[(int) depot]).toArray();
-                    case TIER ->
-                        Arrays.stream(customers)
-                                .map(customer -> tiers[(int) customer])
-                                .toArray();
-                })
-                .toArray(long[][]::new));
+        return new Events(field -> switch (field) {
+            case SHIPMENT -> longs(batch.column(0));
+            case TIME -> seconds;
+            case CUSTOMER -> customers;
+            case CARRIER -> numbered(batch.column(3), DayData::suffix);
+            case DEPOT -> depots;
+            case STATUS -> numbered(batch.column(5), Freight.STATUSES::indexOf);
+            case PIECES -> longs(batch.column(6));
+            case WEIGHT -> tenths(batch.column(7));
+            case CHARGE -> longs(batch.column(8));
+            case DELAY -> longs(batch.column(9));
+            case DAY -> Arrays.stream(seconds).map(second -> second / 86_400).toArray();
+            case REGION ->
+                Arrays.stream(depots).map(depot -> regions[(int) depot]).toArray();
+            case TIER ->
+                Arrays.stream(customers).map(customer -> tiers[(int) customer]).toArray();
+        });
     }
 
     private Batch whole(String table) {

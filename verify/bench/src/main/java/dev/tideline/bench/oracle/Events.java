@@ -1,23 +1,29 @@
 package dev.tideline.bench.oracle;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.function.Function;
 
 /** Some events, as an array for each {@link Field}. */
 final class Events {
-    private final long[][] columns;
-    private final LongSummaryStatistics[] bounds;
+    private final Map<Field, long[]> columns = new EnumMap<>(Field.class);
+    private final Map<Field, LongSummaryStatistics> bounds = new EnumMap<>(Field.class);
 
-    Events(long[][] columns) {
-        this.columns = columns;
-        this.bounds = Arrays.stream(columns)
-                .map(column -> Arrays.stream(column).summaryStatistics())
-                .toArray(LongSummaryStatistics[]::new);
+    Events(Function<Field, long[]> values) {
+        for (Field field : Field.values()) {
+            long[] column = values.apply(field);
+            columns.put(field, column);
+            bounds.put(field, Arrays.stream(column).summaryStatistics());
+        }
     }
 
     long[] column(Field field) {
-        return columns[field.ordinal()];
+        return requireNonNull(columns.get(field));
     }
 
     /** The positions of the events that meet all the conditions. */
@@ -27,7 +33,7 @@ final class Events {
                 return new int[0];
             }
         }
-        int count = columns[0].length;
+        int count = column(Field.SHIPMENT).length;
         int[] rows = new int[count];
         for (int row = 0; row < count; row++) {
             rows[row] = row;
@@ -41,7 +47,7 @@ final class Events {
     }
 
     private LongSummaryStatistics bounds(Range range) {
-        return bounds[range.field().ordinal()];
+        return requireNonNull(bounds.get(range.field()));
     }
 
     private static int narrow(int[] rows, int count, long[] values, long from, long to) {

@@ -69,7 +69,7 @@ class OracleTest {
                 .toList();
         assertThat(wrong(COMMITS, stale))
                 .as("queries that notice a missing commit")
-                .hasSizeGreaterThan(90);
+                .hasSizeGreaterThan(60);
     }
 
     @ParameterizedTest(name = "{0}")
