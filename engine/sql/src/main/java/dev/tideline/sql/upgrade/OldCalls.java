@@ -45,9 +45,7 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
     public String argument(Call call, int index, String text) {
         Span argument = call.arguments().get(index);
         if (tookDoubles(call.name(), dialect)) {
-            return isRoot(call) && types.get(argument) instanceof Type type && type.isDecimal()
-                    ? cast(text, Type.DOUBLE)
-                    : text;
+            return isRoot(call) && hasType(argument, Type::isDecimal) ? cast(text, Type.DOUBLE) : text;
         }
         boolean becomesMoment = takesEitherTimestamp(call, index)
                 && (view.isUntyped(argument) || Type.DATE.equals(types.get(argument)));
@@ -109,7 +107,11 @@ record OldCalls(ViewText view, int dialect, Map<Span, Type> types, Set<Call> int
     }
 
     private boolean hasArgument(Call call, Predicate<Type> test) {
-        return call.arguments().stream()
-                .anyMatch(argument -> types.get(argument) instanceof Type type && test.test(type));
+        return call.arguments().stream().anyMatch(argument -> hasType(argument, test));
+    }
+
+    private boolean hasType(Span argument, Predicate<Type> test) {
+        Type type = types.get(argument);
+        return type != null && test.test(type);
     }
 }
