@@ -39,7 +39,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- A simulation uses one core, so one class runs for every ten. At least one. -->
+          <!-- Simulations play their seeds in parallel, so one class runs for every ten cores. At least one. -->
           <forkCount>0.1C</forkCount>
         </configuration>
       </plugin>

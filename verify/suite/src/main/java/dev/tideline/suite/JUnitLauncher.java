@@ -26,7 +26,7 @@ record JUnitLauncher(Path root, List<String> properties, boolean includesLongTes
 
     /** The module's classes that have tests, whatever their names. */
     List<TestClass> discover(String module) throws IOException, InterruptedException {
-        List<String> command = launcher(module, "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
+        List<String> command = launcher(module, List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
         command.addAll(List.of(
                 "discover", "--scan-classpath=target/test-classes", "--include-classname=.*", "--details=flat"));
         Process process = inFolderOf(module, command).start();
@@ -64,10 +64,8 @@ record JUnitLauncher(Path root, List<String> properties, boolean includesLongTes
         Path folder = emptyFolder(root.resolve("target/tests", test.id()));
         Path log = folder.resolve("output.log");
         // Linux may share processors by session. Each node has its own, so tests that shared one would be starved.
-        List<String> command = new ArrayList<>(List.of("setsid", "--wait", "nice", "-n", "" + weight.niceness()));
-        // Left alone, the collector and the compiler of each JVM would size themselves for the whole machine.
-        command.addAll(
-                launcher(test.module(), "-Xms256m", "-Xmx8g", "-XX:ParallelGCThreads=4", "-XX:CICompilerCount=3"));
+        List<String> command = new ArrayList<>(List.of("setsid", "--wait", "nice", "-n", weight.isSimulation() ? "10" : "0"));
+        command.addAll(launcher(test.module(), sizedFor(weight)));
         command.addAll(List.of(
                 "execute",
                 "--select-class=" + test.name(),
@@ -88,6 +86,20 @@ record JUnitLauncher(Path root, List<String> properties, boolean includesLongTes
         return Outcome.read(test, Duration.ofNanos(System.nanoTime() - startNanos), log, process.exitValue());
     }
 
+    /** Left alone, each JVM would size its heap, its collector and its streams for the whole machine. */
+    private static List<String> sizedFor(Weight weight) {
+        List<String> options = new ArrayList<>(List.of("-Xmx8g", "-XX:CICompilerCount=3", "-XX:ParallelGCThreads=" + (weight.cores() + 1)));
+        options.addAll(weight.isSimulation()
+                ? List.of(
+                        "-Djava.util.concurrent.ForkJoinPool.common.parallelism=" + weight.cores(),
+                        "-XX:+UseParallelGC",
+                        "-XX:+UseTransparentHugePages",
+                        "-Xmn" + weight.gigabytes() * 512 + "m",
+                        "-Xms" + weight.gigabytes() * 768 + "m")
+                : List.of("-Xms256m"));
+        return options;
+    }
+
     /** Gently at first, so that its shutdown hooks stop its clusters. */
     private static void stop(Process process) throws InterruptedException {
         process.destroy();
@@ -96,7 +108,7 @@ record JUnitLauncher(Path root, List<String> properties, boolean includesLongTes
         }
     }
 
-    private List<String> launcher(String module, String... jvmOptions) throws IOException {
+    private List<String> launcher(String module, List<String> jvmOptions) throws IOException {
         Path target = root.resolve(module, "target");
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -109,7 +121,7 @@ record JUnitLauncher(Path root, List<String> properties, boolean includesLongTes
                 "-cp",
                 target.resolve("test-classes") + ":" + target.resolve("classes") + ":"
                         + Files.readString(target.resolve("test-classpath.txt"))));
-        command.addAll(List.of(jvmOptions));
+        command.addAll(jvmOptions);
         command.addAll(properties);
         command.add("org.junit.platform.console.ConsoleLauncher");
         return command;

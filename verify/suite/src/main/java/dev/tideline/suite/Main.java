@@ -74,7 +74,7 @@ public final class Main {
             throws InterruptedException, ExecutionException {
         List<Future<List<TestClass>>> started = new ArrayList<>();
         for (String module : System.getProperty("tideline.modules", "").lines().toList()) {
-            started.add(machine.start(new Weights.Weight(1, 1, 0), () -> launcher.discover(module)));
+            started.add(machine.start(new Weights.Weight(1, 1, false), () -> launcher.discover(module)));
         }
         return awaitAll(started).stream().flatMap(List::stream).toList();
     }

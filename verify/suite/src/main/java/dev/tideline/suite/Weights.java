@@ -9,19 +9,18 @@ import java.util.Map;
 
 /** The share of the machine that each class is given, from weights.txt. */
 record Weights(Map<String, Weight> byName) {
-    private static final Weight UNLISTED = new Weight(2, 2, 0);
+    private static final Weight UNLISTED = new Weight(2, 1, false);
 
     /** Cores and memory count the processes that the class starts too. They are reserved, and not enforced. */
-    record Weight(int cores, int gigabytes, int niceness) {}
+    record Weight(int cores, int gigabytes, boolean isSimulation) {}
 
     static Weights read(Path file) throws IOException {
         Map<String, Weight> byName = new HashMap<>();
         for (String line : Files.readAllLines(file)) {
             if (!line.isBlank() && !line.startsWith("#")) {
                 List<String> fields = List.of(line.split(" +", 4));
-                List<Integer> numbers =
-                        fields.stream().skip(1).map(Integer::valueOf).toList();
-                byName.put(fields.getFirst(), new Weight(numbers.get(0), numbers.get(1), numbers.get(2)));
+                var weight = new Weight(Integer.parseInt(fields.get(1)), Integer.parseInt(fields.get(2)), fields.contains("simulation"));
+                byName.put(fields.getFirst(), weight);
             }
         }
         return new Weights(byName);

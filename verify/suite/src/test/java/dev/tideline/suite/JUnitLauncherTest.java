@@ -85,7 +85,7 @@ class JUnitLauncherTest {
     }
 
     private Outcome run(TestClass test) throws Exception {
-        return launcher().run(test, new Weight(1, 1, 0));
+        return launcher().run(test, new Weight(1, 1, false));
     }
 
     private JUnitLauncher launcher() {
