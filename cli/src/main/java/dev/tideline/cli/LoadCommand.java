@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -71,12 +70,11 @@ final class LoadCommand implements Callable<Integer> {
             throw new IllegalArgumentException("Give the load id with --load-id, and not in the URL.");
         }
         List<Path> files = DataFolders.expand(paths, file -> warn("A file that is named twice is read once", file));
-        String id = loadId == null ? UUID.randomUUID().toString() : loadId;
         Loader.Receipt receipt;
         try (LiveLine live = new LiveLine(() -> status)) {
             Loader loader = new Loader(nodes.urls(), retry -> live.above(() -> System.err.println(retry))).withPeers();
             List<Column> columns = loader.columns(table);
-            receipt = loader.load(table, columns, id, out -> send(files, columns, out));
+            receipt = loader.load(table, columns, Optional.ofNullable(loadId), out -> send(files, columns, out));
         }
         warnings.forEach((warning, about) -> System.err.printf(
                 "Warning: %s (%s%s).%n",
@@ -85,7 +83,7 @@ final class LoadCommand implements Callable<Integer> {
         if (receipt.added() == receipt.sent() || loadId == null) {
             System.out.printf("Saved %d rows in %s.%n", receipt.sent(), table);
         } else {
-            System.out.printf("Added no rows to %s: a load with the id %s is already saved there.%n", table, id);
+            System.out.printf("Added no rows to %s: a load with the id %s is already saved there.%n", table, loadId);
         }
         return 0;
     }

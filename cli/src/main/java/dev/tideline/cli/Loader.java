@@ -16,6 +16,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
@@ -93,16 +94,21 @@ public final class Loader {
 
     /** Returns the number of rows once they are saved. */
     public long load(String table, Source source) throws SQLException, IOException {
-        return load(table, UUID.randomUUID().toString(), source);
+        return load(table, columns(table), Optional.empty(), source).sent();
     }
 
     /** Commits at most once under this id, so a caller that crashed can simply repeat the call. Returns the rows sent. */
     public long load(String table, String loadId, Source source) throws SQLException, IOException {
-        return load(table, columns(table), loadId, source).sent();
+        return load(table, columns(table), Optional.of(loadId), source).sent();
     }
 
-    /** @param columns those that the source's batches have. If the table has others by now, the load fails. */
-    Receipt load(String table, List<Column> columns, String loadId, Source source) throws SQLException, IOException {
+    /**
+     * @param columns those that the source's batches have. If the table has others by now, the load fails.
+     * @param givenId if empty, one is made up
+     */
+    Receipt load(String table, List<Column> columns, Optional<String> givenId, Source source)
+            throws SQLException, IOException {
+        String loadId = givenId.orElseGet(() -> UUID.randomUUID().toString());
         if (loadId.isEmpty()) {
             throw new IllegalArgumentException("The load id is empty, so a repeat would save the rows again.");
         }
@@ -114,10 +120,16 @@ public final class Loader {
                 return attempt.run(url, table, loadId, source);
             });
         } catch (SQLException | IOException | RuntimeException e) {
-            if (attempts.stream().anyMatch(attempt -> attempt.maybeSaved)) {
-                throw outcomeUnknown(loadId, e);
+            Optional<Attempt> inDoubt =
+                    attempts.stream().filter(attempt -> attempt.maybeSaved).findFirst();
+            if (inDoubt.isEmpty()) {
+                throw e;
             }
-            throw e;
+            // Nobody else knows a made-up id. So that attempt was saved, and the source has changed since.
+            if (givenId.isEmpty() && e instanceof SQLException refusal && isIdSaved(refusal)) {
+                return new Receipt(inDoubt.get().rows, 0);
+            }
+            throw outcomeUnknown(loadId, e);
         }
     }
 
@@ -150,6 +162,11 @@ public final class Loader {
     static boolean isNodeAway(SQLException error) {
         return SqlState.SHUTTING_DOWN.code().equals(error.getSQLState())
                 || SqlState.STARTING_UP.code().equals(error.getSQLState());
+    }
+
+    /** The load id is saved, though perhaps with other rows. */
+    public static boolean isIdSaved(SQLException error) {
+        return SqlState.UNIQUE_VIOLATION.code().equals(error.getSQLState());
     }
 
     private static boolean isInDoubt(SQLException error) {

@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.table.BadRowException;
 import dev.tideline.columns.table.RowChecks;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -25,6 +26,7 @@ public final class Write {
     private final List<Long> cutSegments = new ArrayList<>();
     private final long tableRows;
     private long rows;
+    private RowChecksum unstaged = RowChecksum.EMPTY;
 
     Write(TableSnapshot content, Staging staging, LoadMemory memory, Path scratch) {
         this.table = content.table();
@@ -40,6 +42,7 @@ public final class Write {
     public void add(Batch batch) {
         Batch admitted = RowChecks.admit(table, batch);
         rows += batch.size();
+        unstaged = unstaged.plus(RowChecksum.of(table, admitted));
         cutter.add(admitted);
     }
 
@@ -52,6 +55,11 @@ public final class Write {
         return table;
     }
 
+    /** Of the rows that were added since {@link #takeSegments}. */
+    RowChecksum unstaged() {
+        return unstaged;
+    }
+
     void spill() {
         cutter.spill();
     }
@@ -61,10 +69,11 @@ public final class Write {
         cutter.flush();
     }
 
-    /** The segments that were cut since the last call, in order. The staging must have shipped them. */
+    /** The segments since the last call, in order. All rows must have been {@link #cut}, and shipped by the staging. */
     List<Segment> takeSegments() {
         List<Segment> segments = cutSegments.stream().map(staging::take).toList();
         cutSegments.clear();
+        unstaged = RowChecksum.EMPTY;
         return segments;
     }
 

@@ -5,7 +5,7 @@ import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Footprint;
-import dev.tideline.catalog.state.LoadScope;
+import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Revisions;
@@ -17,6 +17,7 @@ import dev.tideline.catalog.state.Upload;
 import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -25,15 +26,15 @@ import dev.tideline.storage.ingest.Staging;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.pcollections.HashTreePMap;
+import org.pcollections.PMap;
 
 /**
  * What a transaction has changed and not yet committed. Only its gateway knows: the files belong to an open upload, which
@@ -49,10 +50,10 @@ public final class WriteSet implements AutoCloseable {
     private static final int MOST_COMMIT_ATTEMPTS = 8;
 
     /** A moment to roll back to. */
-    public record Mark(int steps, RepeatCheck.Mark load) {}
+    public record Mark(int steps, PMap<String, RowChecksum> staged) {}
 
     /** The first {@code steps} steps, taken on top of a committed state. */
-    private record Preview(CatalogState base, int steps, boolean ofRepeat, CatalogState state) {}
+    private record Preview(CatalogState base, int steps, CatalogState state) {}
 
     private final Catalog catalog;
     private final Staging staging;
@@ -69,9 +70,10 @@ public final class WriteSet implements AutoCloseable {
 
     private int definitions;
     private long definitionBytes;
-    private final RepeatCheck load = new RepeatCheck();
     private Preview preview;
-    private BooleanSupplier doubt = () -> true;
+
+    /** Of the rows in the steps' segments, by table, unless a later step has dropped it. */
+    private PMap<String, RowChecksum> staged = HashTreePMap.empty();
 
     WriteSet(Catalog catalog, Staging staging, LoadMemory memory, Path scratch) {
         this.catalog = catalog;
@@ -80,117 +82,55 @@ public final class WriteSet implements AutoCloseable {
         this.scratch = scratch;
     }
 
-    /** At most one of this user's transactions ever writes to a table under a load id. */
-    public void setLoadId(String loadId, long user) {
-        load.setLoadId(loadId, user);
-    }
-
-    public void setWording(LoadWording wording) {
-        load.setWording(wording);
-    }
-
-    /** Notes what a statement is about to change, as {@link LoadScope} names it. Call before {@link #isRepeat}. */
-    public void aimAt(String target) {
-        load.add(target);
-    }
-
-    /** For a CREATE TABLE IF NOT EXISTS that finds its table. Returns whether it then has no target. */
-    public boolean spare(String target) {
-        return load.spare(target);
-    }
-
-    public boolean hasLoadId() {
-        return load.hasLoadId();
-    }
-
-    /** Whether the load id is known to have committed, so that there is nothing to do. */
-    public boolean isRepeat(CatalogState committed) {
-        return load.isRepeat(committed);
-    }
-
-    /**
-     * For a statement that could only fail as a first attempt, since its table is missing or is there already: whether it
-     * may be a repeat instead. Call after {@link #isRepeat}.
-     */
-    public boolean takeForRepeat(String target) {
-        return load.takeForRepeat(target);
-    }
-
-    /** Whether it has ever been found to repeat a transaction, even if it has been rolled back since. */
-    public boolean metSavedLoad() {
-        return load.metSavedLoad();
-    }
-
-    /** Whether it has turned out to repeat a transaction that did not guess at the load id. */
-    public boolean repeatsSureLoad() {
-        return load.repeatsSureLoad();
-    }
-
-    /** After 40003: what finds out whether anything is saved under the load id, or may yet be. It asks the catalog. */
-    public BooleanSupplier doubt() {
-        return doubt;
-    }
-
     /** Adds to what the catalog will ask of the transaction's user when it commits. */
     public void require(Rights needed) {
         rights = rights == null ? needed : rights.and(needed);
     }
 
-    /** Roughly what its CREATEs, DROPs and changes of users take, with the names that a load id would cover. */
+    /** Roughly what its CREATEs, DROPs and changes of users take. */
     public long definitionBytes() {
-        return definitionBytes + load.bytes();
+        return definitionBytes;
     }
 
-    /** Whether a commit would have nothing to save, and nothing to refuse. */
+    /** Whether a commit would have nothing to save. */
     public boolean isEmpty() {
-        return steps.isEmpty() && !load.isRepeatInPart();
+        return steps.isEmpty();
     }
 
     /**
      * A committed state as this transaction sees it, with the rows that have been {@link #stage staged}. Fails with
-     * 40001 if another transaction has made its commit impossible. A repeat sees only its {@link PassingRelations}.
+     * 40001 if another transaction has made its commit impossible.
      */
     public CatalogState over(CatalogState committed) {
-        boolean isRepeat = isRepeat(committed);
-        Preview from = preview != null && preview.base() == committed && preview.ofRepeat() == isRepeat
-                ? preview
-                : new Preview(committed, 0, isRepeat, committed);
-        List<TransactionStep> later = steps.subList(from.steps(), steps.size());
+        Preview from = preview != null && preview.base() == committed ? preview : new Preview(committed, 0, committed);
         try {
-            CatalogState state = isRepeat
-                    ? new PassingRelations(committed).preview(from.state(), later)
-                    : from.state().preview(later);
-            preview = new Preview(committed, steps.size(), isRepeat, state);
+            CatalogState state = from.state().preview(steps.subList(from.steps(), steps.size()));
+            preview = new Preview(committed, steps.size(), state);
             return state;
         } catch (Refusal refusal) {
             throw conflict(refusal.getMessage());
         }
     }
 
-    /** Adds a CREATE, a DROP or a change of users, or throws what the catalog would refuse it with. Returns false if a repeat has no use for it. */
-    public boolean define(Command command, CatalogState committed) {
+    /** Adds a CREATE, a DROP or a change of users, or throws what the catalog would refuse it with. */
+    public void define(Command command, CatalogState committed) {
         CatalogState before = over(committed);
-        Optional<Command> needed =
-                load.isRepeat() ? new PassingRelations(committed).partOf(command) : Optional.of(command);
-        if (needed.isEmpty()) {
-            return false;
-        }
-        Define step = Define.of(needed.get(), before, staging::nextObjectId);
+        Define step = Define.of(command, before, staging::nextObjectId);
         long bytes = definitionBytes + Footprint.of(step);
         Budget.seenFromHere(committed).checkTransaction(definitions + 1, bytes);
         CatalogState after = before.preview(List.of(step));
         steps.add(step);
         definitions++;
         definitionBytes = bytes;
-        preview = new Preview(committed, steps.size(), load.isRepeat(), after);
-        if (command instanceof Command.DropTable) {
+        preview = new Preview(committed, steps.size(), after);
+        if (command instanceof Command.DropTable drop) {
+            staged = staged.minusAll(drop.names());
             for (long table : List.copyOf(open.keySet())) {
                 if (after.table(table).isEmpty()) {
                     open.remove(table).close();
                 }
             }
         }
-        return true;
     }
 
     /** Where to put rows for a table. */
@@ -201,7 +141,7 @@ public final class WriteSet implements AutoCloseable {
         }
         return open.computeIfAbsent(content.table().id(), _ -> {
             // From here on, a DROP of the table by another is a conflict.
-            append(content.table(), List.of());
+            append(content.table(), List.of(), RowChecksum.EMPTY);
             return new Write(content, staging, memory, scratch);
         });
     }
@@ -212,10 +152,27 @@ public final class WriteSet implements AutoCloseable {
     }
 
     /** Adds segments that have been synced under this transaction's upload. */
-    public void append(Table table, List<Segment> segments) {
-        aimAt(LoadScope.table(table.name()));
+    public void append(Table table, List<Segment> segments, RowChecksum rows) {
         written.put(table.id(), table);
         steps.add(new Append(table.id(), segments));
+        staged = plus(staged, table, rows);
+    }
+
+    /** Of the rows that a commit would save, by the name of each table that would get any. */
+    public Map<String, RowChecksum> checksums() {
+        PMap<String, RowChecksum> all = staged;
+        for (Write write : open.values()) {
+            all = plus(all, write.table(), write.unstaged());
+        }
+        return all;
+    }
+
+    private static PMap<String, RowChecksum> plus(PMap<String, RowChecksum> sums, Table table, RowChecksum more) {
+        return more.rows() == 0
+                ? sums
+                : sums.plus(
+                        table.name(),
+                        sums.getOrDefault(table.name(), RowChecksum.EMPTY).plus(more));
     }
 
     /** Makes segments of the waiting rows of some tables, so that queries can read them. */
@@ -233,7 +190,7 @@ public final class WriteSet implements AutoCloseable {
 
     public Mark mark() {
         stage(_ -> true);
-        return new Mark(steps.size(), load.mark());
+        return new Mark(steps.size(), staged);
     }
 
     /** The files of later steps stay until the upload ends. */
@@ -245,7 +202,7 @@ public final class WriteSet implements AutoCloseable {
         definitionBytes -= undone.stream().mapToLong(Footprint::of).sum();
         undone.clear();
         preview = null;
-        load.rollBackTo(mark.load());
+        staged = mark.staged();
     }
 
     /**
@@ -253,19 +210,23 @@ public final class WriteSet implements AutoCloseable {
      * saved. Either way, the set is empty afterwards.
      */
     public Outcome commit() {
+        return commit(Optional.empty());
+    }
+
+    /** Likewise, unless the load's id is saved already. Its rows must be the {@link #checksums}. */
+    public Outcome commit(Load load) {
+        return commit(Optional.of(load));
+    }
+
+    private Outcome commit(Optional<Load> load) {
         try {
-            load.lookUpIfNew(catalog.local());
-            load.refuseRepeatInPart();
-            if (load.isRepeat() || steps.isEmpty()) {
-                return new Outcome.Saved(catalog.local().version(), 0, load.isRepeat());
+            if (steps.isEmpty()) {
+                return new Outcome.Saved(catalog.local().version(), 0, false);
             }
             Set<Long> justShipped = stage(List.copyOf(open.values()));
             for (int attempt = 1; ; attempt++) {
-                Command commit = vouchedCommit(justShipped);
+                Command commit = vouchedCommit(justShipped, load);
                 Outcome outcome = submit(commit);
-                if (outcome instanceof Outcome.Saved saved && saved.repeat()) {
-                    load.confirmRepeat(catalog.local());
-                }
                 if (!(outcome instanceof Outcome.Refused)
                         || Vouching.doubtedHolder(commit, catalog.local()).isEmpty()
                         || attempt == MOST_COMMIT_ATTEMPTS) {
@@ -280,7 +241,7 @@ public final class WriteSet implements AutoCloseable {
     /** Abandons whatever is not committed. Its files are swept soon after. */
     @Override
     public void close() {
-        rollBackTo(new Mark(0, RepeatCheck.Mark.START));
+        rollBackTo(new Mark(0, HashTreePMap.empty()));
         written.clear();
         staging.close();
     }
@@ -309,16 +270,17 @@ public final class WriteSet implements AutoCloseable {
         writes.forEach(Write::cut);
         Set<Long> justShipped = staging.ship();
         for (Write write : writes) {
+            RowChecksum rows = write.unstaged();
             List<Segment> segments = write.takeSegments();
             if (!segments.isEmpty()) {
-                steps.add(new Append(write.table().id(), segments));
+                append(write.table(), segments, rows);
             }
         }
         return justShipped;
     }
 
     /** Asks the holders for all that was not just shipped, and for that too if any node's word has been withdrawn. */
-    private Command vouchedCommit(Set<Long> justShipped) {
+    private Command vouchedCommit(Set<Long> justShipped, Optional<Load> load) {
         CatalogState seen = catalog.local();
         Upload upload = seen.uploads().get(staging.upload());
         long vouchedAt = 0;
@@ -331,36 +293,7 @@ public final class WriteSet implements AutoCloseable {
             // Until every node is upgraded, a commit cannot say that it has asked again.
             restoreLostCopies(Set.of(), node -> !upload.withdrawals().containsKey(node));
         }
-        Optional<LoadScope> scope = load.scope(madeEmpty());
-        scope.ifPresent(sent -> doubt = doubt(catalog, staging.upload(), sent));
-        return new Command.CommitTransaction(
-                staging.upload(),
-                List.copyOf(steps),
-                scope.map(LoadScope::encode).orElse(null),
-                vouchedAt);
-    }
-
-    /** The names whose latest table this transaction has made, and given no rows. */
-    private Set<String> madeEmpty() {
-        Map<String, Long> made = new HashMap<>();
-        Set<Long> filled = new HashSet<>();
-        for (TransactionStep step : steps) {
-            if (step instanceof Define(Command.CreateTable create, long table, var _)) {
-                made.put(create.name(), table);
-            } else if (step instanceof Append(long table, List<Segment> segments) && !segments.isEmpty()) {
-                filled.add(table);
-            }
-        }
-        made.values().removeAll(filled);
-        return made.keySet();
-    }
-
-    /** Once its upload has ended, a commit that is still on its way will be refused. */
-    private static BooleanSupplier doubt(Catalog catalog, long upload, LoadScope scope) {
-        return () -> upload == 0
-                || !(catalog.local().hasEnded(upload)
-                        || catalog.submit(new Command.AbortUpload(upload)) instanceof Outcome.Saved)
-                || !scope.savedIn(catalog.read()).isEmpty();
+        return new Command.CommitTransaction(staging.upload(), List.copyOf(steps), null, vouchedAt, load);
     }
 
     /** A transaction can be open for hours, and nothing repairs a segment before it is committed. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
@@ -118,28 +119,20 @@ class WriteTest {
     }
 
     @Test
-    void aCommitInDoubtIsSettledForGood() {
+    void aCommitThatArrivesAfterItsRepeatAddsNothing() {
         cluster = new StorageCluster(directory, 5);
-        cluster.create("t", 4);
-        Thread client = Thread.currentThread();
-        for (boolean arrivesInTime : new boolean[] {false, true}) {
-            var delayed = new AtomicReference<Command>();
-            // The sweeper is kept from ending the upload, so that asking about the doubt must.
-            cluster.catalog.interceptor = (_, command) -> command instanceof Command.CommitTransaction
-                                    && !arrivesInTime
-                                    && delayed.compareAndSet(null, command)
-                            || command instanceof Command.AbortUpload && Thread.currentThread() != client
-                    ? new Outcome.Unknown("it is on its way")
-                    : null;
-            WriteSet changes = cluster.node(0).begin();
-            changes.setLoadId("monday", 0);
-            changes.write(cluster.content("t")).add(rows(0, 100));
-            changes.commit();
-            assertThat(changes.doubt().getAsBoolean()).isEqualTo(arrivesInTime);
-            if (!arrivesInTime) {
-                assertThat(cluster.catalog.apply(delayed.get())).isInstanceOf(Outcome.Refused.class);
-            }
-        }
+        Table table = cluster.create("t", 4);
+        var delayed = new AtomicReference<Command>();
+        // The sweeper is kept from ending the upload, so that only the load id can stop the late commit.
+        cluster.catalog.interceptor = (_, command) ->
+                (command instanceof Command.CommitTransaction && delayed.compareAndSet(null, command))
+                                || command instanceof Command.AbortUpload
+                        ? new Outcome.Unknown("it is on its way")
+                        : null;
+        assertFails(SqlState.OUTCOME_UNKNOWN, () -> load(0, table, "monday"));
+        assertThat(load(1, table, "monday")).isEqualTo(100);
+
+        assertThat(cluster.catalog.apply(delayed.get()).orThrow().repeat()).isTrue();
         assertThat(cluster.read("t")).isEqualTo(ids(0, 100));
     }
 
@@ -210,9 +203,12 @@ class WriteTest {
 
     private long load(int gateway, Table table, String loadId) {
         try (WriteSet changes = cluster.node(gateway).begin()) {
-            changes.setLoadId(loadId, 0);
             changes.write(cluster.content(table.name())).add(rows(0, 100));
-            return changes.commit().orThrow().repeat() ? 0 : 100;
+            return changes.commit(new Load(loadId, 0, changes.checksums()))
+                            .orThrow()
+                            .repeat()
+                    ? 0
+                    : 100;
         }
     }
 

@@ -4,6 +4,7 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.TaskOutput;
@@ -19,12 +20,16 @@ class FailedDecisionTest {
     void aPieceThatIsCountedAndThenLostIsNeverLeftOutOfAFinalAnswer() {
         Trial trial = new Trial().table("t", 1000, 10).on(Trial.BROADCAST);
         AtomicBoolean spoilt = new AtomicBoolean();
-        trial.cluster.rewriteMessages(bytes -> Outbox.MESSAGES.decode(bytes)
-                                instanceof Message.Delivered(var job, var piece)
-                        && !spoilt.getAndSet(true)
-                ? Outbox.MESSAGES.encode(new Message.Delivered(
-                        job, new TaskOutput(piece.splits(), new TaskOutput.Written(List.of()), piece.readings())))
-                : bytes);
+        trial.cluster.rewriteMessages(bytes ->
+                Outbox.MESSAGES.decode(bytes) instanceof Message.Delivered(var job, var piece)
+                                && !spoilt.getAndSet(true)
+                        ? Outbox.MESSAGES.encode(new Message.Delivered(
+                                job,
+                                new TaskOutput(
+                                        piece.splits(),
+                                        new TaskOutput.Written(List.of(), RowChecksum.EMPTY),
+                                        piece.readings())))
+                        : bytes);
 
         assertInternalError(trial, trial.run("SELECT sum(x) FROM t"));
     }

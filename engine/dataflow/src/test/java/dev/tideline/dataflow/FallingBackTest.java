@@ -99,7 +99,7 @@ class FallingBackTest {
                 continue;
             }
             assertThat(client.error()).as("seed %d", seed).isNull();
-            rows.addAll(trial.cluster.storage().rowsOf(target, client.written()));
+            rows.addAll(trial.cluster.storage().rowsOf(target, client));
             assertThat(Scenario.bag(rows)).as("seed %d", seed).isEqualTo(answer);
         }
     }

@@ -198,10 +198,7 @@ final class Scenario {
     /** What the gateway would commit. */
     private List<List<Object>> rowsOf(Run run) {
         List<List<Object>> rows = new ArrayList<>(run.client().rows());
-        run.options()
-                .target()
-                .ifPresent(target -> rows.addAll(
-                        cluster.storage().rowsOf(target.table(), run.client().written())));
+        run.options().target().ifPresent(target -> rows.addAll(cluster.storage().rowsOf(target.table(), run.client())));
         return rows;
     }
 

@@ -110,7 +110,7 @@ class StartingOverTest {
         assertThat(client.tactics()).contains(Tactic.START_OVER);
         assertThat(client.rows()).as("the gateway stores them").isNotEmpty();
         List<List<Object>> stored = new ArrayList<>(client.rows());
-        stored.addAll(cluster.storage().rowsOf(target, client.written()));
+        stored.addAll(cluster.storage().rowsOf(target, client));
         Map<List<Object>, Integer> answer = GRAPH.answer(all);
         assertThat(stored.size()).isEqualTo(clause.startsWith("LIMIT") ? 9000 : answer.size() - 10);
         assertThat(answer).containsAllEntriesOf(Scenario.bag(stored));

@@ -206,7 +206,7 @@ class WorkersWriteTest {
     private void assertHoldsAll(Client client, Table target) {
         assertThat(client.error()).isNull();
         assertThat(client.rows()).isEmpty();
-        assertThat(Scenario.bag(trial.cluster.storage().rowsOf(target, client.written())))
+        assertThat(Scenario.bag(trial.cluster.storage().rowsOf(target, client)))
                 .isEqualTo(Scenario.bag(LongStream.range(0, ROWS)
                         .mapToObj(x -> List.<Object>of(x, -x))
                         .toList()));

@@ -9,7 +9,6 @@ import dev.tideline.server.session.Signature;
 import dev.tideline.server.session.Transaction;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statement.AboutUsers;
-import dev.tideline.storage.LoadWording;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -57,31 +56,6 @@ final class AccessControl implements Transaction {
     @Override
     public long heldBytes() {
         return transaction.heldBytes();
-    }
-
-    @Override
-    public void setLoadId(String loadId, long user) {
-        transaction.setLoadId(loadId, user);
-    }
-
-    @Override
-    public void setWording(LoadWording wording) {
-        transaction.setWording(wording);
-    }
-
-    @Override
-    public boolean repeatsSureLoad() {
-        return transaction.repeatsSureLoad();
-    }
-
-    @Override
-    public boolean metSavedLoad() {
-        return transaction.metSavedLoad();
-    }
-
-    @Override
-    public BooleanSupplier doubt() {
-        return transaction.doubt();
     }
 
     @Override

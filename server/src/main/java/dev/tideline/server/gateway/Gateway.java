@@ -26,7 +26,6 @@ import dev.tideline.server.system.QuerySummary;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
-import dev.tideline.storage.LoadWording;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
 import java.io.IOException;
@@ -125,31 +124,6 @@ public final class Gateway implements Database {
         }
 
         @Override
-        public void setLoadId(String loadId, long user) {
-            changes.setLoadId(loadId, user);
-        }
-
-        @Override
-        public void setWording(LoadWording wording) {
-            changes.setWording(wording);
-        }
-
-        @Override
-        public boolean repeatsSureLoad() {
-            return changes.repeatsSureLoad();
-        }
-
-        @Override
-        public boolean metSavedLoad() {
-            return changes.metSavedLoad();
-        }
-
-        @Override
-        public BooleanSupplier doubt() {
-            return changes.doubt();
-        }
-
-        @Override
         public boolean hasUnsavedChanges() {
             return !changes.isEmpty();
         }
@@ -167,11 +141,12 @@ public final class Gateway implements Database {
             }
             // From here on it stops only while it waits, and only until the commit may be in the log.
             caller.interruption().check();
-            Outcome outcome = changes.commit();
+            Outcome outcome = caller.commit(changes);
             // Each step was allowed when it was taken, so what a rule now objects to is another transaction's doing.
             if (outcome instanceof Outcome.Refused(SqlState state, String why)
                     && !SqlState.isTrouble(state.code())
-                    && state != SqlState.NO_PRIVILEGE) {
+                    && state != SqlState.NO_PRIVILEGE
+                    && state != SqlState.UNIQUE_VIOLATION) {
                 throw WriteSet.conflict(why);
             }
             outcome.orThrow();

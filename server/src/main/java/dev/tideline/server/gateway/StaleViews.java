@@ -73,7 +73,7 @@ public final class StaleViews {
                 session.interruption().run(() -> renewIfStale(view.name()));
                 session.endImplicitBlock();
             } catch (SqlException e) {
-                session.statementFailed(e.state());
+                session.statementFailed();
                 if (e.state() != SqlState.CONCURRENT_CHANGE) {
                     LOG.info("This node did not renew the types of view {}: {}", view.name(), e.getMessage());
                 }

@@ -2,13 +2,13 @@ package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
-import dev.tideline.catalog.state.LoadScope;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.TransactionStep;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.session.Database.Caller;
@@ -17,10 +17,8 @@ import dev.tideline.storage.Write;
 import dev.tideline.storage.WriteSet;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * How one statement's changes reach its transaction. A statement that is the whole transaction is committed at once,
@@ -31,70 +29,17 @@ import java.util.function.Supplier;
  */
 record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier alone, Caller caller, Rights rights) {
     interface Source {
-        /** Returns the segments of any rows that workers have stored instead. */
-        List<Segment> writeTo(Consumer<Batch> out) throws IOException;
+        /** Returns any rows that workers have stored instead. */
+        Stored writeTo(Consumer<Batch> out) throws IOException;
     }
 
-    /** Whether the transaction's load id has been committed already, so that the statement has nothing to do. */
-    boolean isRepeat() {
-        return view.changes().hasLoadId() && view.changes().isRepeat(view.committed());
-    }
-
-    /**
-     * Likewise, for one that adds rows. The table may have been dropped since the first attempt. A repeat does fill its
-     * staging table, since its client may go by what it reads there.
-     */
-    boolean repeatsRowsFor(String table) {
-        if (!view.changes().hasLoadId()) {
-            return false;
-        }
-        return view.table(table).isEmpty()
-                ? isRepeat() || view.changes().takeForRepeat(LoadScope.table(table))
-                : isRepeat() && view.committed().table(table).isPresent();
-    }
-
-    /** Likewise, for one that creates a table which is there already. The first attempt may have left it empty. */
-    boolean repeatsCreationOf(String table) {
-        return view.changes().hasLoadId()
-                && view.table(table).isPresent()
-                && (isRepeat()
-                        || LoadScope.signsOf(LoadScope.creationOf(table)).anyMatch(view.changes()::takeForRepeat));
-    }
-
-    /** Empty if this is a repeat and the step has a mistake: the first attempt may have dropped what it names. */
-    <T> Optional<T> unlessGone(Supplier<T> step) {
-        try {
-            return Optional.of(step.get());
-        } catch (SqlException e) {
-            excuseInRepeat(e);
-            return Optional.empty();
-        }
-    }
-
-    /** Like {@link #addRows}. A repeat's query reads what the first attempt left, and adds nothing if it fails on that. */
-    long addResult(TableSnapshot table, Source rows) throws IOException {
-        if (!isRepeat() || alone.getAsBoolean()) {
-            return addRows(table, rows);
-        }
-        WriteSet.Mark before = view.changes().mark();
-        try {
-            return addRows(table, rows);
-        } catch (SqlException e) {
-            excuseInRepeat(e);
-            view.changes().rollBackTo(before);
-            return 0;
-        }
-    }
-
-    private void excuseInRepeat(SqlException e) {
-        if (SqlState.isTrouble(e.state().code()) || e.state() == SqlState.CANCELLED || !isRepeat()) {
-            throw e;
-        }
+    record Stored(List<Segment> segments, RowChecksum checksum) {
+        static final Stored NONE = new Stored(List.of(), RowChecksum.EMPTY);
     }
 
     void define(Command command) {
         if (!alone.getAsBoolean()) {
-            unlessGone(() -> view.changes().define(command, view.committed()));
+            view.changes().define(command, view.committed());
         } else if (command instanceof Command.CreateView create) {
             submitView(create);
         } else {
@@ -124,24 +69,26 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
         catalog.submit(new Command.OnBehalf(rights, command)).orThrow();
     }
 
-    /** Returns how many rows were added: none, if the load id turns out to have been committed. */
+    /** Returns how many rows were added: none, if it is the whole transaction and proves to be a repeat. */
     long addRows(TableSnapshot table, Source rows) throws IOException {
         WriteSet changes = view.changes();
         Write write = changes.write(table);
         long before = write.rows();
-        List<Segment> stored = rows.writeTo(write::add);
-        if (!stored.isEmpty()) {
-            changes.append(table.table(), stored);
+        Stored stored = rows.writeTo(write::add);
+        if (!stored.segments().isEmpty()) {
+            changes.append(table.table(), stored.segments(), stored.checksum());
         }
-        long added =
-                write.rows() - before + stored.stream().mapToLong(Segment::rows).sum();
+        long added = write.rows() - before + stored.checksum().rows();
+        if (added > 0) {
+            caller.wroteRows();
+        }
         if (!alone.getAsBoolean()) {
             changes.spillIfMemoryIsFull();
             return added;
         }
         // From here on it stops only while it waits, and only until the commit may be in the log.
         caller.interruption().check();
-        Outcome outcome = changes.commit();
+        Outcome outcome = caller.commit(changes);
         String name = table.table().name();
         if (outcome instanceof Outcome.Refused(SqlState state, String _)
                 && state == SqlState.UNDEFINED_TABLE

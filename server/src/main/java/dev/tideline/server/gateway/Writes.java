@@ -15,6 +15,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.plan.Plan;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.UserChanges;
@@ -36,7 +37,6 @@ import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statement.AboutUsers;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -67,7 +67,6 @@ final class Writes {
         Rights rights = AccessControl.toWrite(request.statement(), caller);
         while (true) {
             try (StatementSnapshot view = snapshots.next(caller, rights)) {
-                LoadTargets.of(request.statement(), view).forEach(view.changes()::aimAt);
                 return run(request, new WriteStatement(catalog, view, alone, caller, rights));
             } catch (SqlException e) {
                 // If what a lone view names has changed between its check and its commit, it is checked again.
@@ -122,8 +121,7 @@ final class Writes {
                 }
                 yield new NodeChanges(catalog, write::submit).run(alter);
             }
-            case Statement.Insert insert ->
-                "INSERT 0 " + (write.repeatsRowsFor(insert.table()) ? 0 : insert(insert, request, write));
+            case Statement.Insert insert -> "INSERT 0 " + insert(insert, request, write);
             case Statement.CopyFrom copy -> "COPY " + copyText(copy, write);
             case Statement.CopyBatches(String name) -> "COPY " + copyBatches(name, write);
             default -> throw SqlException.notSupported("This statement");
@@ -170,7 +168,7 @@ final class Writes {
 
     private String createView(Statement.CreateView create, Request request, WriteStatement write) {
         checkUnreserved(create.name());
-        write.unlessGone(() -> definition(create, request, write.view())).ifPresent(write::define);
+        write.define(definition(create, request, write.view()));
         return "CREATE VIEW";
     }
 
@@ -201,9 +199,6 @@ final class Writes {
     }
 
     private String createTable(Statement.CreateTable create, WriteStatement write) {
-        if (!create.ifNotExists() && write.repeatsCreationOf(create.name())) {
-            return "CREATE TABLE";
-        }
         try {
             write.define(definition(create.name(), create.columns(), create.partitionKey(), create.partitions()));
         } catch (SqlException e) {
@@ -216,23 +211,14 @@ final class Writes {
 
     private String createTableAs(Statement.CreateTableAs create, Request request, WriteStatement write)
             throws IOException {
-        if (!create.ifNotExists() && write.repeatsCreationOf(create.name())) {
-            return "SELECT 0";
-        }
         StatementSnapshot view = write.view();
         try {
             if (view.table(create.name()).isPresent()) {
                 throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
             }
-            Optional<Plan> plan = write.unlessGone(() -> planner.plan(create.query(), view.context(request)));
-            if (plan.isEmpty()
-                    || !view.changes()
-                            .define(
-                                    definition(create, planner.columns(create, view.context(request))),
-                                    view.committed())) {
-                return "SELECT 0";
-            }
-            return "SELECT " + addResult(view.state().table(create.name()).orElseThrow(), request, plan.get(), write);
+            Plan plan = planner.plan(create.query(), view.context(request));
+            view.changes().define(definition(create, planner.columns(create, view.context(request))), view.committed());
+            return "SELECT " + addResult(view.state().table(create.name()).orElseThrow(), request, plan, write);
         } catch (SqlException e) {
             if (e.state() == SqlState.DUPLICATE_TABLE && create.ifNotExists()) {
                 return "CREATE TABLE AS";
@@ -270,16 +256,11 @@ final class Writes {
 
     private long insert(Statement.Insert insert, Request request, WriteStatement write) throws IOException {
         TableSnapshot target = target(insert.table(), write.view().state());
-        Optional<Plan> plan =
-                write.unlessGone(() -> planner.plan(insert, write.view().context(request)));
-        return plan.isEmpty() ? 0 : addResult(target, request, plan.get(), write);
+        return addResult(target, request, planner.plan(insert, write.view().context(request)), write);
     }
 
     private long copyText(Statement.CopyFrom copy, WriteStatement write) throws IOException {
         write.view().takeUnhurried();
-        if (write.repeatsRowsFor(copy.table())) {
-            return skipData(copy.table(), false, write);
-        }
         TableSnapshot target = target(copy.table(), write.view().state());
         Table table = target.table();
         ColumnMapping mapping = ColumnMapping.of(table.name(), table.columns(), copy.columns());
@@ -288,20 +269,17 @@ final class Writes {
             try (CopyMemory.Grant grant = grantFor(write.caller())) {
                 new PacedRecords(data, copy.format(), mapping, "COPY " + table.name(), grant, out).readAll();
             }
-            return List.of();
+            return WriteStatement.Stored.NONE;
         });
     }
 
     private long copyBatches(String name, WriteStatement write) throws IOException {
         write.view().takeUnhurried();
-        if (write.repeatsRowsFor(name)) {
-            return skipData(name, true, write);
-        }
         TableSnapshot target = target(name, write.view().state());
         List<Column> columns = target.table().columns();
         return write.addRows(target, out -> {
             BatchFrames.read(data(columns.size(), true, write), columns, grantFor(write.caller()), out);
-            return List.of();
+            return WriteStatement.Stored.NONE;
         });
     }
 
@@ -309,26 +287,19 @@ final class Writes {
         return copyMemory.grantFor(caller.account().id(), caller.interruption()::check);
     }
 
-    /** The table may be gone, if the transaction that is being repeated went on to drop it. */
-    private static long skipData(String table, boolean binary, WriteStatement write) throws IOException {
-        int columns =
-                write.view().table(table).map(found -> found.columns().size()).orElse(1);
-        data(columns, binary, write).transferTo(OutputStream.nullOutputStream());
-        return 0;
-    }
-
     private static InputStream data(int columns, boolean binary, WriteStatement write) {
         return write.caller().client().copyIn(columns, binary, write.caller().interruption());
     }
 
     private long addResult(TableSnapshot target, Request request, Plan plan, WriteStatement write) throws IOException {
-        return write.addResult(target, out -> {
+        return write.addRows(target, out -> {
             try (Rows rows = queries.startInto(target.table(), request.text(), plan, write.view(), write.caller())
                     .rows()) {
                 for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
                     out.accept(batch);
                 }
-                return rows.running().orElseThrow().query().written();
+                RunningQuery query = rows.running().orElseThrow().query();
+                return new WriteStatement.Stored(query.written(), query.writtenChecksum());
             }
         });
     }

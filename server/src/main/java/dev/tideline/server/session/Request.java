@@ -3,7 +3,6 @@ package dev.tideline.server.session;
 import dev.tideline.sql.Planner.Parameter;
 import dev.tideline.sql.Statement;
 import java.util.List;
-import java.util.Optional;
 
 /** A statement as written, as parsed, and with its values. */
 public record Request(String text, Statement statement, List<Parameter> parameters) {
@@ -12,22 +11,10 @@ public record Request(String text, Statement statement, List<Parameter> paramete
         return new Request(text, inner, parameters);
     }
 
-    boolean copiesIn() {
-        return statement instanceof Statement.CopyFrom || statement instanceof Statement.CopyBatches;
-    }
-
-    boolean addsRows() {
-        return target().isPresent();
-    }
-
-    /** The table to which it adds rows. */
-    Optional<String> target() {
-        return switch (statement) {
-            case Statement.Insert insert -> Optional.of(insert.table());
-            case Statement.CopyFrom copy -> Optional.of(copy.table());
-            case Statement.CopyBatches copy -> Optional.of(copy.table());
-            case Statement.CreateTableAs create -> Optional.of(create.name());
-            default -> Optional.empty();
-        };
+    boolean writesRows() {
+        return statement instanceof Statement.Insert
+                || statement instanceof Statement.CopyFrom
+                || statement instanceof Statement.CopyBatches
+                || statement instanceof Statement.CreateTableAs;
     }
 }

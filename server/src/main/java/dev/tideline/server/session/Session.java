@@ -175,20 +175,18 @@ public final class Session implements AutoCloseable {
         }
     }
 
-    /** @return where to report the statements that will not run now, if the load id may have been meant for them */
-    public Optional<UnrunWrites> statementFailed(SqlState why) {
-        TransactionBlock failed = block;
-        if (failed == null) {
-            return Optional.of(new UnrunWrites(settings().loadId(), why, 0));
+    public void statementFailed() {
+        if (block == null) {
+            // It failed before its transaction began, as in parsing.
+            settings().loadId().countAsTry();
+            settings().loadId().endTransaction(false);
+            return;
         }
-        LoadId inForce = settings().loadId();
-        failed.fail(why);
+        block.fail();
         closeCursors(cursor -> cursor.scope().hasEnded());
-        if (failed.isExplicit()) {
-            return Optional.empty();
+        if (!block.isExplicit()) {
+            end(TransactionBlock::rollBack);
         }
-        end(TransactionBlock::rollBack);
-        return failed.unrunWrites(why).map(unrun -> inForce == settings().loadId() ? unrun : unrun.withOwnId());
     }
 
     /** Rolls back, and cancels the queries of all cursors. */

@@ -8,8 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.pcollections.HashTreePSet;
-import org.pcollections.PSet;
 
 /** One session's settings. As in PostgreSQL, changes belong to their transaction, and are undone with it. */
 public final class Settings {
@@ -19,8 +17,7 @@ public final class Settings {
     private static final int LONGEST_VALUE = 4096;
 
     /** A moment to roll back to. */
-    record Saved(
-            Map<Setting, String> values, Map<Setting, String> hidden, LoadId loadId, LoadId hiddenLoadId, long bytes) {}
+    record Saved(Map<Setting, String> values, Map<Setting, String> hidden, long bytes) {}
 
     private final Map<Setting, String> initial = new EnumMap<>(Setting.class);
     private final Map<Setting, String> values = new EnumMap<>(Setting.class);
@@ -28,16 +25,8 @@ public final class Settings {
     /** The session's own values of the settings that SET LOCAL has changed. */
     private final Map<Setting, String> hidden = new EnumMap<>(Setting.class);
 
-    private LoadId loadId = new LoadId("");
-
-    /** The session's own id while SET LOCAL hides it, with what it knows of the write that it waits for. Else null. */
-    private LoadId hiddenLoadId;
-
-    /** The last id under which a block was saved that had only guessed at it. No rollback undoes that. */
-    private String guessedLoadId = "";
-
-    /** A digest of the writes of each such block under that id. */
-    private PSet<Long> guessedWrites = HashTreePSet.empty();
+    /** It has rules of its own, so its value is not among the others. */
+    private final LoadIdSetting loadId = new LoadIdSetting();
 
     Settings(Map<String, String> startup) {
         for (Setting setting : Setting.values()) {
@@ -56,8 +45,6 @@ public final class Settings {
             }
         });
         initial.putAll(values);
-        // A load id is for one write. RESET must not bring it back for another.
-        initial.put(Setting.LOAD_ID, "");
     }
 
     public Duration partitionDeadline() {
@@ -110,22 +97,8 @@ public final class Settings {
         return values.get(Setting.TRANSACTION_READ_ONLY).equals("on");
     }
 
-    /** Each SET of the id starts a new one. */
-    LoadId loadId() {
+    LoadIdSetting loadId() {
         return loadId;
-    }
-
-    void savedByGuess(LoadId id, WriteDigest writes) {
-        guessedWrites = guessesSavedUnder(id).plus(writes.all());
-        guessedLoadId = id.text();
-    }
-
-    PSet<Long> guessesSavedUnder(LoadId id) {
-        return guessedLoadId.equals(id.text()) ? guessedWrites : HashTreePSet.empty();
-    }
-
-    boolean loadIdIsLocal() {
-        return hiddenLoadId != null;
     }
 
     /** The settings that the protocol announces to clients. */
@@ -169,7 +142,7 @@ public final class Settings {
     }
 
     String get(Setting setting) {
-        return values.get(setting);
+        return setting == Setting.LOAD_ID ? loadId.text() : values.get(setting);
     }
 
     void beginTransaction() {
@@ -179,9 +152,6 @@ public final class Settings {
     void commit() {
         values.putAll(hidden);
         hidden.clear();
-        if (hiddenLoadId != null) {
-            keep(hiddenLoadId);
-        }
     }
 
     Saved save() {
@@ -189,25 +159,17 @@ public final class Settings {
         for (String value : values.values()) {
             bytes += 16 + 2L * value.length();
         }
-        return new Saved(new EnumMap<>(values), new EnumMap<>(hidden), loadId, hiddenLoadId, bytes);
+        return new Saved(new EnumMap<>(values), new EnumMap<>(hidden), bytes);
     }
 
     void restore(Saved saved) {
         values.putAll(saved.values());
         hidden.clear();
         hidden.putAll(saved.hidden());
-        loadId = saved.loadId();
-        hiddenLoadId = saved.hiddenLoadId();
     }
 
     void restoreModes(Saved saved) {
         Setting.MODES.keySet().forEach(mode -> values.put(mode, saved.values().get(mode)));
-    }
-
-    /** Brings back an id that a rollback took away, with what it knows of the write that it waits for. */
-    void keep(LoadId kept) {
-        put(Setting.LOAD_ID, kept.text(), false);
-        loadId = kept;
     }
 
     /** There is no transaction yet, so a mode can only be meant for all of them. */
@@ -217,15 +179,15 @@ public final class Settings {
     }
 
     private void put(Setting setting, String value, boolean local) {
+        if (setting == Setting.LOAD_ID) {
+            loadId.set(value, local);
+            return;
+        }
         if (local) {
             hidden.putIfAbsent(setting, values.get(setting));
         } else {
             hidden.remove(setting);
         }
         values.put(setting, value);
-        if (setting == Setting.LOAD_ID) {
-            hiddenLoadId = !local ? null : hiddenLoadId != null ? hiddenLoadId : loadId;
-            loadId = loadId.setTo(value);
-        }
     }
 }

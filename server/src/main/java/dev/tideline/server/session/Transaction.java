@@ -1,7 +1,6 @@
 package dev.tideline.server.session;
 
 import dev.tideline.server.session.Database.Caller;
-import dev.tideline.storage.LoadWording;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
 
@@ -20,27 +19,6 @@ public interface Transaction extends AutoCloseable {
      *     before this returns. It may wait for the client, so a COPY asks only once it has all its data.
      */
     String write(Request request, BooleanSupplier alone, Caller caller) throws IOException;
-
-    /** If the user has written the same tables under this id, or does first, this transaction saves nothing. */
-    void setLoadId(String loadId, long user);
-
-    /** Of the writes so far, once it has a load id. */
-    default void setWording(LoadWording wording) {}
-
-    /** After the commit: whether it repeated a transaction that did not guess at the load id. */
-    default boolean repeatsSureLoad() {
-        return false;
-    }
-
-    /** Whether it found a write saved under its load id, however it has ended. */
-    default boolean metSavedLoad() {
-        return false;
-    }
-
-    /** After 40003: what finds out whether anything is saved under the load id, or may yet be. It outlasts the transaction. */
-    default BooleanSupplier doubt() {
-        return () -> true;
-    }
 
     boolean hasUnsavedChanges();
 

@@ -7,7 +7,6 @@ import dev.tideline.sql.Statement;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -26,7 +25,7 @@ final class TransactionBlock {
             BlockScope outer,
             BlockScope scope,
             Settings.Saved settings,
-            LoadIdClaim.Saved claim,
+            LoadIdSetting.Saved loadId,
             Runnable undo,
             long bytesSoFar) {}
 
@@ -34,16 +33,14 @@ final class TransactionBlock {
     private final Caller caller;
     private final Settings settings;
     private final Settings.Saved settingsBefore;
-    private final LoadIdClaim claim;
+    private final LoadIdSetting loadId;
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final BlockScope whole = new BlockScope(null);
     private BlockScope scope = whole;
     private boolean explicit;
     private boolean hasQueried;
     private boolean hasWritten;
-
-    /** The error that has aborted it, if any. */
-    private SqlState failure;
+    private boolean hasFailed;
 
     TransactionBlock(Transaction transaction, Caller caller) {
         this.transaction = transaction;
@@ -51,7 +48,7 @@ final class TransactionBlock {
         this.settings = caller.settings();
         settings.beginTransaction();
         this.settingsBefore = settings.save();
-        this.claim = new LoadIdClaim(transaction, caller, this::isExplicit);
+        this.loadId = settings.loadId();
     }
 
     BlockScope scope() {
@@ -67,7 +64,7 @@ final class TransactionBlock {
     }
 
     boolean hasFailed() {
-        return failure != null;
+        return hasFailed;
     }
 
     boolean hasUnsavedChanges() {
@@ -76,17 +73,11 @@ final class TransactionBlock {
 
     Signature describe(Request request) {
         hasQueried = true;
-        try {
-            return transaction.describe(request, caller);
-        } catch (SqlException e) {
-            claim.describingFailed(request);
-            throw e;
-        }
+        return transaction.describe(request, caller);
     }
 
     Rows read(Request request) {
         hasQueried = true;
-        claim.beforeQuery(request);
         return transaction.read(request, caller);
     }
 
@@ -101,16 +92,10 @@ final class TransactionBlock {
         }
         boolean mayBeAlone = !explicit && !hasWritten;
         hasWritten = true;
-        claim.beforeWrite(request, explicit || request.addsRows());
-        BooleanSupplier alone = () -> {
-            if (!mayBeAlone || !isLast.getAsBoolean()) {
-                return false;
-            }
-            claim.beforeCommit(false);
-            return true;
-        };
-        Client client = new ChecksummedClient(caller.client(), claim::dataEnded);
-        return transaction.write(request, alone, new Caller(caller.account(), settings, caller.interruption(), client));
+        if (request.writesRows()) {
+            loadId.beforeRows();
+        }
+        return transaction.write(request, () -> mayBeAlone && isLast.getAsBoolean(), caller);
     }
 
     /** A mode can no longer be set once it might have made a difference. */
@@ -146,7 +131,7 @@ final class TransactionBlock {
         Runnable undo = transaction.savepoint();
         Settings.Saved saved = settings.save();
         long bytes = savepointBytes() + 2L * name.length() + saved.bytes();
-        savepoints.add(new Savepoint(name, scope, new BlockScope(scope), saved, claim.save(), undo, bytes));
+        savepoints.add(new Savepoint(name, scope, new BlockScope(scope), saved, loadId.save(), undo, bytes));
         scope = savepoints.getLast().scope();
     }
 
@@ -165,16 +150,17 @@ final class TransactionBlock {
         Savepoint point = savepoints.get(index);
         savepoints.subList(index, savepoints.size()).clear();
         undo(point);
-        claim.restore(point.claim(), failure);
-        failure = null;
+        loadId.restore(point.loadId());
+        hasFailed = false;
         scope = new BlockScope(point.outer());
         savepoints.add(new Savepoint(
-                name, point.outer(), scope, point.settings(), point.claim(), point.undo(), point.bytesSoFar()));
+                name, point.outer(), scope, point.settings(), point.loadId(), point.undo(), point.bytesSoFar()));
     }
 
     /** Lets go at once of all that no ROLLBACK TO could bring back, since the client may take its time over ending it. */
-    void fail(SqlState why) {
-        failure = failure == null ? why : failure;
+    void fail() {
+        hasFailed = true;
+        loadId.countAsTry();
         if (savepoints.isEmpty()) {
             abandon();
         } else {
@@ -182,34 +168,24 @@ final class TransactionBlock {
         }
     }
 
-    /** Call once it is rolled back. */
-    Optional<UnrunWrites> unrunWrites(SqlState why) {
-        return claim.unrunWrites(why);
-    }
-
     /** Ends the block, whatever the outcome. */
     void commit() {
         try {
-            claim.beforeCommit(explicit);
             transaction.commit(caller);
         } catch (RuntimeException | Error e) {
-            failure = e instanceof SqlException error ? error.state() : SqlState.INTERNAL;
+            loadId.countAsTry();
             rollBack();
             throw e;
         }
-        boolean repeatsSureLoad = transaction.repeatsSureLoad();
         whole.end();
         transaction.close();
         settings.commit();
-        claim.committed(repeatsSureLoad);
+        loadId.endTransaction(true);
     }
 
     void rollBack() {
         abandon();
-        claim.rolledBack(failure);
-        if (failure != null) {
-            claim.failed(failure);
-        }
+        loadId.endTransaction(false);
     }
 
     private void abandon() {

@@ -8,7 +8,6 @@ import dev.tideline.server.access.Account;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
-import dev.tideline.server.session.UnrunWrites;
 import dev.tideline.sql.Planner.Parameter;
 import dev.tideline.sql.Statement;
 import java.io.IOException;
@@ -66,12 +65,6 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     private final Map<String, String> reportedSettings = new HashMap<>();
     /** The statement that an error's position would refer to. */
     private Excerpt current = Excerpt.NONE;
-
-    /** What is left of the query string that is being run, from the current statement on. */
-    private List<Excerpt> restOfQuery = List.of();
-
-    /** From a failure to the next ReadyForQuery. */
-    private Optional<UnrunWrites> unrun = Optional.empty();
 
     /** For {@link StalledClients}, whose thread may not look at the portals. */
     private volatile List<Rows> openResults = List.of();
@@ -148,8 +141,6 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
                 } else {
                     skippingToSync = !succeeded;
                 }
-            } else if (unrun.isPresent()) {
-                reportPassedOver(message, unrun.get());
             }
             if (idle && !session.hasUnsavedChanges()) {
                 turnstile.leave(this);
@@ -212,38 +203,11 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         statements.values().stream()
                 .filter(prepared -> prepared.source() == current)
                 .forEach(Prepared::markFailed);
-        unrun = session.statementFailed(error.state());
-        unrun.ifPresent(writes -> reportFailed(message, writes));
+        session.statementFailed();
         closePortals(Portal::hasExpired);
         // The rows before the error are still in the buffer, so they reach the client first.
         ErrorResponse.write(out, "ERROR", error, current.positionOf(error)).flush();
         return false;
-    }
-
-    private void reportFailed(WireMessage message, UnrunWrites writes) {
-        if (message.wasSkipped()) {
-            writes.addUnread();
-        } else {
-            (message.type() == 'Q' ? restOfQuery : List.of(current)).forEach(part -> writes.add(part.text()));
-        }
-    }
-
-    private void reportPassedOver(WireMessage message, UnrunWrites writes) {
-        try {
-            if (message.type() == 'P') {
-                message.string();
-                writes.add(message.string());
-            } else if (message.type() == 'B') {
-                message.string();
-                String name = message.string();
-                // The unnamed statement's Parse has been passed over too.
-                if (!name.equals(UNNAMED) && statements.get(name) instanceof Prepared prepared) {
-                    writes.add(prepared.source().text());
-                }
-            }
-        } catch (SqlException _) {
-            writes.addUnread();
-        }
     }
 
     private void handle(WireMessage message) throws IOException {
@@ -266,10 +230,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     private void simpleQuery(String text) throws IOException {
         // As in PostgreSQL, a syntax error anywhere means that nothing runs.
         List<Prepared> all = new ArrayList<>();
-        restOfQuery = List.of(new Excerpt(text, 0));
-        List<Excerpt> parts = split(text);
-        restOfQuery = parts;
-        for (Excerpt part : parts) {
+        for (Excerpt part : split(text)) {
             current = part;
             all.add(new Prepared(part));
         }
@@ -284,7 +245,6 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             portal.describe(session).ifPresent(columns -> replies.describe(columns, FormatCodes.TEXT));
             boolean isLast = prepared == all.getLast();
             execute(portal, 0, () -> isLast, isLast);
-            restOfQuery = parts.subList(parts.size() - restOfQuery.size() + 1, parts.size());
         }
     }
 
@@ -475,8 +435,6 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         replies.flush();
         memory.releaseIf(holder -> !isKept((Held) holder));
         current = Excerpt.NONE;
-        restOfQuery = List.of();
-        unrun = Optional.empty();
         idle = true;
     }
 

@@ -92,9 +92,6 @@ class StaleViewsTest {
         }
 
         @Override
-        public void setLoadId(String loadId, long user) {}
-
-        @Override
         public void close() {}
     }
 }

@@ -4,15 +4,16 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Lineage;
-import dev.tideline.catalog.state.LoadScope;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Table;
-import dev.tideline.storage.LoadWording;
+import dev.tideline.sql.Statement;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.StorageOptions;
 import dev.tideline.storage.WriteSet;
@@ -27,14 +28,20 @@ import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
-/** The real catalog's rules and the real write sets, with no rows and no consensus, and faults on demand. */
+/** The real catalog's rules and the real write sets, with no files and no consensus, and faults on demand. */
 final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
     enum Fault {
-        NONE,
-        STATEMENT_CANCELLED,
-        COMMIT_UNREACHABLE,
-        IN_DOUBT_AND_SAVED,
-        IN_DOUBT_AND_LOST
+        NONE(ScriptedClient.OK),
+        STATEMENT_CANCELLED("57014"),
+        COMMIT_UNREACHABLE("58000"),
+        IN_DOUBT_AND_SAVED("40003"),
+        IN_DOUBT_AND_LOST("40003");
+
+        final String answer;
+
+        Fault(String answer) {
+            this.answer = answer;
+        }
     }
 
     private final Transport transport;
@@ -55,12 +62,13 @@ final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
                 this,
                 new ChunkCache(1 << 20),
                 new StorageOptions(1 << 20, 1 << 20, Duration.ofSeconds(1)));
+        reset();
     }
 
-    /** Leaves the empty tables a and b. */
+    /** Leaves the empty tables t, u and notes. */
     void reset() {
         state = CatalogState.EMPTY;
-        for (String name : List.of("a", "b")) {
+        for (String name : List.of("t", "u", "notes")) {
             var columns = List.of(new Column("x", Type.TEXT, true));
             state = state.apply(new Command.CreateTable(name, columns, List.of(), 1), 0)
                     .state();
@@ -69,7 +77,7 @@ final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
 
     @Override
     public Transaction begin(Instant now) {
-        return new RowlessTransaction();
+        return new FilelessTransaction();
     }
 
     @Override
@@ -86,36 +94,28 @@ final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
         return fault == Fault.IN_DOUBT_AND_SAVED ? new Outcome.Unknown("on purpose") : step.outcome();
     }
 
-    private final class RowlessTransaction implements Transaction {
+    /** An INSERT writes one row, which is its own text. */
+    private final class FilelessTransaction implements Transaction {
         private final WriteSet changes = storage.begin();
-        private boolean mayBeSaved;
 
         @Override
         public String write(Request request, BooleanSupplier alone, Caller caller) {
-            Table table =
-                    state.table(request.target().orElseThrow()).orElseThrow().table();
-            changes.aimAt(LoadScope.table(table.name()));
             meetFault();
-            if (!changes.isRepeat(state)) {
-                changes.append(table, List.of());
-                if (alone.getAsBoolean()) {
-                    commit(caller);
-                }
+            Table table = state.table(((Statement.Insert) request.statement()).table())
+                    .orElseThrow()
+                    .table();
+            Batch row = Batch.ofRows(List.of(Type.TEXT), List.of(List.of(request.text())));
+            changes.append(table, List.of(), RowChecksum.of(table, row));
+            caller.wroteRows();
+            if (alone.getAsBoolean()) {
+                commit(caller);
             }
             return "INSERT";
         }
 
         @Override
         public void commit(Caller caller) {
-            if (changes.isEmpty()) {
-                return;
-            }
-            mayBeSaved = fault == Fault.IN_DOUBT_AND_SAVED;
-            Outcome outcome = changes.commit();
-            if (outcome instanceof Outcome.Refused(SqlState _, String why)) {
-                throw WriteSet.conflict(why);
-            }
-            outcome.orThrow();
+            caller.commit(changes).orThrow();
         }
 
         @Override
@@ -128,31 +128,6 @@ final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
             if (fault == Fault.STATEMENT_CANCELLED) {
                 throw new SqlException(SqlState.CANCELLED, "on purpose");
             }
-        }
-
-        @Override
-        public void setLoadId(String loadId, long user) {
-            changes.setLoadId(loadId, user);
-        }
-
-        @Override
-        public void setWording(LoadWording wording) {
-            changes.setWording(wording);
-        }
-
-        @Override
-        public boolean repeatsSureLoad() {
-            return changes.repeatsSureLoad();
-        }
-
-        @Override
-        public boolean metSavedLoad() {
-            return changes.metSavedLoad();
-        }
-
-        @Override
-        public BooleanSupplier doubt() {
-            return () -> mayBeSaved;
         }
 
         @Override

@@ -1,343 +1,229 @@
 package dev.tideline.server.session;
 
+import static dev.tideline.server.session.ScriptedClient.OK;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import dev.tideline.server.access.Account;
 import dev.tideline.server.session.LoadIdDatabase.Fault;
-import dev.tideline.sql.Statement;
-import dev.tideline.sql.Statements;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Random histories of one load under an id, which two connections try again and again through failures and lost
- * replies, between writes that have nothing to do with it. Whatever is acknowledged is saved, nothing is saved twice, and
- * a repeat of the saved load in the same words is refused only if guesses leave it in doubt.
+ * Every history of one load id on two pooled connections, with unrelated writes, failures, 40003 and lost replies. Real
+ * sessions must answer as a model of the three rules does, and the catalog must neither drop rows nor double them.
  *
- * <p>The clients keep to what the documents ask. They set the id again before they change the load's words, and the
- * other writes never run the load's query.
+ * <p>The client sets the id before its first try on a connection, and before any try after a success. It may just repeat
+ * after an error. Unrelated writes, with the same rows each time, come at any moment but straight after the SET.
  */
 class LoadIdHistoriesTest {
-    private static final String SET = "SET tideline.load_id = 'load'";
-    private static final String QUERY = "SELECT 'slow'";
-    private static final String SHARED_WRITE = "INSERT INTO a VALUES ('start')";
+    private static final String SET = "SET tideline.load_id = 'load';";
+    private static final String RESET = "RESET tideline.load_id;";
 
-    /** An unrelated write that is new every time, though its words are the same. */
-    private static final List<String> NOTE = List.of("INSERT INTO b VALUES ('a load failed')");
+    private enum Write {
+        LOAD("t u"),
+        NOTE("notes"),
+        OTHER("t"),
+        /** The load's second transaction, if a driver cuts it in two. */
+        REST("t");
 
-    private static final Map<String, Statement> PARSED = new HashMap<>();
+        private final String tables;
 
-    /** How a client begins a block, and how it leaves one that has failed. */
-    private enum Driver {
-        PLAIN(List.of("BEGIN"), List.of("ROLLBACK")),
-        NESTING(List.of("BEGIN", "SAVEPOINT s"), List.of("ROLLBACK TO s", "RELEASE s", "ROLLBACK")),
-        NESTING_TWICE(
-                List.of("BEGIN", "SAVEPOINT o", "SAVEPOINT s"), List.of("ROLLBACK TO s", "ROLLBACK TO o", "COMMIT")),
-        SAVING_BEFORE_EACH(List.of("BEGIN"), List.of("ROLLBACK TO s", "ROLLBACK"));
-
-        final List<String> begin;
-        final List<String> giveUp;
-
-        Driver(List<String> begin, List<String> giveUp) {
-            this.begin = begin;
-            this.giveUp = giveUp;
+        Write(String tables) {
+            this.tables = tables;
         }
+
+        Stream<String> tables() {
+            return Stream.of(tables.split(" ", -1));
+        }
+
+        String sql() {
+            return tables().map(table -> "INSERT INTO " + table + " VALUES ('" + name() + "');")
+                    .collect(Collectors.joining());
+        }
+    }
+
+    private record Step(int connection, String setting, Write write, Fault fault, boolean losesReply) {}
+
+    private enum Stage {
+        NO_ID,
+        UNTRIED,
+        FAILED,
+        SPENT
     }
 
     @ParameterizedTest
-    @EnumSource
-    void nothingAcknowledgedIsDroppedAndNothingIsDoubled(Driver driver, @TempDir Path directory) throws IOException {
-        int first = Integer.getInteger("firstSeed", 0);
-        try (var database = new LoadIdDatabase(directory)) {
-            for (int seed = first; seed < first + Integer.getInteger("seeds", 3_000); seed++) {
-                database.reset();
-                new History(database, driver, seed).run();
+    @CsvSource({"false, false, 376", "false, true, 376", "true, false, 536", "true, true, 536"})
+    void noneDropsOrDoublesARow(boolean cutInTwo, boolean inBlocks, int minStates, @TempDir Path directory)
+            throws IOException {
+        try (LoadIdDatabase database = new LoadIdDatabase(directory)) {
+            Set<List<Object>> seen = new HashSet<>();
+            Queue<List<Step>> waiting = new ArrayDeque<>(List.of(List.of()));
+            while (!waiting.isEmpty()) {
+                List<Step> steps = waiting.remove();
+                History history = new History(database, cutInTwo, inBlocks, steps);
+                steps.forEach(history::take);
+                if (seen.add(history.state())) {
+                    for (Step next : history.nextSteps()) {
+                        waiting.add(
+                                Stream.concat(steps.stream(), Stream.of(next)).toList());
+                    }
+                }
             }
+            assertThat(seen.size()).isGreaterThanOrEqualTo(minStates);
         }
     }
 
-    /** The load, or another write. */
-    private static final class Job {
-        final List<String> tables;
-        List<String> queries;
-        List<String> writes;
-        List<String> savedWrites;
-        boolean wasSavedAsAGuess;
+    /** A real session, beside what the model says of it. */
+    private static final class Connection {
+        final ScriptedClient client;
+        Stage stage = Stage.NO_ID;
+        Optional<Write> inDoubt = Optional.empty();
+        boolean mayJustRepeat;
 
-        Job(List<String> tables, List<String> queries) {
-            this.tables = tables;
-            this.queries = queries;
+        Connection(Database database) {
+            client = new ScriptedClient(database);
+        }
+
+        void enter(Stage next) {
+            stage = next;
+            inDoubt = Optional.empty();
+        }
+
+        List<Object> state() {
+            return List.of(stage, inDoubt, mayJustRepeat);
         }
     }
 
     private static final class History {
         private final LoadIdDatabase database;
-        private final Driver driver;
-        private final Random random;
-        private final StringBuilder story;
-        private final Job load;
-        private final boolean sharesFirstWrite;
-        private boolean loadIsAcknowledged;
-        private final List<Connection> connections;
-        private int words;
+        private final boolean cutInTwo;
+        private final boolean inBlocks;
+        private final List<Step> story;
+        private final Connection[] connections;
+        private final Map<String, Write> underTheId = new HashMap<>();
 
-        History(LoadIdDatabase database, Driver driver, int seed) {
-            this.driver = driver;
+        /** The load's saved parts, and the other writes that are saved but not acknowledged. */
+        private final Set<Write> stored = new HashSet<>();
+
+        History(LoadIdDatabase database, boolean cutInTwo, boolean inBlocks, List<Step> story) {
             this.database = database;
-            random = new Random(seed * 0x9E3779B97F4A7C15L);
-            story = new StringBuilder("seed " + seed);
-            load = new Job(tables(), random.nextBoolean() ? List.of(QUERY) : List.of(QUERY, "SELECT 'more'"));
-            sharesFirstWrite = random.nextInt(3) == 0;
-            word(load, sharesFirstWrite);
-            connections = List.of(new Connection("A"), new Connection("B"));
+            this.cutInTwo = cutInTwo;
+            this.inBlocks = inBlocks;
+            this.story = story;
+            database.reset();
+            connections = new Connection[] {new Connection(database), new Connection(database)};
         }
 
-        void run() throws IOException {
-            Connection busy = connections.getFirst();
-            for (int step = 0; step < 60; step++) {
-                if (random.nextInt(busy.unsent.isEmpty() ? 4 : 12) == 0) {
-                    busy = connections.get(random.nextInt(2));
-                }
-                busy.step();
-            }
-            connections.forEach(connection -> connection.session.close());
+        List<Object> state() {
+            return List.of(connections[0].state(), connections[1].state(), underTheId, stored);
         }
 
-        private List<String> tables() {
-            return List.of(List.of("a"), List.of("b"), List.of("a", "b"), List.of("b", "a"))
-                    .get(random.nextInt(4));
-        }
-
-        private void word(Job job, boolean shared) {
-            words++;
-            job.writes = Stream.concat(
-                            shared ? Stream.of(SHARED_WRITE) : Stream.empty(),
-                            job.tables.stream().map(table -> "INSERT INTO %s VALUES (%d)".formatted(table, words)))
-                    .toList();
-        }
-
-        private void require(boolean holds, String what) {
-            assertThat(holds).as(() -> what + ", at " + story).isTrue();
-        }
-
-        private final class Connection implements Client {
-            private final String name;
-            private final Deque<String> unsent = new ArrayDeque<>();
-            private Session session;
-            private Job job;
-            private List<String> writes;
-
-            /** The load's queries and writes when the id was set, or null if it must be set again. */
-            private List<List<String>> setFor;
-
-            private boolean loadHasWritten;
-            private boolean hasFailedInAQuery;
-            private boolean hasWrittenSinceSet;
-            private boolean hasTriedOtherWrites;
-            private boolean reliesOnAGuess;
-            private boolean mustSucceed;
-
-            Connection(String name) {
-                this.name = name;
-                connect();
-            }
-
-            private void connect() {
-                session = new Session(database, Account.BUILT_IN, this, Map.of());
-                setFor = null;
-                job = null;
-                hasTriedOtherWrites = false;
-                hasFailedInAQuery = false;
-            }
-
-            void step() throws IOException {
-                if (unsent.isEmpty()) {
-                    plan();
-                }
-                String text = unsent.remove();
-                if (driver == Driver.SAVING_BEFORE_EACH && session.status() != Session.Status.IDLE) {
-                    send("SAVEPOINT s");
-                }
-                database.fault = faultFor(text);
-                story.append("\n%s: %s%s".formatted(name, text, job == load ? "" : " -- unrelated"));
-                story.append(database.fault == Fault.NONE ? "" : " " + database.fault);
-                int saves = database.saves;
-                SqlState error = text.equals("BEGIN") ? sendAll(driver.begin) : send(text);
-                story.append(error == null ? "" : " => " + error.code());
-                hasWrittenSinceSet = text.startsWith("INSERT") || hasWrittenSinceSet && !text.equals(SET);
-                loadHasWritten = hasWrittenSinceSet && (loadHasWritten || job == load && text.startsWith("INSERT"));
-                hasFailedInAQuery = error != null && text.startsWith("SELECT");
-                if (database.saves > saves) {
-                    story.append(" (saved)");
-                    require(job.savedWrites == null, "saved twice");
-                    job.savedWrites = writes;
-                    job.wasSavedAsAGuess = reliesOnAGuess;
-                }
-                if (error != null) {
-                    failed(error);
-                } else if (unsent.isEmpty()) {
-                    acknowledged();
-                }
-            }
-
-            private void plan() {
-                if (job == null || job == load || looksLikeTheLoad(job) || random.nextBoolean()) {
-                    job = random.nextInt(5) < 3 ? load : unrelated();
-                }
-                boolean isBlock = job.writes.size() > 1 || !job.queries.isEmpty() || random.nextBoolean();
-                if (job == load) {
-                    changeTheLoad();
-                    if (!List.of(load.queries, load.writes).equals(setFor) || random.nextInt(5) == 0) {
-                        unsent.add(SET);
-                        reliesOnAGuess = false;
-                        setFor = List.of(load.queries, load.writes);
+        List<Step> nextSteps() {
+            List<Step> steps = new ArrayList<>();
+            for (int at = 0; at < connections.length; at++) {
+                List<String> beforeLoad = connections[at].mayJustRepeat ? List.of(SET, "") : List.of(SET);
+                for (Write write : List.of(Write.LOAD, Write.NOTE, Write.OTHER)) {
+                    for (String setting : write == Write.LOAD ? beforeLoad : List.of(RESET, "")) {
+                        steps.add(new Step(at, setting, write, Fault.NONE, true));
+                        for (Fault fault : Fault.values()) {
+                            steps.add(new Step(at, setting, write, fault, false));
+                        }
                     }
                 }
-                if (job != load && reliesOnAGuess) {
-                    setFor = null;
-                }
-                writes = job.writes;
-                mustSucceed = job == load
-                        && writes.equals(load.savedWrites)
-                        && !hasTriedOtherWrites
-                        && !(reliesOnAGuess && load.wasSavedAsAGuess);
-                unsent.addAll(isBlock ? List.of("BEGIN") : List.of());
-                unsent.addAll(job.queries);
-                unsent.addAll(writes);
-                unsent.addAll(isBlock ? List.of("COMMIT") : List.of());
             }
+            return steps;
+        }
 
-            private Job unrelated() {
-                Job other = new Job(tables(), random.nextBoolean() ? List.of() : List.of("SELECT 'other'"));
-                word(other, random.nextInt(3) == 0);
-                other.writes = random.nextInt(3) == 0 ? NOTE : other.writes;
-                return looksLikeTheLoad(other) ? unrelated() : other;
+        void take(Step step) {
+            Connection connection = connections[step.connection()];
+            boolean acknowledged = send(connection, step);
+            if (step.write() == Write.LOAD) {
+                connection.mayJustRepeat = !acknowledged;
+                if (cutInTwo && acknowledged) {
+                    send(connection, new Step(step.connection(), "", Write.REST, Fault.NONE, false));
+                }
+            } else if (step.setting().equals(RESET)) {
+                connection.mayJustRepeat = false;
             }
+        }
 
-            /** What begins with all that the failed load had written cannot be told from it. */
-            private boolean looksLikeTheLoad(Job other) {
-                return loadHasWritten && other.writes.getFirst().equals(load.writes.getFirst());
+        /** Returns whether the client hears of a success. */
+        private boolean send(Connection connection, Step step) {
+            Write write = step.write();
+            int savesBefore = database.saves;
+            database.fault = step.fault();
+            String sql = step.setting() + write.sql();
+            String answer = connection.client.send(inBlocks ? "BEGIN;" + sql + "COMMIT" : sql);
+            connection.client.send("ROLLBACK");
+            boolean isSaved = database.saves > savesBefore;
+            boolean wasStored = stored.contains(write);
+            boolean isOfLoad = write == Write.LOAD || write == Write.REST;
+            boolean acknowledged = answer.equals(OK) && !step.losesReply();
+
+            refute(isOfLoad && isSaved && wasStored, "doubled");
+            refute(acknowledged && !isSaved && !wasStored, "dropped");
+            refute(isSaved && !answer.equals(OK) && !answer.equals("40003"), "saved though it failed");
+            refute(step.setting().equals(SET) && wasStored && answer.matches("23505|55000"), "a repeat was refused");
+            refute(!answer.equals(model(connection, step)), "the rules forbid " + answer);
+            refute(connection.client.loadId().isEmpty() != (connection.stage == Stage.NO_ID), "SHOW is wrong");
+
+            if (isSaved && (isOfLoad || !acknowledged)) {
+                stored.add(write);
+            } else if (!isSaved && !isOfLoad && acknowledged) {
+                stored.remove(write);
             }
-
-            private void changeTheLoad() {
-                // After a success, other words under the id are how a client sends the block that a guess has passed.
-                boolean isRunning =
-                        connections.stream().anyMatch(other -> other.job == load && !other.unsent.isEmpty());
-                if (!loadIsAcknowledged && !isRunning && random.nextInt(8) == 0) {
-                    word(load, sharesFirstWrite);
-                }
-                // A query that failed is often corrected, and then only a guess can give the block its id.
-                if (hasFailedInAQuery && random.nextInt(3) == 0) {
-                    boolean isSet = List.of(load.queries, load.writes).equals(setFor);
-                    load.queries = List.of("SELECT 'corrected %d'".formatted(++words));
-                    reliesOnAGuess = true;
-                    setFor = isSet && !hasWrittenSinceSet ? List.of(load.queries, load.writes) : null;
-                }
+            if (answer.equals(OK) && step.losesReply()) {
+                connections[step.connection()] = new Connection(database);
             }
+            return acknowledged;
+        }
 
-            private Fault faultFor(String text) {
-                if (text.startsWith("SELECT")) {
-                    return job == load && random.nextInt(3) == 0 ? Fault.STATEMENT_CANCELLED : Fault.NONE;
-                }
-                // After 40003 the next note would rightly be its repeat.
-                if (unsent.isEmpty() && writes != NOTE && random.nextInt(3) == 0) {
-                    return List.of(Fault.COMMIT_UNREACHABLE, Fault.IN_DOUBT_AND_LOST, Fault.IN_DOUBT_AND_SAVED)
-                            .get(random.nextInt(3));
-                }
-                return text.startsWith("INSERT") && random.nextInt(10) == 0 ? Fault.STATEMENT_CANCELLED : Fault.NONE;
+        private String model(Connection connection, Step step) {
+            if (!step.setting().isEmpty()) {
+                connection.enter(step.setting().equals(SET) ? Stage.UNTRIED : Stage.NO_ID);
             }
+            return switch (connection.stage) {
+                case NO_ID -> step.fault().answer;
+                case SPENT -> "55000";
+                case UNTRIED, FAILED -> modelTry(connection, step.write(), step.fault());
+            };
+        }
 
-            private void failed(SqlState error) throws IOException {
-                require(!mustSucceed || error != SqlState.WRONG_STATE, "a repeat is refused");
-                unsent.clear();
-                database.fault = Fault.NONE;
-                if (session.status() != Session.Status.IDLE) {
-                    sendAll(driver.giveUp);
-                }
-                hasTriedOtherWrites |=
-                        job != load && session.settings().loadId().isWaiting();
-                if (job == load && error == SqlState.WRONG_STATE) {
-                    send("RESET tideline.load_id");
-                    setFor = null;
-                }
-                if (job != load && error == SqlState.OUTCOME_UNKNOWN) {
-                    // It has no id of its own, so it cannot be repeated.
-                    job = null;
-                }
+        private String modelTry(Connection connection, Write write, Fault fault) {
+            boolean isFirstTry = connection.stage == Stage.UNTRIED;
+            boolean isNew = write.tables().noneMatch(underTheId::containsKey);
+            boolean isRepeat = write.tables().allMatch(table -> underTheId.get(table) == write)
+                    && (isFirstTry || connection.inDoubt.equals(Optional.of(write)));
+            if (isNew && (fault == Fault.NONE || fault == Fault.IN_DOUBT_AND_SAVED)) {
+                write.tables().forEach(table -> underTheId.put(table, write));
             }
-
-            private void acknowledged() {
-                if (random.nextInt(4) == 0) {
-                    story.append(", and the reply is lost");
-                    session.close();
-                    connect();
-                    return;
-                }
-                require(job.savedWrites != null, "acknowledged and dropped");
-                if (job == load) {
-                    loadIsAcknowledged = true;
-                    setFor = null;
-                }
-                job = null;
-            }
-
-            private SqlState sendAll(List<String> texts) throws IOException {
-                for (String text : texts) {
-                    SqlState error = send(text);
-                    if (error != null) {
-                        return error;
-                    }
-                }
-                return null;
-            }
-
-            private SqlState send(String text) throws IOException {
-                var request = new Request(text, PARSED.computeIfAbsent(text, Statements::parse), List.of());
-                try {
-                    if (session.open(request).isEmpty()) {
-                        session.execute(request, () -> true);
-                    }
-                    session.endImplicitBlock();
-                    return null;
-                } catch (SqlException e) {
-                    session.statementFailed(e.state());
-                    return e.state();
+            String answer = fault == Fault.NONE && !isNew && !isRepeat ? "23505" : fault.answer;
+            if (answer.equals(OK)) {
+                connection.enter(isFirstTry && isNew ? Stage.NO_ID : Stage.SPENT);
+            } else {
+                connection.stage = Stage.FAILED;
+                if (isFirstTry && answer.equals("40003")) {
+                    connection.inDoubt = Optional.of(write);
                 }
             }
+            return answer;
+        }
 
-            @Override
-            public InputStream copyIn(int columns, boolean binary, Interruption interruption) {
-                throw new UnsupportedOperationException();
-            }
-
-            @Override
-            public long copyOut(Rows rows, Statement.CopyFormat format) {
-                throw new UnsupportedOperationException();
-            }
-
-            @Override
-            public void flushRows() {}
-
-            @Override
-            public void notice(String message) {}
-
-            @Override
-            public boolean hasGone() {
-                return false;
-            }
+        private void refute(boolean happened, String what) {
+            assertThat(happened).as("%s: %s", what, story).isFalse();
         }
     }
 }

@@ -63,10 +63,19 @@ class StatementsTest extends SharedCluster {
     @Test
     void aLoadIdCoversOneWriteThroughAnyNode() throws SQLException {
         String create = "CREATE TABLE once AS SELECT x FROM numbers WHERE x = 1";
-        CLUSTER.execute(0, "SET tideline.load_id = 'create'", create, "SET tideline.load_id = 'create'", create);
+        CLUSTER.execute(
+                0,
+                "SET tideline.load_id = 'create'",
+                create,
+                "SET tideline.load_id = 'create'",
+                "INSERT INTO once VALUES (1)");
         CLUSTER.execute(1, "SET tideline.load_id = 'two'", "INSERT INTO once VALUES (2)");
         CLUSTER.execute(
-                2, "SET tideline.load_id = 'two'", "INSERT INTO once VALUES (2)", "INSERT INTO once VALUES (3)");
+                2,
+                "SET tideline.load_id = 'two'",
+                "INSERT INTO once VALUES (2)",
+                "RESET tideline.load_id",
+                "INSERT INTO once VALUES (3)");
         assertThat(CLUSTER.query(3, "SELECT x FROM once")).containsExactlyInAnyOrder("1", "2", "3");
         assertFails("42P07", () -> CLUSTER.execute(0, create));
     }

@@ -3,6 +3,7 @@ package dev.tideline.fuzz;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
+import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.state.Rights;
@@ -14,11 +15,13 @@ import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -66,6 +69,12 @@ final class CatalogCommands implements Target {
                                                 0,
                                                 List.of(new Premise.SameTable("t", table)))),
                                 "block"),
+                        new Command.CommitTransaction(
+                                open,
+                                List.of(new TransactionStep.Append(table, List.of(segment(open)))),
+                                null,
+                                0,
+                                Optional.of(new Load("rows", ada, Map.of("t", new RowChecksum(1, 2, 3))))),
                         new Command.Join("new", 1),
                         new Command.SetHeap(1, 1 << 20),
                         new Command.OnBehalf(new Rights("ada", ada, Optional.of(User.Role.READER)), other),

@@ -22,6 +22,7 @@ public final class CatalogState {
             TreePMap.empty(),
             TreePMap.empty(),
             LoadIds.EMPTY,
+            SavedLoads.EMPTY,
             Views.EMPTY,
             Users.NONE);
 
@@ -39,6 +40,7 @@ public final class CatalogState {
     final Views views;
     private final Users users;
     final LoadIds loads;
+    final SavedLoads savedLoads;
 
     private volatile Snapshot snapshot;
 
@@ -51,6 +53,7 @@ public final class CatalogState {
             PSortedMap<String, byte[]> aggregates,
             PSortedMap<Long, Upload> uploads,
             LoadIds loads,
+            SavedLoads savedLoads,
             Views views,
             Users users) {
         this.identity = identity;
@@ -62,6 +65,7 @@ public final class CatalogState {
         this.aggregates = aggregates;
         this.uploads = uploads;
         this.loads = loads;
+        this.savedLoads = savedLoads;
         this.views = views;
         this.users = users;
     }

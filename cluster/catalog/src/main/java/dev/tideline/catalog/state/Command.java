@@ -4,6 +4,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.Since;
 import dev.tideline.columns.table.Segment;
 import java.util.List;
+import java.util.Optional;
 
 /** A change to the catalog: all or nothing, however large. {@link CommandRules} says what each does. */
 public sealed interface Command {
@@ -101,9 +102,9 @@ public sealed interface Command {
     record OnBehalf(Rights rights, Command command) implements Command {}
 
     /**
-     * Takes all the steps or none, and ends the upload, unless that is 0. The load id is null or an encoded
-     * {@link LoadScope}; a known one is saved as a repeat and changes nothing.
+     * Takes all the steps or none, and ends the upload, unless that is 0. A repeat of a load changes nothing.
      *
+     * @param loadId null, but for an encoded {@link LoadScope} in the logs of earlier releases, and for {@link BareIds}
      * @param vouchedAt a version from before the holders were last {@linkplain Vouching asked} for every segment, or 0
      *     if their word may be as old as the upload
      */
@@ -111,9 +112,11 @@ public sealed interface Command {
             long upload,
             List<TransactionStep> steps,
             String loadId,
-            @Since(2) long vouchedAt) implements Command {
+            @Since(2) long vouchedAt,
+            @Since(5) Optional<Load> load)
+            implements Command {
         public CommitTransaction(long upload, List<TransactionStep> steps, String loadId) {
-            this(upload, steps, loadId, 0);
+            this(upload, steps, loadId, 0, Optional.empty());
         }
     }
 }

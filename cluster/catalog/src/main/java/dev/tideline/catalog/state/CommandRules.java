@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 
@@ -45,6 +46,7 @@ final class CommandRules {
     private PSortedMap<String, byte[]> aggregates;
     private PSortedMap<Long, Upload> uploads;
     private LoadIds loads;
+    private SavedLoads savedLoads;
 
     private CommandRules(CatalogState before, long clockMillis) {
         this(before, before.version() + 1, clockMillis);
@@ -61,6 +63,7 @@ final class CommandRules {
         this.aggregates = before.aggregates();
         this.uploads = before.uploads();
         this.loads = before.loads.forgetBefore(this.clockMillis - LOAD_IDS_KEPT.toMillis());
+        this.savedLoads = before.savedLoads.forgetBefore(this.clockMillis - LOAD_IDS_KEPT.toMillis());
     }
 
     static CatalogState.Step apply(CatalogState before, Command command, long clockMillis) {
@@ -100,7 +103,7 @@ final class CommandRules {
 
     private CatalogState state() {
         return new CatalogState(
-                identity, version, clockMillis, members, tables, aggregates, uploads, loads, views, users);
+                identity, version, clockMillis, members, tables, aggregates, uploads, loads, savedLoads, views, users);
     }
 
     private Outcome run(Command command) {
@@ -134,7 +137,8 @@ final class CommandRules {
             case DropAggregate(String name, boolean ifExists) -> dropAggregate(name, ifExists);
             case Command.CreateView create -> createView(create);
             case Command.DropView drop -> dropViews(drop);
-            case Command.CommitTransaction commit when isKnown(commit.loadId()) -> repeat(commit.upload());
+            case Command.CommitTransaction commit
+            when isRepeat(commit) || isKnown(commit.loadId()) -> repeat(commit.upload());
             case Command.CommitTransaction commit -> commit(commit);
             case Command.OnBehalf(Rights rights, Command change) -> onBehalf(rights, change);
         };
@@ -160,7 +164,20 @@ final class CommandRules {
                         .toList());
         commit.steps().forEach(this::take);
         remember(commit.loadId());
+        commit.load().ifPresent(this::keep);
         return saved(0);
+    }
+
+    private boolean isRepeat(Command.CommitTransaction commit) {
+        return commit.load().isPresent() && new LoadRules(commit.load().get(), commit.steps(), state()).isRepeat();
+    }
+
+    private void keep(Load load) {
+        new TreeMap<>(load.rows()).forEach((name, rows) -> {
+            require(tables.ids().containsKey(name), "a load's table is missing");
+            savedLoads = savedLoads.plus(load.id(), tables.ids().get(name), rows, load.user(), clockMillis);
+        });
+        Budget.of(members).checkShare(state(), load.user());
     }
 
     private void take(TransactionStep step) {
@@ -278,6 +295,7 @@ final class CommandRules {
         return new Outcome.Saved(version, upload, !open);
     }
 
+    /** For the commits of earlier releases. */
     private boolean isKnown(String loadId) {
         if (loadId == null) {
             return false;

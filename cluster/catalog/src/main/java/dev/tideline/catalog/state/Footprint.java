@@ -28,6 +28,8 @@ public final class Footprint {
     private static final long SUMMARY = 192;
     /** Sixteen bytes, and their copies on the way to a snapshot. */
     private static final long LOAD_ID = 64;
+    /** Likewise, with sixteen more for its checksum. */
+    private static final long SAVED_LOAD = 128;
     /** Text is copied several times on its way to and from a snapshot. */
     private static final long CHARACTER = 8;
 
@@ -141,11 +143,12 @@ public final class Footprint {
 
     /** Those that are not yet packed are few. */
     static long loadIds(CatalogState state) {
-        return LOAD_ID * LoadIds.IDS_PER_PACK * state.loads.packs().size();
+        return LOAD_ID * LoadIds.IDS_PER_PACK * state.loads.packs().size()
+                + SAVED_LOAD * state.savedLoads.packedItems();
     }
 
     static long loadIds(CatalogState state, long user) {
-        return LOAD_ID * state.loads.packedKeysOf(user);
+        return LOAD_ID * state.loads.packedKeysOf(user) + SAVED_LOAD * state.savedLoads.packedItemsOf(user);
     }
 
     /** A new view's premises repeat the views that it names, as often as it is made. What is dropped is repeated once. */

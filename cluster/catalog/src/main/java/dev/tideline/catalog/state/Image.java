@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.Since;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.pcollections.TreePMap;
 
 /**
@@ -29,7 +31,8 @@ record Image(
         LoadIds.Saved loads,
         List<Remembered> outcomes,
         Map<String, History.Unfinished> unfinished,
-        Lineage.Saved lineage) {
+        Lineage.Saved lineage,
+        @Since(5) Optional<SavedLoads.Stored> savedLoads) {
     private static final Codec<Image> CODEC = Codec.stored(Image.class);
 
     record TableImage(Table table, long arrivals, int pages) {}
@@ -88,7 +91,8 @@ record Image(
                         .map(old -> new Remembered(old.key(), history.outcomes.get(old.key()), old.stamp()))
                         .toList(),
                 history.unfinished,
-                history.lineage().saved());
+                history.lineage().saved(),
+                Optional.of(state.savedLoads.stored()));
     }
 
     private History toHistory(Iterator<byte[]> parts) {
@@ -113,6 +117,7 @@ record Image(
                 TreePMap.from(aggregates),
                 TreePMap.from(uploads),
                 loads.restore(),
+                savedLoads.map(SavedLoads.Stored::restore).orElse(SavedLoads.EMPTY),
                 views,
                 users);
         return new History(state, remembered, TreePMap.from(unfinished), Lineage.restore(lineage, version));

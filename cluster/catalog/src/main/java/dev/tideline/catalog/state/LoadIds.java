@@ -13,8 +13,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * The load ids that have committed. Every node keeps a week's worth, which is millions at a few writes a second, so
- * all but the newest are packed into sorted 128-bit digests. Immutable.
+ * The load ids that earlier releases saved, with no checksum of their rows. Replaying their logs needs them, and so does
+ * refusing them until they expire. All but the newest are packed into sorted 128-bit digests. Immutable.
  */
 record LoadIds(List<Pack> packs, Recent<String, Boolean> newest) {
     static final LoadIds EMPTY = new LoadIds(List.of(), Recent.empty());
@@ -163,7 +163,7 @@ record LoadIds(List<Pack> packs, Recent<String, Boolean> newest) {
         return new long[] {key.getMostSignificantBits(), key.getLeastSignificantBits()};
     }
 
-    private static long[] sha256(String id) {
+    static long[] sha256(String id) {
         try {
             var bytes =
                     ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(id.getBytes(StandardCharsets.UTF_8)));

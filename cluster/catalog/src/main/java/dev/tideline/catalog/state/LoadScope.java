@@ -9,57 +9,38 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * A load id, with the user who gave it and the things that its transaction writes. The catalog remembers one key for
- * each of those targets, so the same id from another user, or for another table, is another load.
- *
- * <p>It travels in a commit's load id, with zero characters between its parts. No id holds one, so it is never
- * mistaken for a bare id in an older log, and it needs no later revision: it works while some nodes are still down.
+ * A load id as earlier releases logged it: with the user who gave it and the things that its transaction wrote, and zero
+ * characters between those parts. Their logs must replay to the same verdicts, so none of this may change.
  *
  * @param targets {@link #table tables}, or any other words that say what a statement changes
- * @param notes words that are remembered with the id, and that only gateways look at
+ * @param notes words that are remembered with the id
  * @param unless notes that must not be there yet, or the commit is refused: its gateway chose the id in their absence
  * @param current false in the commits of a build that knew no notes, and for which a bare id covered everything
  */
-public record LoadScope(
-        String id, long user, List<String> targets, List<String> notes, List<String> unless, boolean current) {
+record LoadScope(String id, long user, List<String> targets, List<String> notes, List<String> unless, boolean current) {
     private static final String CURRENT = "+";
     private static final String NOTE = "\1";
     private static final String UNLESS = "\3";
     private static final String SEPARATOR = "\0";
     private static final String TABLE = "table ";
     private static final String CREATION = "create table ";
-    private static final String DROP = "drop table ";
 
-    public LoadScope(String id, long user, List<String> targets) {
+    LoadScope(String id, long user, List<String> targets) {
         this(id, user, targets, List.of(), List.of(), true);
     }
 
     /** The target of a statement that adds rows to this table. */
-    public static String table(String name) {
+    static String table(String name) {
         return TABLE + name;
     }
 
-    /** The target of a statement that creates this table with no rows, which leaves the id free for its load. */
-    public static String creationOf(String table) {
-        return CREATION + table;
-    }
-
-    public static String dropOf(String table) {
-        return DROP + table;
-    }
-
-    /** The table's name, if the target is a {@link #table} or its {@link #creationOf creation}. */
-    public static Optional<String> written(String target) {
+    /** The table's name, if the target is a {@link #table} or its creation. */
+    private static Optional<String> written(String target) {
         return after(TABLE, target).or(() -> after(CREATION, target));
     }
 
-    /** The table's name, if the target is the {@link #dropOf drop of} one. */
-    public static Optional<String> dropped(String target) {
-        return after(DROP, target);
-    }
-
     /** The targets of which any, once saved, shows this one to be done. A table that has been given rows has been created. */
-    public static Stream<String> signsOf(String target) {
+    private static Stream<String> signsOf(String target) {
         return Stream.concat(Stream.of(target), after(CREATION, target).map(LoadScope::table).stream());
     }
 
@@ -85,18 +66,12 @@ public record LoadScope(
         return new LoadScope(parts.get(0), Long.parseLong(parts.get(1)), targets, notes, unless, current);
     }
 
-    public String encode() {
-        List<String> parts = Stream.concat(things().stream(), unless.stream().map(UNLESS::concat))
-                .toList();
-        return id + SEPARATOR + (current ? CURRENT : "") + user + SEPARATOR + String.join(SEPARATOR, parts);
-    }
-
     boolean isOvertakenIn(CatalogState state) {
         return unless.stream().anyMatch(note -> hasNote(note, state));
     }
 
     /** The targets that have been written under this id. One that was saved bare covers all that it may have written. */
-    public List<String> savedIn(CatalogState state) {
+    List<String> savedIn(CatalogState state) {
         if (!current && state.hasLoad(id)) {
             return targets;
         }
@@ -111,37 +86,12 @@ public record LoadScope(
                 .toList();
     }
 
-    /**
-     * The tables that may have been written under this id, though they hold no row of it: those that have been dropped
-     * since, and the empty ones under a bare id.
-     */
-    public List<String> perhapsSavedIn(CatalogState state) {
-        boolean bare = mayBeBare(state);
-        return targets.stream()
-                .filter(target -> written(target).isPresent())
-                .filter(target -> tableOf(target, state)
-                        .map(table -> bare && isOld(table, state) && table.segmentCount() == 0)
-                        .orElseGet(() -> signsOf(target).anyMatch(sign -> hasNote(sign, state))))
-                .toList();
-    }
-
-    public boolean hasNote(String note, CatalogState state) {
+    private boolean hasNote(String note, CatalogState state) {
         return state.loads.contains(key(NOTE + note, state.tables));
     }
 
-    /** A table's key cannot be found once the table is dropped. So its target is noted too, for {@link #perhapsSavedIn}. */
-    public LoadScope naming(List<String> tableTargets) {
-        return new LoadScope(
-                id,
-                user,
-                targets,
-                Stream.concat(notes.stream(), tableTargets.stream()).toList(),
-                unless,
-                current);
-    }
-
     /** Why a transaction that is a repeat only in part is refused. */
-    public static String partlySaved(String id) {
+    static String partlySaved(String id) {
         return "the load id \"%s\" was used for a transaction that wrote only some of these tables".formatted(id);
     }
 

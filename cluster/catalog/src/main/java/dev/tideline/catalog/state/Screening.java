@@ -16,6 +16,9 @@ public final class Screening {
             return readable(command, fresh);
         }
         rights.check(fresh.users());
+        if (change instanceof Command.CommitTransaction commit) {
+            commit.load().ifPresent(load -> new LoadRules(load, commit.steps(), fresh).refuseIdWithoutChecksum());
+        }
         Budget budget = Budget.seenFromHere(fresh);
         budget.checkTransaction(1, Footprint.of(change));
         // While an upgrade is unfinished the log cannot carry the rights or the heaps, and these checks are all there

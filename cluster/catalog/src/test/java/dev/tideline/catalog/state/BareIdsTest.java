@@ -21,7 +21,7 @@ class BareIdsTest {
         long newcomer = run(new Command.Nothing()).version();
         for (int more : new int[] {0, LoadIds.IDS_PER_PACK}) {
             for (int n = 0; n < more; n++) {
-                commit(new LoadScope("id " + n, veteran, VIEW).encode());
+                commit("id " + n + "\0+" + veteran + "\0view v");
             }
             assertThat(BareIds.ending(state)).isEmpty();
             for (long user : new long[] {0, veteran, Upload.objectId(veteran, 3)}) {
@@ -34,17 +34,15 @@ class BareIdsTest {
         assertThat(commit("old\0" + newcomer + "\0view v").repeat())
                 .as("as the build before logged it")
                 .isTrue();
-        assertThat(commit(new LoadScope("old", newcomer, VIEW).encode()).repeat())
-                .isFalse();
+        assertThat(commit("old\0+" + newcomer + "\0view v").repeat()).isFalse();
     }
 
     @Test
-    void anEmptyTableIsNoSignOfARepeatButMayBePartOfOne() {
+    void anEmptyTableIsNoSignOfARepeat() {
         run(new Command.CreateTable("t", List.of(new Column("n", Type.BIGINT, true)), List.of(), 1));
         commit("old");
         LoadScope scope = new LoadScope("old", 0, List.of(LoadScope.table("t")));
         assertThat(scope.savedIn(state)).isEmpty();
-        assertThat(scope.perhapsSavedIn(state)).isEqualTo(scope.targets());
     }
 
     private Outcome.Saved commit(String loadId) {

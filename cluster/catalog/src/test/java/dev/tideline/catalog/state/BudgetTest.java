@@ -214,7 +214,7 @@ class BudgetTest {
     private static Command commitUnder(String loadId, long user, int targets) {
         List<String> names =
                 IntStream.range(0, targets).mapToObj(n -> "thing " + n).toList();
-        return new Command.CommitTransaction(0, List.of(), new LoadScope(loadId, user, names).encode());
+        return new Command.CommitTransaction(0, List.of(), loadId + "\0+" + user + "\0" + String.join("\0", names));
     }
 
     /** One segment for each of so many partitions. */

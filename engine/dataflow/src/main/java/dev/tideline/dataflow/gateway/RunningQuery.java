@@ -4,6 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.outlook.Outlook;
@@ -45,6 +46,7 @@ public final class RunningQuery implements AutoCloseable {
     private final Set<Tactic> tactics = new ConcurrentSkipListSet<>();
     private volatile Analysis analysis = Analysis.OFF;
     private volatile List<Segment> written = List.of();
+    private volatile RowChecksum writtenChecksum = RowChecksum.EMPTY;
     private PhysicalPlan plan;
     private volatile Certificate certificate;
     private Runnable stopWork;
@@ -160,7 +162,13 @@ public final class RunningQuery implements AutoCloseable {
         return written;
     }
 
-    void wrote(List<Segment> segments) {
+    /** Of the rows in those segments. */
+    public RowChecksum writtenChecksum() {
+        return writtenChecksum;
+    }
+
+    void wrote(List<Segment> segments, RowChecksum checksum) {
+        writtenChecksum = checksum;
         written = segments;
     }
 

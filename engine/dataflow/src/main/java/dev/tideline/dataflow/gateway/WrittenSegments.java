@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ public final class WrittenSegments implements OutputConsumer {
 
     private final Query query;
     private final List<Placed> segments = new ArrayList<>();
+    private RowChecksum checksum = RowChecksum.EMPTY;
     private int openStages;
 
     public WrittenSegments(Query query, int stages) {
@@ -25,7 +27,9 @@ public final class WrittenSegments implements OutputConsumer {
 
     @Override
     public void accept(Pass pass, TaskOutput piece, int[] counted) {
-        for (TaskOutput.Written.Stored stored : ((TaskOutput.Written) piece.content()).segments()) {
+        TaskOutput.Written written = (TaskOutput.Written) piece.content();
+        checksum = checksum.plus(written.checksum());
+        for (TaskOutput.Written.Stored stored : written.segments()) {
             segments.add(new Placed(stored.stretch(), counted[0], stored.segment()));
         }
     }
@@ -36,10 +40,13 @@ public final class WrittenSegments implements OutputConsumer {
         if (--openStages == 0) {
             query.later(() -> {
                 query.results()
-                        .wrote(segments.stream()
-                                .sorted(Comparator.comparingInt(Placed::stretch).thenComparingInt(Placed::split))
-                                .map(Placed::segment)
-                                .toList());
+                        .wrote(
+                                segments.stream()
+                                        .sorted(Comparator.comparingInt(Placed::stretch)
+                                                .thenComparingInt(Placed::split))
+                                        .map(Placed::segment)
+                                        .toList(),
+                                checksum);
                 query.client().finish();
             });
         }

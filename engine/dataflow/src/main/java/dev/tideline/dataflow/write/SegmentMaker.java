@@ -14,6 +14,7 @@ import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.table.RowChecks;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Table;
 import dev.tideline.operators.sort.Sorter;
 import dev.tideline.plan.Plan;
@@ -67,8 +68,11 @@ public final class SegmentMaker implements Sink {
     @Override
     public void accept(Batch batch) {
         if (write.tiles().isEmpty()) {
-            addUntiled(RowChecks.admit(table, batch));
+            Batch admitted = RowChecks.admit(table, batch);
+            out.count(RowChecksum.of(table, admitted));
+            addUntiled(admitted);
         } else {
+            out.count(RowChecksum.of(table, batch));
             sorter = sorter == null ? newSorter(write.tiles().get()) : sorter;
             sorter.accept(batch);
         }

@@ -5,6 +5,7 @@ import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentSink.NewSegment;
 import dev.tideline.columns.spill.Spill;
+import dev.tideline.columns.table.RowChecksum;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ public final class UnsentSegments implements AutoCloseable {
     private final RevocableMemory memory;
     private final Spill spill;
     private final long mostBytes;
+    private RowChecksum checksum = RowChecksum.EMPTY;
 
     /** @param mostBytes what may wait in memory */
     public UnsentSegments(MemoryBudget job, long mostBytes) {
@@ -48,6 +50,15 @@ public final class UnsentSegments implements AutoCloseable {
             budget.reserve(bytes.length);
             unsent.add(new Unsent(segment, null));
         }
+    }
+
+    void count(RowChecksum rows) {
+        checksum = checksum.plus(rows);
+    }
+
+    /** Of all the attempt's rows, sent or not. */
+    RowChecksum checksum() {
+        return checksum;
     }
 
     boolean isEmpty() {

@@ -2,6 +2,7 @@ package dev.tideline.dataflow.simulation;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.MemoryAdmission;
 import dev.tideline.dataflow.QueryPlans;
@@ -69,6 +70,10 @@ public final class Client {
 
     public List<Segment> written() {
         return query.written();
+    }
+
+    public RowChecksum writtenChecksum() {
+        return query.writtenChecksum();
     }
 
     public Counts counts() {

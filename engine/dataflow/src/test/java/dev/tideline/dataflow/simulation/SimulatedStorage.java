@@ -4,11 +4,14 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSink;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.host.Host;
@@ -57,6 +60,14 @@ public final class SimulatedStorage {
                 IntStream.range(0, batch.size()).forEach(row -> rows.add(batch.row(row)));
             }
         }
+        return rows;
+    }
+
+    /** All that a query has written, having checked its checksum. */
+    public List<List<Object>> rowsOf(Table table, Client writer) {
+        List<List<Object>> rows = rowsOf(table, writer.written());
+        List<Type> types = table.columns().stream().map(Column::type).toList();
+        assertThat(writer.writtenChecksum()).isEqualTo(RowChecksum.of(table, Batch.ofRows(types, rows)));
         return rows;
     }
 

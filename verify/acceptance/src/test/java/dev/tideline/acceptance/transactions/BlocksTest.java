@@ -104,18 +104,16 @@ class BlocksTest extends SharedCluster {
     }
 
     @Test
-    void aBlockCommitsOnceUnderItsLoadIdThoughItDropsWhatItRead() throws IOException {
-        first.query("INSERT INTO tx_b VALUES (1), (2)");
-        for (WireSession session : List.of(first, second, first)) {
-            assertThat(session.query("""
-                    SET tideline.load_id = 'tx-move'; BEGIN; CREATE TABLE tx_new AS SELECT x FROM tx_b;
-                    INSERT INTO tx_a SELECT x FROM tx_b; DROP TABLE tx_b
-                    """)).doesNotContain("error");
-            assertThat(session.copy("tx_new", "3\n")).doesNotContain("error");
-            assertThat(session.query(
-                            "SELECT count(*) FROM tx_a; SELECT count(*) FROM tx_new; COMMIT; SHOW tideline.load_id"))
-                    .isEqualTo("(2), SELECT 1, (3), SELECT 1, COMMIT, (), SHOW, I");
-        }
+    void aRepeatedBlockSeesItsRowsTwiceAndSavesNothing() throws IOException {
+        String block = """
+                SET tideline.load_id = 'tx-move'; BEGIN; CREATE TABLE IF NOT EXISTS tx_new (x INTEGER);
+                INSERT INTO tx_new VALUES (1), (2); DROP TABLE IF EXISTS tx_b; SELECT count(*) FROM tx_new
+                """;
+        String end = "COMMIT; SELECT count(*) FROM tx_new; SHOW tideline.load_id";
+        assertThat(first.query(block)).endsWith("(2), SELECT 1, T");
+        assertThat(first.query(end)).isEqualTo("COMMIT, (2), SELECT 1, (), SHOW, I");
+        assertThat(second.query(block)).endsWith("(4), SELECT 1, T");
+        assertThat(second.query(end)).isEqualTo("COMMIT, (2), SELECT 1, (tx-move), SHOW, I");
     }
 
     @Test

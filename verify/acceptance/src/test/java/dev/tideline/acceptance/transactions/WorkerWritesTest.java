@@ -60,6 +60,22 @@ class WorkerWritesTest {
     }
 
     @Test
+    void aLoadIdKnowsItsRowsWhoeverWritesThemAndHoweverOftenTasksFail() throws SQLException {
+        String set = "SET tideline.task_failure_rate = 0.2; SET tideline.load_id = 'once'";
+        cluster.execute(USUAL, set, "INSERT INTO target " + ROWS);
+        cluster.execute(0, set, "INSERT INTO target " + ROWS);
+        TestCluster.assertFails(
+                "23505",
+                () -> cluster.execute(
+                        1, set, "INSERT INTO target " + ROWS.replace("SELECT x,", "SELECT greatest(x, 2),")));
+        for (String layout : List.of("", "PARTITION BY HASH (x) PARTITIONS 20", "PARTITION BY HASH (y) PARTITIONS 3")) {
+            cluster.execute(2, set, "DROP TABLE IF EXISTS other; CREATE TABLE other " + layout + " AS " + ROWS);
+        }
+        assertThat(cluster.query(3, CENSUS + "target UNION ALL " + CENSUS + "other"))
+                .containsExactly(ALL, ALL);
+    }
+
+    @Test
     void everyRowIsStoredOnceThoughTasksFailAndOnlyTheWinnersFilesStay() throws Exception {
         for (String layout :
                 List.of("PARTITION BY HASH (x) PARTITIONS 20", "PARTITION BY HASH (note) PARTITIONS 5", "")) {

@@ -54,11 +54,15 @@ class OldFolderTest {
                     .containsExactlyInAnyOrder("early", "early_copy", "late", "late_copy", "ticks");
             assertThat(cluster.query(1, "SELECT name FROM system.aggregates"))
                     .containsExactlyInAnyOrder("early_mean", "late_mean");
-            for (String loadId : List.of("early", "tick-1", "tick-4400", "late", "new")) {
-                cluster.execute(2, "SET tideline.load_id = '" + loadId + "'", "INSERT INTO ticks VALUES (-1)");
+            for (String loadId : List.of("early", "tick-1", "tick-4400", "late")) {
+                TestCluster.assertFails(
+                        "23505",
+                        () -> cluster.execute(
+                                2, "SET tideline.load_id = '" + loadId + "'", "INSERT INTO ticks VALUES (-1)"));
             }
+            cluster.execute(2, "SET tideline.load_id = 'new'", "INSERT INTO ticks VALUES (-1)");
             assertTicks(cluster, 3);
-            assertOldIdsCoverNothingNew(cluster);
+            assertOldIdsCoverNewUsersButNoNewTable(cluster);
 
             // Each log now has entries of both formats. An empty disk is sent them, and an old one replays them.
             cluster.kill(3, 4);
@@ -176,7 +180,7 @@ class OldFolderTest {
                 .containsExactly("2");
     }
 
-    private static void assertOldIdsCoverNothingNew(TestCluster cluster) throws SQLException {
+    private static void assertOldIdsCoverNewUsersButNoNewTable(TestCluster cluster) throws SQLException {
         cluster.execute(
                 0,
                 "CREATE TABLE fresh (n INTEGER)",
@@ -187,11 +191,13 @@ class OldFolderTest {
             for (String loadId : List.of("tick-1", "late", "tick-1", "late")) {
                 String set = "SET tideline.load_id = '" + loadId + "'";
                 cluster.execute(1, set, "INSERT INTO fresh VALUES (1)");
-                newcomer.createStatement().execute(set + "; INSERT INTO late_copy VALUES (-1, 'new')");
+                TestCluster.assertFails(
+                        "23505",
+                        () -> newcomer.createStatement().execute(set + "; INSERT INTO late_copy VALUES (-1, 'new')"));
             }
         }
         assertThat(cluster.query(3, "SELECT sum(n) FROM fresh UNION ALL SELECT count(*) FROM late_copy WHERE id < 0"))
-                .containsExactly("2", "2");
+                .containsExactlyInAnyOrder("2", "0");
     }
 
     /** The old rows, and the one whose load id was new. */

@@ -52,7 +52,17 @@ public record Loading(Workload workload, List<String> urls) {
                 int number = slice;
                 String url = urls.get(loads.size());
                 String id = "bench %s %d of %d".formatted(table.name(), slice, slices);
-                loads.add(() -> transfer.load(url, table.name(), id, out -> table.generate(number, slices, out)));
+                loads.add(() -> {
+                    try {
+                        return transfer.load(url, table.name(), id, out -> table.generate(number, slices, out));
+                    } catch (SQLException e) {
+                        // An earlier release loaded this slice, and kept no checksum of it.
+                        if (Loader.isIdSaved(e)) {
+                            return 0L;
+                        }
+                        throw e;
+                    }
+                });
             }
             Parallel.all(loads);
         }

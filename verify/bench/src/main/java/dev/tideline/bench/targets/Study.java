@@ -119,7 +119,7 @@ public final class Study {
         return queries;
     }
 
-    /** The first table under a name that nothing has used, since load ids outlive their tables. */
+    /** The first table under a name that nothing has used. */
     Workload scratchTable() {
         return workload.twin(workload.tables().getFirst().name(), "scratch_" + System.currentTimeMillis());
     }

@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 final class BlockReads {
     private BlockReads() {}
 
-    static Optional<Violation> check(Event.Block block) {
+    static Optional<Violation> check(Event.Block block, List<Event.Block> all) {
         if (block.censuses().size() < 2) {
             return Optional.empty();
         }
@@ -19,9 +19,15 @@ final class BlockReads {
         Predicate<String> isOwn = line -> script.loads().stream().anyMatch(load -> line.startsWith(load.id() + "|"));
         List<String> before = block.censuses().getFirst();
         List<String> after = block.censuses().getLast();
-        List<String> written =
-                script.kept().stream().map(Oracle::censusLine).sorted().toList();
-        if (!sorted(after, isOwn).equals(written)) {
+        List<String> written = censusOf(script, 1);
+        // A repeat sees its own rows beside those of the attempt that is saved.
+        boolean sawSavedAttempt = before.stream().anyMatch(isOwn);
+        boolean isRight = sorted(after, isOwn).equals(written)
+                ? !sawSavedAttempt
+                : sorted(after, isOwn).equals(censusOf(script, 2))
+                        && (sawSavedAttempt || !script.repeatableRead())
+                        && all.stream().anyMatch(other -> mayBeSavedBefore(other, block));
+        if (!isRight) {
             return broken(block, "it wrote " + written + " and saw " + sorted(after, isOwn));
         }
         List<String> othersBefore = sorted(before, isOwn.negate());
@@ -30,6 +36,20 @@ final class BlockReads {
             return broken(block, "it saw " + othersBefore + " and then " + othersAfter);
         }
         return Optional.empty();
+    }
+
+    private static List<String> censusOf(BlockScript script, int copies) {
+        return script.kept().stream()
+                .map(load -> Oracle.censusLine(load, copies))
+                .sorted()
+                .toList();
+    }
+
+    private static boolean mayBeSavedBefore(Event.Block attempt, Event.Block repeat) {
+        return attempt.script().equals(repeat.script())
+                && attempt.commitSentAt() != null
+                && attempt.commitSentAt() < repeat.call().start()
+                && attempt.call().mayHaveSaved();
     }
 
     private static List<String> sorted(List<String> lines, Predicate<String> wanted) {

@@ -26,6 +26,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test doctors an honest history in one way. Times are in seconds. */
 class FindingsTest {
@@ -297,6 +299,27 @@ class FindingsTest {
         write(11, 12, OK, concurrent);
         block(Ending.COMMIT, true, answer(CENSUS, EVENTS, LINKS, concurrent));
         assertThat(brokenIfTheAuditFinds(EVENTS, LINKS, concurrent)).containsExactly(Promise.BLOCK_READS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "COMMIT, false, 1, 2, true",
+        "COMMIT, false, 0, 2, true",
+        "COMMIT, true, 0, 2, false",
+        "COMMIT, false, 1, 1, false",
+        "COMMIT, false, 1, 3, false",
+        "ROLLBACK, false, 0, 2, false"
+    })
+    void onlyARepeatSeesItsRowsTwice(Ending ofFirst, boolean repeatableRead, int before, int after, boolean isRight) {
+        block(ofFirst, repeatableRead, answer(CENSUS, EVENTS, LINKS));
+        Event.Block first = (Event.Block) events.getLast();
+        List<List<String>> censuses = Stream.of(before, after)
+                .map(copies -> copies == 0
+                        ? List.<String>of()
+                        : List.of(Oracle.censusLine(EVENTS, copies), Oracle.censusLine(LINKS, copies)))
+                .toList();
+        Event.Block repeat = new Event.Block(call(30, 40, OK), first.script(), 35 * SECOND, censuses);
+        assertThat(BlockReads.check(repeat, List.of(first, repeat)).isEmpty()).isEqualTo(isRight);
     }
 
     /** From 10 to 20, with any COMMIT sent at 15. */

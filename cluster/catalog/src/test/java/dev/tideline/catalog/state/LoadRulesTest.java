@@ -1,0 +1,119 @@
+package dev.tideline.catalog.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.RowChecksum;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** How long the catalog keeps load ids, how many, and what it makes of those from earlier releases. */
+class LoadRulesTest {
+    private static final int PACKED_AND_LOOSE = SavedLoads.ITEMS_PER_PACK + 10;
+
+    private History history = History.EMPTY;
+
+    @BeforeEach
+    void found() {
+        run(new Command.Found(
+                1,
+                IntStream.range(0, 5)
+                        .mapToObj(node -> new Member(node, "host", node, true))
+                        .toList()));
+        for (String name : List.of("t", "u")) {
+            run(new Command.CreateTable(name, List.of(new Column("n", Type.BIGINT, true)), List.of(), 1));
+        }
+    }
+
+    @Test
+    void idsKeepTheirChecksumsThroughASnapshot() {
+        IntStream.range(0, PACKED_AND_LOOSE).forEach(n -> send(load("id " + n, 1, "t", n)));
+        history = History.decode(history.encode());
+        for (int n = 0; n < PACKED_AND_LOOSE; n++) {
+            assertThat(send(load("id " + n, 2, "t", n))).isEqualTo("repeat");
+            assertThat(send(load("id " + n, 1, "t", n + 1))).isEqualTo("23505");
+            assertThat(send(load("id " + n, 1, "u", n))).isEqualTo("saved");
+        }
+    }
+
+    @Test
+    void theyLastSevenDaysAndAreForgottenInTheEnd() {
+        IntStream.range(0, PACKED_AND_LOOSE).forEach(n -> send(load("id " + n, 1, "t", n)));
+        for (int n : List.of(0, PACKED_AND_LOOSE - 1)) {
+            Command again = load("id " + n, 1, "t", n);
+            assertThat(verdict(history.state()
+                            .apply(again, Duration.ofDays(7).toMillis())
+                            .outcome()))
+                    .isEqualTo("repeat");
+            assertThat(verdict(history.state()
+                            .apply(again, Duration.ofDays(9).toMillis())
+                            .outcome()))
+                    .isEqualTo("saved");
+        }
+    }
+
+    @Test
+    void oneUserCannotUseUpTheRoomOfAll() {
+        run(new Command.SetHeap(0, 16 << 20));
+        int commits = 0;
+        while (commits < 30_000 && send(load("id " + commits, 1, "t", 0)).equals("saved")) {
+            commits++;
+        }
+        history = History.decode(history.encode());
+        assertThat(commits).isGreaterThan(10_000);
+        assertThat(send(load("one more", 1, "t", 0))).isEqualTo("53200");
+        assertThat(send(load("id 0", 1, "t", 0))).isEqualTo("repeat");
+        for (int n = 0; n < 1000; n++) {
+            assertThat(send(load("another's " + n, 2, "t", 0))).isEqualTo("saved");
+        }
+    }
+
+    @Test
+    void anIdWithoutAChecksumIsRefusedWhoeverSavedIt() {
+        long veteran = run(new Command.ChangeUsers(new Users.Create("veteran", Optional.empty(), List.of())))
+                .orThrow()
+                .id();
+        Command asLogged = new Command.CommitTransaction(0, List.of(), "old\0+" + veteran + "\0table t");
+        assertThat(verdict(run(asLogged))).isEqualTo("saved");
+        assertThat(verdict(run(asLogged))).isEqualTo("repeat");
+
+        assertThat(send(load("old", veteran, "t", 0))).isEqualTo("23505");
+        assertThat(send(load("old", 0, "t", 0))).isEqualTo("23505");
+        assertThat(send(load("old", veteran, "u", 0))).isEqualTo("saved");
+    }
+
+    private static Command load(String id, long user, String table, long rows) {
+        Load load = new Load(id, user, Map.of(table, new RowChecksum(1, rows, -rows)));
+        return new Command.OnBehalf(
+                Rights.OPERATOR, new Command.CommitTransaction(0, List.of(), null, 0, Optional.of(load)));
+    }
+
+    /** As a gateway does. */
+    private String send(Command command) {
+        try {
+            Screening.entries(command, history.state());
+            return verdict(run(command));
+        } catch (Refusal refusal) {
+            return verdict(refusal.outcome());
+        }
+    }
+
+    private static String verdict(Outcome outcome) {
+        if (outcome instanceof Outcome.Refused refused) {
+            return refused.state().code();
+        }
+        return outcome.orThrow().repeat() ? "repeat" : "saved";
+    }
+
+    private Outcome run(Command command) {
+        Entry entry = Entry.of(command, history.version()).getFirst();
+        history = history.apply(entry);
+        return history.outcome(entry.id()).orElseThrow();
+    }
+}

@@ -1,0 +1,27 @@
+package dev.tideline.columns.table;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Cancellation;
+
+/**
+ * Stands for a bag of rows: the sums of two 64-bit hashes of each. Neither their order nor their division into batches,
+ * tasks or segments changes a sum. It tells accidents apart, and is no defence against a forger.
+ */
+public record RowChecksum(long rows, long first, long second) {
+    public static final RowChecksum EMPTY = new RowChecksum(0, 0, 0);
+
+    /** @param batch as {@link RowChecks#admit} gives it. Any columns after the table's do not count. */
+    public static RowChecksum of(Table table, Batch batch) {
+        RowHasher hasher = new RowHasher(table, Math.min(batch.size(), Batch.USUAL_ROWS));
+        RowChecksum sum = EMPTY;
+        for (int from = 0; from < batch.size(); from += Batch.USUAL_ROWS) {
+            Cancellation.check();
+            sum = sum.plus(hasher.sum(batch, from, Math.min(Batch.USUAL_ROWS, batch.size() - from)));
+        }
+        return sum;
+    }
+
+    public RowChecksum plus(RowChecksum more) {
+        return new RowChecksum(rows + more.rows, first + more.first, second + more.second);
+    }
+}

@@ -1,0 +1,131 @@
+package dev.tideline.columns.table;
+
+import static dev.tideline.columns.RowHash.mix;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Dictionary;
+import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.LittleEndian;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.WideVector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The hashes behind a {@link RowChecksum}: two chains with different seeds, each of which takes in every value of a row.
+ * The catalog keeps their sums, so they must never change. For one thread.
+ */
+final class RowHasher {
+    private static final long FIRST_SEED = 0x243F6A8885A308D3L;
+    private static final long SECOND_SEED = 0x13198A2E03707344L;
+
+    // A number gives both chains the same word, so none can pass for a NULL.
+    private static final long FIRST_NULL = 0xA4093822299F31D0L;
+    private static final long SECOND_NULL = 0x082EFA98EC4E6C89L;
+
+    private final int columns;
+    private final long types;
+    private final long[] first;
+    private final long[] second;
+
+    // The hashes of recent texts, by the low bits of their codes, so that a repeated text is read once.
+    private final int[] cachedCodes;
+    private final long[] cachedFirst;
+    private final long[] cachedSecond;
+
+    RowHasher(Table table, int maxRows) {
+        columns = table.columns().size();
+        types = hashOfTypes(table);
+        first = new long[maxRows];
+        second = new long[maxRows];
+        cachedCodes = new int[Integer.highestOneBit(maxRows)];
+        cachedFirst = new long[cachedCodes.length];
+        cachedSecond = new long[cachedCodes.length];
+    }
+
+    RowChecksum sum(Batch batch, int from, int count) {
+        Arrays.fill(first, mix(FIRST_SEED + types));
+        Arrays.fill(second, mix(SECOND_SEED + types));
+        for (int column = 0; column < columns; column++) {
+            add(batch.column(column), from, count);
+        }
+        return new RowChecksum(
+                count,
+                Arrays.stream(first, 0, count).sum(),
+                Arrays.stream(second, 0, count).sum());
+    }
+
+    /** A table may be made again with types under which the same bits are other values. */
+    private static long hashOfTypes(Table table) {
+        long hash = 0;
+        for (Column column : table.columns()) {
+            hash = mix(mix(hash + column.type().kind().name().hashCode())
+                    + column.type().scale());
+        }
+        return hash;
+    }
+
+    private void add(Vector column, int from, int count) {
+        switch (column) {
+            case LongVector longs -> addWords(longs.values(), longs.nulls(), from, count);
+            case WideVector wide -> {
+                addWords(wide.high(), wide.nulls(), from, count);
+                addWords(wide.low(), wide.nulls(), from, count);
+            }
+            case DoubleVector doubles -> {
+                for (int row = 0; row < count; row++) {
+                    long bits = Double.doubleToLongBits(doubles.values()[from + row]);
+                    addValue(row, doubles.isNull(from + row), bits, bits);
+                }
+            }
+            case TextVector text -> addTexts(text, from, count);
+        }
+    }
+
+    private void addWords(long[] words, boolean @Nullable [] nulls, int from, int count) {
+        for (int row = 0; row < count; row++) {
+            addValue(row, nulls != null && nulls[from + row], words[from + row], words[from + row]);
+        }
+    }
+
+    private void addTexts(TextVector text, int from, int count) {
+        Arrays.fill(cachedCodes, -1);
+        for (int row = 0; row < count; row++) {
+            int code = text.codes()[from + row];
+            int slot = code & (cachedCodes.length - 1);
+            if (cachedCodes[slot] != code) {
+                cache(text.dictionary(), code, slot);
+            }
+            addValue(row, text.isNull(from + row), cachedFirst[slot], cachedSecond[slot]);
+        }
+    }
+
+    private void addValue(int row, boolean isNull, long forFirst, long forSecond) {
+        first[row] = mix(first[row] + (isNull ? FIRST_NULL : forFirst));
+        second[row] = mix(second[row] + (isNull ? SECOND_NULL : forSecond));
+    }
+
+    private void cache(Dictionary dictionary, int code, int slot) {
+        byte[] bytes = dictionary.bytes();
+        int at = dictionary.offsets()[code];
+        int length = dictionary.length(code);
+        int end = at + length;
+        long one = FIRST_SEED;
+        long other = SECOND_SEED;
+        for (; end - at >= Long.BYTES; at += Long.BYTES) {
+            long word = LittleEndian.getLong(bytes, at);
+            one = mix(one + word);
+            other = mix(other + word);
+        }
+        long tail = 0;
+        for (; at < end; at++) {
+            tail = (tail << Byte.SIZE) | Byte.toUnsignedLong(bytes[at]);
+        }
+        cachedCodes[slot] = code;
+        cachedFirst[slot] = mix(one + tail) + length;
+        cachedSecond[slot] = mix(other + tail) + length;
+    }
+}

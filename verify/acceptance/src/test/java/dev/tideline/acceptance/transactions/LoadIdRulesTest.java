@@ -1,0 +1,175 @@
+package dev.tideline.acceptance.transactions;
+
+import static dev.tideline.acceptance.TestCluster.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.SharedCluster;
+import dev.tideline.cli.client.StreamingClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Under a load id, only the rows decide what is a repeat. */
+class LoadIdRulesTest extends SharedCluster {
+    private static final String SET = "SET tideline.load_id = 'day'; ";
+
+    private WireSession first;
+    private WireSession second;
+
+    @BeforeEach
+    void connect() throws IOException {
+        first = new WireSession(CLUSTER.url(0));
+        second = new WireSession(CLUSTER.url(1));
+        assertThat(first.query("CREATE TABLE id_a (x INTEGER NOT NULL); CREATE TABLE id_b (x INTEGER)"))
+                .doesNotContain("error");
+    }
+
+    @AfterEach
+    void disconnect() throws IOException, SQLException {
+        first.close();
+        second.close();
+        CLUSTER.execute(0, "DROP TABLE IF EXISTS id_a, id_b, id_c", "DROP USER IF EXISTS id_writer");
+    }
+
+    @Test
+    void theSameRowsAreARepeatInAnyOrderAndFormat(@TempDir Path folder) throws IOException, SQLException {
+        first.query("CREATE TABLE id_c (t VARCHAR(3), d DECIMAL(30,2), n NUMERIC, f REAL, i INTERVAL, day DATE)");
+        String values = "('é     ', 1.5, 2.50, 0.1, '1 day', '2027-01-05'), ('', NULL, NULL, 'NaN', NULL, NULL)";
+        assertThat(first.query(SET + "INSERT INTO id_c VALUES " + values)).isEqualTo("SET, INSERT 0 2, I");
+
+        second.query(SET);
+        assertThat(second.copy("id_c", "\t\\N\t\\N\tNaN\t\\N\t\\N\né  \t1.50\t2.5\t0.1\t1 day\t2027-01-05\n"))
+                .isEqualTo("COPY 0, I");
+        assertThat(second.query(SET + "INSERT INTO id_c SELECT * FROM id_c")).isEqualTo("SET, INSERT 0 0, I");
+        String csv = "t,d,n,f,i,day\n\"\",,,NaN,,\n\"é  \",1.5,2.5,0.1,1 day,2027-01-0";
+        assertThat(load(Files.writeString(folder.resolve("same.csv"), csv + "5\n"))
+                        .output())
+                .startsWith("Added no rows");
+        Finished other = load(Files.writeString(folder.resolve("other.csv"), csv + "6\n"));
+        assertThat(other.exitCode()).isOne();
+        assertThat(other.errors()).contains("is already saved");
+        assertThat(CLUSTER.query(3, "SELECT count(*) FROM id_c")).containsExactly("2");
+    }
+
+    @Test
+    void whoeverSendsThem() throws IOException, SQLException {
+        first.query("CREATE USER id_writer PASSWORD 'p' IN ROLE writer");
+        try (var colleague = new StreamingClient(CLUSTER.url(2).replace("//tideline@", "//id_writer:p@"))) {
+            colleague.run(SET + "INSERT INTO id_a VALUES (1)");
+        }
+        assertThat(first.query(SET + "INSERT INTO id_a VALUES (1)")).isEqualTo("SET, INSERT 0 0, I");
+        assertThat(rows()).containsExactly("1");
+    }
+
+    @Test
+    void otherRowsUnderAUsedIdAreRefused() throws IOException, SQLException {
+        first.query(SET + "INSERT INTO id_a VALUES (1), (2)");
+        for (String other : List.of(
+                "INSERT INTO id_a VALUES (0), (3)",
+                "INSERT INTO id_a VALUES (1)",
+                "INSERT INTO id_a VALUES (1), (2), (2), (2)",
+                "BEGIN; INSERT INTO id_a VALUES (1), (2); INSERT INTO id_b VALUES (3); COMMIT",
+                "BEGIN; INSERT INTO id_b VALUES (3); DROP TABLE id_a; COMMIT")) {
+            assertThat(second.query(SET + other)).as(other).endsWith("error 23505, I");
+        }
+        assertThat(rows()).containsExactly("1", "2");
+    }
+
+    @Test
+    void anIdBelongsToItsTableAndNotToANamesake() throws IOException, SQLException {
+        first.query(SET + "INSERT INTO id_a VALUES (1)");
+        first.query(SET + "INSERT INTO id_b VALUES (2)");
+        first.query(SET + "DROP TABLE id_a; CREATE TABLE id_a (x INTEGER)");
+        assertThat(first.query("SHOW tideline.load_id; INSERT INTO id_a VALUES (1)"))
+                .isEqualTo("(day), SHOW, INSERT 0 1, I");
+        assertThat(rows()).containsExactly("1", "2");
+    }
+
+    @Test
+    void whatAddsNoRowsTakesNoId() throws IOException {
+        first.query(SET + "CREATE TABLE id_c AS SELECT x FROM id_a");
+        first.query("BEGIN; INSERT INTO id_c SELECT x FROM id_b; COMMIT");
+        assertThat(first.query("INSERT INTO id_c VALUES (1)")).isEqualTo("INSERT 0 1, I");
+        assertThat(first.query("SHOW tideline.load_id")).isEqualTo("(), SHOW, I");
+        assertThat(second.query(SET + "INSERT INTO id_c VALUES (1)")).isEqualTo("SET, INSERT 0 0, I");
+    }
+
+    @Test
+    void rowsThatWereRolledBackOrStagedAreNoPartOfTheLoad() throws IOException, SQLException {
+        first.query(SET + """
+                BEGIN; INSERT INTO id_a VALUES (1); SAVEPOINT s;
+                INSERT INTO id_a VALUES (8); INSERT INTO id_b VALUES (9); SELECT * FROM id_a;
+                INSERT INTO id_a VALUES (7); INSERT INTO id_a VALUES (NULL)
+                """);
+        first.query("""
+                ROLLBACK TO s; CREATE TABLE id_c AS SELECT 2 AS x; INSERT INTO id_a SELECT x FROM id_c;
+                INSERT INTO id_c VALUES (6); DROP TABLE id_c; COMMIT
+                """);
+        assertThat(second.query(SET + "INSERT INTO id_a VALUES (2), (1)")).isEqualTo("SET, INSERT 0 0, I");
+        second.query(SET + "INSERT INTO id_b VALUES (3)");
+        assertThat(rows()).containsExactly("1", "2", "3");
+    }
+
+    @Test
+    void aRepeatThatReplacesATableKeepsTheRowsThatCameSince() throws IOException, SQLException {
+        String replace = SET + "BEGIN; DROP TABLE IF EXISTS id_a; CREATE TABLE id_a AS SELECT 1 AS x; COMMIT";
+        first.query(replace);
+        first.query("INSERT INTO id_a VALUES (2)");
+        assertThat(second.query(replace)).endsWith("COMMIT, I");
+        assertThat(second.query(replace.replace("SELECT 1", "SELECT 3"))).endsWith("error 23505, I");
+        assertThat(rows()).containsExactly("1", "2");
+    }
+
+    @Test
+    void aJdbcBatchThatTheDriverCutsIsNotSavedAgainInPart() throws SQLException {
+        sendBatch("id_a", true);
+        assertFails("55000", () -> sendBatch("id_a", true));
+        sendBatch("id_b", false);
+        sendBatch("id_b", false);
+        assertThat(rows()).hasSize(2000);
+    }
+
+    @Test
+    void aLoneWriteWhoseTableIsMadeAgainIsToldToRepeat() throws IOException, SQLException {
+        first.post('Q', "COPY id_a FROM STDIN\0");
+        first.readUntil('G');
+        second.query("BEGIN; DROP TABLE id_a; CREATE TABLE id_a (x INTEGER); COMMIT");
+        first.send('d', "1\n");
+        first.send('c', "");
+        assertThat(first.awaitReady()).isEqualTo("error 40001, I");
+        assertThat(rows()).isEmpty();
+    }
+
+    private static void sendBatch(String table, boolean autoCommit) throws SQLException {
+        try (Connection connection = CLUSTER.connect(2);
+                PreparedStatement insert = connection.prepareStatement("INSERT INTO " + table + " VALUES (?)")) {
+            connection.createStatement().execute(SET);
+            connection.setAutoCommit(autoCommit);
+            for (int x = 0; x < 1000; x++) {
+                insert.setInt(1, x);
+                insert.addBatch();
+            }
+            insert.executeBatch();
+            if (!autoCommit) {
+                connection.commit();
+            }
+        }
+    }
+
+    private static Finished load(Path file) {
+        return Finished.tideline("load", "--url", CLUSTER.url(3), "--load-id", "day", "id_c", file.toString());
+    }
+
+    private static List<String> rows() throws SQLException {
+        return CLUSTER.query(3, "SELECT x FROM id_a UNION ALL SELECT x FROM id_b ORDER BY x");
+    }
+}
