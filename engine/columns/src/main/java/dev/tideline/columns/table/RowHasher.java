@@ -120,12 +120,17 @@ final class RowHasher {
             one = mix(one + word);
             other = mix(other + word);
         }
-        long tail = 0;
-        for (; at < end; at++) {
-            tail = (tail << Byte.SIZE) | Byte.toUnsignedLong(bytes[at]);
-        }
+        long tail = tail(bytes, at, end);
         cachedCodes[slot] = code;
         cachedFirst[slot] = mix(one + tail) + length;
         cachedSecond[slot] = mix(other + tail) + length;
+    }
+
+    /** Fewer than eight bytes, as a little-endian word. */
+    private static long tail(byte[] bytes, int from, int to) {
+        if (bytes.length - from >= Long.BYTES) {
+            return LittleEndian.getLong(bytes, from) & ((1L << (Byte.SIZE * (to - from))) - 1);
+        }
+        return LittleEndian.getLong(Arrays.copyOf(Arrays.copyOfRange(bytes, from, to), Long.BYTES), 0);
     }
 }

@@ -1,5 +1,7 @@
 package dev.tideline.acceptance.clients;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,7 +43,7 @@ class LoaderFailuresTest extends SharedCluster {
     void aFileThatFailsInTheRepeatDoesNotHideThatTheLoadMayBeSaved() throws Exception {
         CLUSTER.execute(0, "CREATE TABLE doubted (x BIGINT)");
         try (var listener = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
-            Thread.startVirtualThread(() -> relay(listener));
+            Thread.startVirtualThread(() -> relay(listener, COPY_DONE));
             Loader loader = new Loader("postgresql://tideline@127.0.0.1:" + listener.getLocalPort() + "/tideline");
             AtomicInteger attempts = new AtomicInteger();
             assertFails(
@@ -55,14 +57,29 @@ class LoaderFailuresTest extends SharedCluster {
         }
     }
 
-    private static void relay(ServerSocket listener) {
+    @Test
+    void aMadeUpIdThatIsAlreadySavedMeansSuccessThoughTheFileHasGrown() throws Exception {
+        CLUSTER.execute(0, "CREATE TABLE grown_file (x BIGINT)");
+        try (var listener = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+            Thread.startVirtualThread(() -> relay(listener, "COPY 1".getBytes(StandardCharsets.UTF_8)));
+            Loader loader = new Loader("postgresql://tideline@127.0.0.1:" + listener.getLocalPort() + "/tideline");
+            AtomicInteger attempts = new AtomicInteger();
+            long saved = loader.load("grown_file", out -> Collections.nCopies(attempts.incrementAndGet(), ROW).forEach(out));
+            assertThat(attempts).hasValue(2);
+            assertThat(saved).isOne();
+        }
+        assertThat(CLUSTER.query(2, "SELECT x FROM grown_file")).containsExactly("1");
+    }
+
+    /** Cuts a connection when the marker passes. */
+    private static void relay(ServerSocket listener, byte[] marker) {
         try {
             while (true) {
                 Socket client = listener.accept();
                 Socket node = new Socket(
                         InetAddress.getLoopbackAddress(), CLUSTER.local().sqlPort(1));
-                Thread.startVirtualThread(() -> passUntilCopyEnds(client, node));
-                Thread.startVirtualThread(() -> passUntilCopyEnds(node, client));
+                Thread.startVirtualThread(() -> passUntil(marker, client, node));
+                Thread.startVirtualThread(() -> passUntil(marker, node, client));
             }
         } catch (IOException _) {
             // The test is over.
@@ -70,16 +87,16 @@ class LoaderFailuresTest extends SharedCluster {
     }
 
     /** Looks at each byte, so that it does not matter how they are cut into packets. */
-    private static void passUntilCopyEnds(Socket from, Socket to) {
+    private static void passUntil(byte[] marker, Socket from, Socket to) {
         try (from;
                 to) {
-            byte[] last = new byte[COPY_DONE.length];
+            byte[] last = new byte[marker.length];
             for (int next;
                     (next = from.getInputStream().read()) >= 0;
                     to.getOutputStream().write(next)) {
                 System.arraycopy(last, 1, last, 0, last.length - 1);
                 last[last.length - 1] = (byte) next;
-                if (Arrays.equals(last, COPY_DONE)) {
+                if (Arrays.equals(last, marker)) {
                     return;
                 }
             }

@@ -42,7 +42,7 @@ class LoadIdRulesTest extends SharedCluster {
 
     @Test
     void theSameRowsAreARepeatInAnyOrderAndFormat(@TempDir Path folder) throws IOException, SQLException {
-        first.query("CREATE TABLE id_c (t VARCHAR(3), d DECIMAL(30,2), n NUMERIC, f REAL, i INTERVAL, day DATE)");
+        first.query("CREATE TABLE id_c (t VARCHAR(3), d DECIMAL(30,2), n DECIMAL(5,2), f REAL, i INTERVAL, day DATE)");
         String values = "('é     ', 1.5, 2.50, 0.1, '1 day', '2027-01-05'), ('', NULL, NULL, 'NaN', NULL, NULL)";
         assertThat(first.query(SET + "INSERT INTO id_c VALUES " + values)).isEqualTo("SET, INSERT 0 2, I");
 

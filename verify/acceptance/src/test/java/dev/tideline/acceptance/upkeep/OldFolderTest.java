@@ -38,7 +38,7 @@ class OldFolderTest {
             FROM generate_series(1, 1000) AS numbers (n) ORDER BY n""";
 
     @ParameterizedTest
-    @CsvSource({"folder-2.tar.xz, 8750", "folder-3.tar.xz, 8850"})
+    @CsvSource({"folder-2.tar.xz, 8750", "folder-3.tar.xz, 8850", "folder-3-revision-4.tar.xz, 10850"})
     void itOpensWithAllThatWasInItThoughTheFirstStartCrashes(String archive, int portInArchive) throws Exception {
         try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {
             unpack(archive, cluster);
@@ -54,15 +54,9 @@ class OldFolderTest {
                     .containsExactlyInAnyOrder("early", "early_copy", "late", "late_copy", "ticks");
             assertThat(cluster.query(1, "SELECT name FROM system.aggregates"))
                     .containsExactlyInAnyOrder("early_mean", "late_mean");
-            for (String loadId : List.of("early", "tick-1", "tick-4400", "late")) {
-                TestCluster.assertFails(
-                        "23505",
-                        () -> cluster.execute(
-                                2, "SET tideline.load_id = '" + loadId + "'", "INSERT INTO ticks VALUES (-1)"));
-            }
             cluster.execute(2, "SET tideline.load_id = 'new'", "INSERT INTO ticks VALUES (-1)");
             assertTicks(cluster, 3);
-            assertOldIdsCoverNewUsersButNoNewTable(cluster);
+            assertOldIdsAreRefusedToAnyUserButInANewTable(cluster);
 
             // Each log now has entries of both formats. An empty disk is sent them, and an old one replays them.
             cluster.kill(3, 4);
@@ -180,7 +174,7 @@ class OldFolderTest {
                 .containsExactly("2");
     }
 
-    private static void assertOldIdsCoverNewUsersButNoNewTable(TestCluster cluster) throws SQLException {
+    private static void assertOldIdsAreRefusedToAnyUserButInANewTable(TestCluster cluster) throws SQLException {
         cluster.execute(
                 0,
                 "CREATE TABLE fresh (n INTEGER)",
@@ -188,16 +182,15 @@ class OldFolderTest {
                 "CREATE USER newcomer PASSWORD 'p' IN ROLE writer");
         try (Connection newcomer = Connections.open("postgresql://newcomer:p@127.0.0.1:%d/tideline"
                 .formatted(cluster.local().sqlPort(2)))) {
-            for (String loadId : List.of("tick-1", "late", "tick-1", "late")) {
+            for (String loadId : List.of("early", "tick-1", "tick-4400", "late", "tick-1", "late")) {
                 String set = "SET tideline.load_id = '" + loadId + "'";
+                String again = set + "; INSERT INTO " + (AGES.contains(loadId) ? loadId : "ticks") + " VALUES (1)";
+                TestCluster.assertFails("23505", () -> cluster.execute(2, again));
+                TestCluster.assertFails("23505", () -> newcomer.createStatement().execute(again));
                 cluster.execute(1, set, "INSERT INTO fresh VALUES (1)");
-                TestCluster.assertFails(
-                        "23505",
-                        () -> newcomer.createStatement().execute(set + "; INSERT INTO late_copy VALUES (-1, 'new')"));
             }
         }
-        assertThat(cluster.query(3, "SELECT sum(n) FROM fresh UNION ALL SELECT count(*) FROM late_copy WHERE id < 0"))
-                .containsExactlyInAnyOrder("2", "0");
+        assertThat(cluster.query(3, "SELECT sum(n) FROM fresh")).containsExactly("4");
     }
 
     /** The old rows, and the one whose load id was new. */
