@@ -10,7 +10,7 @@ import dev.tideline.columns.Cancellation;
 public record RowChecksum(long rows, long first, long second) {
     public static final RowChecksum EMPTY = new RowChecksum(0, 0, 0);
 
-    /** @param batch as {@link RowChecks#admit} gives it. Any columns after the table's do not count. */
+    /** Of rows as {@link RowChecks#admit} gives them. Any columns after the table's do not count. */
     public static RowChecksum of(Table table, Batch batch) {
         RowHasher hasher = new RowHasher(table, Math.min(batch.size(), Batch.USUAL_ROWS));
         RowChecksum sum = EMPTY;
