@@ -70,10 +70,15 @@ final class StorageCluster implements AutoCloseable {
         return nodes[node];
     }
 
+    /** A loopback address of this process's own, so that it cannot take the port of another test's stopped node. */
+    private static String ownHost() {
+        long process = ProcessHandle.current().pid();
+        return "127.%d.%d.%d".formatted(1 + (process >> 16), process >> 8 & 255, process & 255);
+    }
+
     void start(int node) {
         while (transports[node] == null) {
-            addresses[node] =
-                    new Address("127.0.0.1", ThreadLocalRandom.current().nextInt(10_000, 32_768));
+            addresses[node] = new Address(ownHost(), ThreadLocalRandom.current().nextInt(17_000, 32_768));
             try {
                 transports[node] = new Transport(directory.toString(), node, addresses[node]);
             } catch (IOException _) {
@@ -104,12 +109,6 @@ final class StorageCluster implements AutoCloseable {
     /** A deaf node still looks up, as one that has just been paused does. */
     void setDeaf(int node, boolean deaf) {
         transports[node].ignore(_ -> deaf);
-    }
-
-    /** The others find its port closed, as behind a firewall that rejects them, though its process runs. */
-    void reject(int node) {
-        catalog.up.remove(node);
-        transports[node].close();
     }
 
     /** From now on, the node hears only those of a sender's messages whose numbers pass, counting from 0. */
