@@ -1,7 +1,5 @@
 package dev.tideline.acceptance.clients;
 
-import java.nio.charset.StandardCharsets;
-import java.util.Collections;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,8 +12,10 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -64,7 +64,9 @@ class LoaderFailuresTest extends SharedCluster {
             Thread.startVirtualThread(() -> relay(listener, "COPY 1".getBytes(StandardCharsets.UTF_8)));
             Loader loader = new Loader("postgresql://tideline@127.0.0.1:" + listener.getLocalPort() + "/tideline");
             AtomicInteger attempts = new AtomicInteger();
-            long saved = loader.load("grown_file", out -> Collections.nCopies(attempts.incrementAndGet(), ROW).forEach(out));
+            long saved = loader.load(
+                    "grown_file",
+                    out -> Collections.nCopies(attempts.incrementAndGet(), ROW).forEach(out));
             assertThat(attempts).hasValue(2);
             assertThat(saved).isOne();
         }

@@ -90,7 +90,7 @@ class BlockFaultsTest {
         }
         try (WireSession again = new WireSession(cluster.url(4), "tideline.load_id", "once")) {
             // A repeat sees its own rows beside those that are saved.
- write(again, "(2000|1001000), SELECT 1");
+            write(again, "(2000|1001000), SELECT 1");
             assertThat(again.query("COMMIT; " + COUNT)).isEqualTo("COMMIT, " + ALL + ", I");
         }
     }
@@ -160,11 +160,14 @@ class BlockFaultsTest {
         return session;
     }
 
-    private static void write(WireSession session) throws IOException { write(session, ALL); }
+    private static void write(WireSession session) throws IOException {
+        write(session, ALL);
+    }
 
     /** Reading the rows makes files of them. */
     private static void write(WireSession session, String seen) throws IOException {
-        assertThat(session.query("BEGIN; INSERT INTO parcels SELECT * FROM generate_series(1, 1000); " + COUNT)).endsWith(seen + ", T");
+        assertThat(session.query("BEGIN; INSERT INTO parcels SELECT * FROM generate_series(1, 1000); " + COUNT))
+                .endsWith(seen + ", T");
     }
 
     private static void awaitNoFiles() throws InterruptedException {

@@ -186,7 +186,8 @@ class OldFolderTest {
                 String set = "SET tideline.load_id = '" + loadId + "'";
                 String again = set + "; INSERT INTO " + (AGES.contains(loadId) ? loadId : "ticks") + " VALUES (1)";
                 TestCluster.assertFails("23505", () -> cluster.execute(2, again));
-                TestCluster.assertFails("23505", () -> newcomer.createStatement().execute(again));
+                TestCluster.assertFails(
+                        "23505", () -> newcomer.createStatement().execute(again));
                 cluster.execute(1, set, "INSERT INTO fresh VALUES (1)");
             }
         }
