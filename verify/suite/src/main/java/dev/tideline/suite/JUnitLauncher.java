@@ -64,7 +64,8 @@ record JUnitLauncher(Path root, List<String> properties, boolean includesLongTes
         Path folder = emptyFolder(root.resolve("target/tests", test.id()));
         Path log = folder.resolve("output.log");
         // Linux may share processors by session. Each node has its own, so tests that shared one would be starved.
-        List<String> command = new ArrayList<>(List.of("setsid", "--wait", "nice", "-n", weight.isSimulation() ? "10" : "0"));
+        List<String> command =
+                new ArrayList<>(List.of("setsid", "--wait", "nice", "-n", weight.isSimulation() ? "10" : "0"));
         command.addAll(launcher(test.module(), sizedFor(weight)));
         command.addAll(List.of(
                 "execute",
@@ -88,15 +89,17 @@ record JUnitLauncher(Path root, List<String> properties, boolean includesLongTes
 
     /** Left alone, each JVM would size its heap, its collector and its streams for the whole machine. */
     private static List<String> sizedFor(Weight weight) {
-        List<String> options = new ArrayList<>(List.of("-Xmx8g", "-XX:CICompilerCount=3", "-XX:ParallelGCThreads=" + (weight.cores() + 1)));
-        options.addAll(weight.isSimulation()
-                ? List.of(
-                        "-Djava.util.concurrent.ForkJoinPool.common.parallelism=" + weight.cores(),
-                        "-XX:+UseParallelGC",
-                        "-XX:+UseTransparentHugePages",
-                        "-Xmn" + weight.gigabytes() * 512 + "m",
-                        "-Xms" + weight.gigabytes() * 768 + "m")
-                : List.of("-Xms256m"));
+        List<String> options = new ArrayList<>(
+                List.of("-Xmx8g", "-XX:CICompilerCount=3", "-XX:ParallelGCThreads=" + (weight.cores() + 1)));
+        options.addAll(
+                weight.isSimulation()
+                        ? List.of(
+                                "-Djava.util.concurrent.ForkJoinPool.common.parallelism=" + weight.cores(),
+                                "-XX:+UseParallelGC",
+                                "-XX:+UseTransparentHugePages",
+                                "-Xmn" + weight.gigabytes() * 512 + "m",
+                                "-Xms" + weight.gigabytes() * 768 + "m")
+                        : List.of("-Xms256m"));
         return options;
     }
 

@@ -19,7 +19,10 @@ record Weights(Map<String, Weight> byName) {
         for (String line : Files.readAllLines(file)) {
             if (!line.isBlank() && !line.startsWith("#")) {
                 List<String> fields = List.of(line.split(" +", 4));
-                var weight = new Weight(Integer.parseInt(fields.get(1)), Integer.parseInt(fields.get(2)), fields.contains("simulation"));
+                var weight = new Weight(
+                        Integer.parseInt(fields.get(1)),
+                        Integer.parseInt(fields.get(2)),
+                        fields.contains("simulation"));
                 byName.put(fields.getFirst(), weight);
             }
         }
