@@ -7,4 +7,4 @@ package dev.tideline.bench.day;
  * @param node whose analysts ask the query. A commit goes to whichever feed is free.
  * @param text SQL, or a commit's rows as CSV
  */
-record Arrival(long offsetNanos, int node, Request request, String text) {}
+record Arrival(long offsetNanos, int node, DayRequest request, String text) {}

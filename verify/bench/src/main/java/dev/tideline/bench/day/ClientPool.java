@@ -22,12 +22,12 @@ final class ClientPool implements AutoCloseable {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
 
     private interface Connector {
-        Session connect(String url) throws SQLException;
+        ClientConnection connect(String url) throws SQLException;
     }
 
     private final List<String> urls;
-    private final List<BlockingQueue<Job>> queries = new ArrayList<>();
-    private final BlockingQueue<Job> commits = new LinkedBlockingQueue<>();
+    private final List<BlockingQueue<PendingRequest>> queries = new ArrayList<>();
+    private final BlockingQueue<PendingRequest> commits = new LinkedBlockingQueue<>();
     private final List<Client> clients = new ArrayList<>();
     private final List<Thread> threads;
     private final Set<Integer> killed = ConcurrentHashMap.newKeySet();
@@ -38,9 +38,9 @@ final class ClientPool implements AutoCloseable {
         for (int analyst = 0; analyst < Math.max(analysts, urls.size()); analyst++) {
             int node = analyst % urls.size();
             clients.add(new Client(
-                    node, analyst / urls.size(), queries.get(node), url -> Session.forQueries(url, settings)));
+                    node, analyst / urls.size(), queries.get(node), url -> ClientConnection.forQueries(url, settings)));
         }
-        feedNodes(urls.size()).forEach(node -> clients.add(new Client(node, 0, commits, Session::forCommits)));
+        feedNodes(urls.size()).forEach(node -> clients.add(new Client(node, 0, commits, ClientConnection::forCommits)));
         threads = clients.stream()
                 .map(client -> Thread.ofPlatform().daemon().start(client::run))
                 .toList();
@@ -53,7 +53,7 @@ final class ClientPool implements AutoCloseable {
                 .toList();
     }
 
-    void submit(Job job) {
+    void submit(PendingRequest job) {
         (job.arrival.request().isCommit() ? commits : queries.get(job.arrival.node())).add(job);
     }
 
@@ -81,13 +81,13 @@ final class ClientPool implements AutoCloseable {
     /** Only its own thread changes it. */
     private final class Client {
         private final int seat;
-        private final BlockingQueue<Job> queue;
+        private final BlockingQueue<PendingRequest> queue;
         private final Connector connector;
         private int node;
-        private volatile @Nullable Session session;
+        private volatile @Nullable ClientConnection session;
 
         /** The seat tells a node's clients apart, so that they scatter when it dies. */
-        Client(int node, int seat, BlockingQueue<Job> queue, Connector connector) {
+        Client(int node, int seat, BlockingQueue<PendingRequest> queue, Connector connector) {
             this.node = node;
             this.seat = seat;
             this.queue = queue;
@@ -109,10 +109,10 @@ final class ClientPool implements AutoCloseable {
             }
         }
 
-        private void serve(Job job) throws InterruptedException {
+        private void serve(PendingRequest job) throws InterruptedException {
             while (!job.result.isDone()) {
                 try {
-                    Session current = connected();
+                    ClientConnection current = connected();
                     if (job.beginTry(node, current) && !job.finish(current.send(job.arrival))) {
                         disconnect();
                     }
@@ -123,7 +123,7 @@ final class ClientPool implements AutoCloseable {
         }
 
         /** A commit is repeated until it is saved, even once it counts as failed, so that its outcome is known. */
-        private void recover(Job job, SQLException failure) throws InterruptedException {
+        private void recover(PendingRequest job, SQLException failure) throws InterruptedException {
             disconnect();
             String state = String.valueOf(failure.getSQLState());
             if (state.startsWith("08") && killed.contains(node)) {
@@ -140,8 +140,8 @@ final class ClientPool implements AutoCloseable {
             }
         }
 
-        private Session connected() throws SQLException {
-            Session current = session;
+        private ClientConnection connected() throws SQLException {
+            ClientConnection current = session;
             if (current == null) {
                 current = connector.connect(urls.get(node));
                 session = current;
@@ -150,7 +150,7 @@ final class ClientPool implements AutoCloseable {
         }
 
         private void disconnect() {
-            Session current = session;
+            ClientConnection current = session;
             session = null;
             if (current != null) {
                 current.abort();

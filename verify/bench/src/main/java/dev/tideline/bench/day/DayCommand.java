@@ -1,8 +1,8 @@
 package dev.tideline.bench.day;
 
-import dev.tideline.bench.day.Result.Outcome;
+import dev.tideline.bench.day.RequestResult.Outcome;
 import dev.tideline.bench.oracle.DayData;
-import dev.tideline.bench.oracle.Queries;
+import dev.tideline.bench.oracle.DayQueries;
 import dev.tideline.bench.scale.Machines;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,14 +87,14 @@ public final class DayCommand implements Callable<Integer> {
             System.out.println("No answer is checked yet. On any machine, run: ./tideline bench day --check " + file);
             return 0;
         }
-        Progress.say("Checking the answers.");
+        DayLog.say("Checking the answers.");
         DayRecord checked = run.checked();
         checked.write(file);
         String report =
                 (earlier == null ? "" : "Baseline: seed %d. %s\n\n".formatted(earlier.querySeed(), earlier.setUp()))
                         + new DayReport(checked, baseline).text();
         Files.writeString(out.resolve("report.md"), report);
-        Progress.say("The record and this report are in " + out + ".\n");
+        DayLog.say("The record and this report are in " + out + ".\n");
         System.out.print(report);
         return new Sample(checked.results()).count(Outcome.WRONG) == 0 ? 0 : 1;
     }
@@ -120,8 +120,8 @@ public final class DayCommand implements Callable<Integer> {
     }
 
     private DayRecord measure(Sample baseline) throws Exception {
-        Progress.say("Seed " + seed + ".");
-        Queries queries = new Queries(new DayData(rows, dataSeed()), seed);
+        DayLog.say("Seed " + seed + ".");
+        DayQueries queries = new DayQueries(new DayData(rows, dataSeed()), seed);
         if (hosts.isEmpty()) {
             return localNodes.with(
                     queries.data().workload(),
@@ -140,10 +140,10 @@ public final class DayCommand implements Callable<Integer> {
                 queries, urls, new TimetabledFaults(hosts.size(), faultTimes), hosts.size() + " machines.", baseline);
     }
 
-    private DayRecord drive(Queries queries, List<String> urls, Faults faults, String cluster, Sample baseline)
+    private DayRecord drive(DayQueries queries, List<String> urls, Faults faults, String cluster, Sample baseline)
             throws Exception {
         try (ClientPool clients = new ClientPool(urls, options.analysts, options.settings())) {
-            List<Result> results = new DayDriver(options, queries, urls, faults, clients).run(baseline);
+            List<RequestResult> results = new DayDriver(options, queries, urls, faults, clients).run(baseline);
             return new DayRecord(rows, dataSeed(), seed, cluster + " " + options.describe(), results);
         }
     }

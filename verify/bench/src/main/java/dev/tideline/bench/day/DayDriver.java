@@ -1,7 +1,7 @@
 package dev.tideline.bench.day;
 
-import dev.tideline.bench.day.Result.Outcome;
-import dev.tideline.bench.oracle.Queries;
+import dev.tideline.bench.day.RequestResult.Outcome;
+import dev.tideline.bench.oracle.DayQueries;
 import dev.tideline.cli.Loader;
 import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.columns.Column;
@@ -22,16 +22,16 @@ final class DayDriver {
     private static final Duration CALM_ANSWER = Duration.ofSeconds(1);
 
     private final DayOptions options;
-    private final Queries queries;
+    private final DayQueries queries;
     private final List<String> urls;
     private final Faults faults;
     private final ClientPool clients;
     private final Dispatcher dispatcher;
-    private final List<Result> results = new ArrayList<>();
+    private final List<RequestResult> results = new ArrayList<>();
     private final List<Column> columns;
     private long nextRow;
 
-    DayDriver(DayOptions options, Queries queries, List<String> urls, Faults faults, ClientPool clients)
+    DayDriver(DayOptions options, DayQueries queries, List<String> urls, Faults faults, ClientPool clients)
             throws SQLException, IOException {
         this.options = options;
         this.queries = queries;
@@ -44,7 +44,7 @@ final class DayDriver {
     }
 
     /** If the cluster does not recover from a phase, the day ends there. */
-    List<Result> run(Sample baseline) throws SQLException, InterruptedException {
+    List<RequestResult> run(Sample baseline) throws SQLException, InterruptedException {
         long rows = number(options.settings() + "SELECT count(*) FROM shipment_events");
         if (rows != nextRow) {
             throw new IllegalStateException(
@@ -116,31 +116,31 @@ final class DayDriver {
         if (phase.kills()) {
             clients.expectDeathOf(victims);
         }
-        List<Job> jobs;
+        List<PendingRequest> jobs;
         try {
             jobs = dispatcher.openLoop(phase.label(), arrivals, leadIn, victims, () -> faults.impose(phase, victims));
         } finally {
             faults.lift();
         }
         if (phase.kills() && victims.stream().anyMatch(this::answers)) {
-            jobs.forEach(Job::cutOff);
+            jobs.forEach(PendingRequest::cutOff);
             throw new TimeoutException("Node " + victims + " did not die.");
         }
         keep(phase.label() + " " + victims, jobs);
     }
 
-    private void keep(String title, List<Job> jobs) throws InterruptedException, TimeoutException {
+    private void keep(String title, List<PendingRequest> jobs) throws InterruptedException, TimeoutException {
         Dispatcher.await(jobs, RECOVERY_LIMIT);
         boolean inDoubt = jobs.stream().anyMatch(job -> !job.result.isDone());
-        jobs.forEach(Job::cutOff);
+        jobs.forEach(PendingRequest::cutOff);
         Sample phase = new Sample(jobs.stream().map(job -> job.result.join()).toList());
         results.addAll(phase.results());
-        Progress.say("%s: %d queries, p99 %.0f ms; %d commits; %d failed, %d cut off"
+        DayLog.say("%s: %d queries, p99 %.0f ms; %d commits; %d failed, %d cut off"
                 .formatted(
                         title,
                         phase.queries().size(),
                         phase.queries().p99(),
-                        phase.of(Traffic.COMMIT).size(),
+                        phase.of(RequestClass.COMMIT).size(),
                         phase.count(Outcome.FAILED),
                         phase.count(Outcome.CUT_OFF)));
         if (inDoubt) {

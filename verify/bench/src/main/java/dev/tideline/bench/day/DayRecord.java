@@ -1,12 +1,12 @@
 package dev.tideline.bench.day;
 
 import dev.tideline.bench.check.Digest;
-import dev.tideline.bench.day.Result.Outcome;
+import dev.tideline.bench.day.RequestResult.Outcome;
 import dev.tideline.bench.oracle.Answer;
 import dev.tideline.bench.oracle.Commit;
 import dev.tideline.bench.oracle.DayData;
 import dev.tideline.bench.oracle.Oracle;
-import dev.tideline.bench.oracle.Queries;
+import dev.tideline.bench.oracle.DayQueries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** All that clients sent and got in one run. It is enough to check the answers later, on another machine. */
-record DayRecord(long rows, long dataSeed, long querySeed, String setUp, List<Result> results) {
+record DayRecord(long rows, long dataSeed, long querySeed, String setUp, List<RequestResult> results) {
     /** Raise the number whenever a seed comes to mean other data or queries. */
     private static final String FORMAT = "working day 1";
 
@@ -32,20 +32,20 @@ record DayRecord(long rows, long dataSeed, long querySeed, String setUp, List<Re
                 Long.parseLong(header[2]),
                 Long.parseLong(header[3]),
                 header[4],
-                lines.stream().skip(1).map(Result::parse).toList());
+                lines.stream().skip(1).map(RequestResult::parse).toList());
     }
 
     void write(Path file) throws IOException {
         String header = "%s\t%d\t%d\t%d\t%s".formatted(FORMAT, rows, dataSeed, querySeed, setUp);
         Files.write(
                 file,
-                Stream.concat(Stream.of(header), results.stream().map(Result::toLine))
+                Stream.concat(Stream.of(header), results.stream().map(RequestResult::toLine))
                         .toList());
     }
 
     /** The same, with every answer that no allowed snapshot gives marked as wrong. */
     DayRecord checked() {
-        Queries queries = new Queries(new DayData(rows, dataSeed), querySeed);
+        DayQueries queries = new DayQueries(new DayData(rows, dataSeed), querySeed);
         List<Commit> commits = results.stream()
                 .filter(result -> result.request().isCommit() && result.tries() > 0)
                 .map(result -> new Commit(
@@ -54,7 +54,7 @@ record DayRecord(long rows, long dataSeed, long querySeed, String setUp, List<Re
                         result.sent(),
                         result.reply().isEmpty() ? Commit.NEVER : result.ended()))
                 .toList();
-        Map<Result, Answer> answers = results.stream()
+        Map<RequestResult, Answer> answers = results.stream()
                 .filter(result -> !result.request().isCommit() && result.outcome() == Outcome.DONE)
                 .collect(Collectors.toMap(
                         result -> result,
@@ -64,7 +64,7 @@ record DayRecord(long rows, long dataSeed, long querySeed, String setUp, List<Re
                                 result.sent(),
                                 result.ended())));
         Set<Answer> wrong = new Oracle(queries.data(), commits).wrongAmong(List.copyOf(answers.values()));
-        List<Result> judged = results.stream()
+        List<RequestResult> judged = results.stream()
                 .map(result -> {
                     Answer answer = answers.get(result);
                     return answer != null && wrong.contains(answer)

@@ -1,10 +1,10 @@
 package dev.tideline.bench.day;
 
-import dev.tideline.bench.day.Result.Outcome;
+import dev.tideline.bench.day.RequestResult.Outcome;
 import dev.tideline.bench.day.Targets.Target;
 import dev.tideline.bench.day.Targets.Verdict;
 import dev.tideline.bench.oracle.Kind;
-import dev.tideline.bench.oracle.Queries;
+import dev.tideline.bench.oracle.DayQueries;
 import dev.tideline.bench.report.Check;
 import dev.tideline.bench.report.ReportTable;
 import java.util.Arrays;
@@ -44,19 +44,19 @@ final class DayReport {
         Sample all = day.in(phase);
         Sample main = phase == DayPhase.SLOW ? all.ownClients(false) : all;
         ReportTable table = table("class");
-        for (Traffic traffic : Traffic.TIMED) {
+        for (RequestClass traffic : RequestClass.TIMED) {
             addRow(table, traffic.label(), main.of(traffic));
         }
         for (Kind kind : Kind.values()) {
             addRow(table, "ad_hoc " + lowerCase(kind), adHoc(main, kind));
         }
-        for (Traffic traffic : Traffic.TIMED) {
+        for (RequestClass traffic : RequestClass.TIMED) {
             addRow(
                     table,
                     "own clients: " + traffic.label(),
                     all.ownClients(true).of(traffic));
         }
-        Sample commits = all.of(Traffic.COMMIT);
+        Sample commits = all.of(RequestClass.COMMIT);
         return "\n### %s\n\n%s\n%,d of %,d events saved. %d requests were sent again. The driver was %.1f ms late at p99.\n"
                 .formatted(
                         phase.label(),
@@ -84,7 +84,7 @@ final class DayReport {
                         result -> result.phase() + result.error().replaceAll("(?<= )\\d+", "")))
                 .values()
                 .stream()
-                .sorted(Comparator.<List<Result>, Outcome>comparing(
+                .sorted(Comparator.<List<RequestResult>, Outcome>comparing(
                                 alike -> alike.getFirst().outcome())
                         .thenComparingInt(alike -> -alike.size()))
                 .limit(MAX_ERRORS)
@@ -144,8 +144,8 @@ final class DayReport {
     }
 
     private static Sample adHoc(Sample sample, Kind kind) {
-        return sample.of(Traffic.AD_HOC)
-                .only(result -> Queries.adHocKind(result.request().number()) == kind);
+        return sample.of(RequestClass.AD_HOC)
+                .only(result -> DayQueries.adHocKind(result.request().number()) == kind);
     }
 
     private static long events(Sample commits) {
@@ -163,9 +163,9 @@ final class DayReport {
             table.add(
                     label,
                     sample.size(),
-                    sample.percentile(Result::millis, 0.5),
+                    sample.percentile(RequestResult::millis, 0.5),
                     sample.p99(),
-                    sample.percentile(Result::millis, 1),
+                    sample.percentile(RequestResult::millis, 1),
                     sample.count(Outcome.FAILED),
                     sample.count(Outcome.WRONG),
                     sample.count(Outcome.CUT_OFF));

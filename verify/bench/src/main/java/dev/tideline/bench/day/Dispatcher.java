@@ -2,7 +2,7 @@ package dev.tideline.bench.day;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.tideline.bench.oracle.Queries;
+import dev.tideline.bench.oracle.DayQueries;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,10 +18,10 @@ import java.util.concurrent.locks.LockSupport;
  */
 record Dispatcher(ClientPool clients, Duration patience) {
     /** Keeps to the schedule, whatever the cluster does. Runs {@code atZero} when the lead-in ends. */
-    List<Job> openLoop(String phase, List<Arrival> arrivals, Duration leadIn, Set<Integer> victims, Runnable atZero)
+    List<PendingRequest> openLoop(String phase, List<Arrival> arrivals, Duration leadIn, Set<Integer> victims, Runnable atZero)
             throws InterruptedException {
         long zero = System.nanoTime() + leadIn.toNanos();
-        List<Job> jobs = new ArrayList<>();
+        List<PendingRequest> jobs = new ArrayList<>();
         boolean timed = false;
         for (Arrival arrival : arrivals.stream()
                 .sorted(Comparator.comparingLong(Arrival::offsetNanos))
@@ -33,7 +33,7 @@ record Dispatcher(ClientPool clients, Duration patience) {
             }
             long planned = zero + arrival.offsetNanos();
             sleepUntil(planned);
-            Job job = new Job(phase, arrival, planned, victims);
+            PendingRequest job = new PendingRequest(phase, arrival, planned, victims);
             jobs.add(job);
             clients.submit(job);
         }
@@ -41,12 +41,12 @@ record Dispatcher(ClientPool clients, Duration patience) {
     }
 
     /** Keeps so many queries running, each through a node of its own drawing. */
-    List<Job> closedLoop(String phase, Schedule schedule, int atOnce, Duration length) throws InterruptedException {
+    List<PendingRequest> closedLoop(String phase, Schedule schedule, int atOnce, Duration length) throws InterruptedException {
         long end = System.nanoTime() + length.toNanos();
         Semaphore places = new Semaphore(atOnce);
-        List<Job> jobs = new ArrayList<>();
+        List<PendingRequest> jobs = new ArrayList<>();
         while (System.nanoTime() < end && places.tryAcquire(end - System.nanoTime(), NANOSECONDS)) {
-            Job job = new Job(phase, schedule.query(0), System.nanoTime(), Set.of());
+            PendingRequest job = new PendingRequest(phase, schedule.query(0), System.nanoTime(), Set.of());
             var _ = job.result.thenRun(places::release);
             jobs.add(job);
             clients.submit(job);
@@ -54,23 +54,23 @@ record Dispatcher(ClientPool clients, Duration patience) {
         return drain(jobs);
     }
 
-    List<Job> audit(int node) throws InterruptedException {
+    List<PendingRequest> audit(int node) throws InterruptedException {
         Arrival audit = new Arrival(
-                0, node, new Request(Traffic.AUDIT, 0, 0), Queries.audit().sql());
+                0, node, new DayRequest(RequestClass.AUDIT, 0, 0), DayQueries.audit().sql());
         return openLoop("audit", List.of(audit), Duration.ZERO, Set.of(), () -> {});
     }
 
-    static void await(List<Job> jobs, Duration limit) throws InterruptedException {
+    static void await(List<PendingRequest> jobs, Duration limit) throws InterruptedException {
         long deadline = System.nanoTime() + limit.toNanos();
         while (System.nanoTime() < deadline && !jobs.stream().allMatch(job -> job.result.isDone())) {
             Thread.sleep(Duration.ofMillis(20));
         }
     }
 
-    private List<Job> drain(List<Job> jobs) throws InterruptedException {
+    private List<PendingRequest> drain(List<PendingRequest> jobs) throws InterruptedException {
         await(jobs, patience);
         // The latest first, or a client that is freed would start one that is about to be cut off.
-        jobs.reversed().forEach(Job::cutOffUnlessInDoubt);
+        jobs.reversed().forEach(PendingRequest::cutOffUnlessInDoubt);
         return jobs;
     }
 

@@ -95,10 +95,10 @@ final class LocalNodes {
 
     private static void load(Loading loading) throws Exception {
         FutureTask<Boolean> task = new FutureTask<>(() -> {
-            Progress.say("Loading.");
+            DayLog.say("Loading.");
             loading.createTables();
             loading.load(0, 1);
-            Progress.say("Waiting for the data to settle.");
+            DayLog.say("Waiting for the data to settle.");
             loading.settle();
             return true;
         });

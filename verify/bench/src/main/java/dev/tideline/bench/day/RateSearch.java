@@ -15,17 +15,17 @@ record RateSearch(NavigableMap<Integer, Sample> steps, double limitMillis) {
         return PREFIX + rate;
     }
 
-    static RateSearch of(List<Result> results, double limitMillis) {
+    static RateSearch of(List<RequestResult> results, double limitMillis) {
         NavigableMap<Integer, Sample> steps = new TreeMap<>();
         results.stream()
                 .filter(result -> result.phase().startsWith(PREFIX))
-                .collect(Collectors.groupingBy(Result::phase))
+                .collect(Collectors.groupingBy(RequestResult::phase))
                 .forEach((phase, step) ->
                         steps.put(Integer.parseInt(phase.substring(PREFIX.length())), new Sample(step)));
         return new RateSearch(steps, limitMillis);
     }
 
-    static boolean isStep(Result result) {
+    static boolean isStep(RequestResult result) {
         return result.phase().startsWith(PREFIX);
     }
 

@@ -1,13 +1,13 @@
 package dev.tideline.bench.day;
 
-import dev.tideline.bench.day.Result.Outcome;
+import dev.tideline.bench.day.RequestResult.Outcome;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /** Some results, and their percentiles. */
-record Sample(List<Result> results) {
-    Sample only(Predicate<Result> wanted) {
+record Sample(List<RequestResult> results) {
+    Sample only(Predicate<RequestResult> wanted) {
         return new Sample(results.stream().filter(wanted).toList());
     }
 
@@ -15,7 +15,7 @@ record Sample(List<Result> results) {
         return only(result -> result.phase().equals(phase.label()));
     }
 
-    Sample of(Traffic traffic) {
+    Sample of(RequestClass traffic) {
         return only(result -> result.request().traffic() == traffic);
     }
 
@@ -36,11 +36,11 @@ record Sample(List<Result> results) {
     }
 
     double p99() {
-        return percentile(Result::millis, 0.99);
+        return percentile(RequestResult::millis, 0.99);
     }
 
     /** By nearest rank. NaN if there are no results. */
-    double percentile(ToDoubleFunction<Result> measure, double share) {
+    double percentile(ToDoubleFunction<RequestResult> measure, double share) {
         double[] sorted = results.stream().mapToDouble(measure).sorted().toArray();
         return sorted.length == 0 ? Double.NaN : sorted[(int) Math.ceil(share * sorted.length) - 1];
     }

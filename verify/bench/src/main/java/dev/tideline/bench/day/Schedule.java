@@ -2,7 +2,7 @@ package dev.tideline.bench.day;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tideline.bench.oracle.Queries;
+import dev.tideline.bench.oracle.DayQueries;
 import dev.tideline.bench.run.CsvCopy;
 import dev.tideline.columns.Column;
 import java.io.ByteArrayOutputStream;
@@ -15,12 +15,12 @@ import java.util.random.RandomGenerator;
 final class Schedule {
     private static final long SECOND = 1_000_000_000;
 
-    private final Queries queries;
+    private final DayQueries queries;
     private final int nodes;
     private final RandomGenerator random;
     private long nextAdHoc;
 
-    Schedule(Queries queries, int nodes, String phase) {
+    Schedule(DayQueries queries, int nodes, String phase) {
         this.queries = queries;
         this.nodes = nodes;
         this.random = new SplittableRandom(queries.seed() + ((long) phase.hashCode() << 32));
@@ -30,9 +30,9 @@ final class Schedule {
     /** Half are dashboards, three in ten ad hoc, and the rest lookups. */
     Arrival query(long offsetNanos) {
         int tenth = random.nextInt(10);
-        Request request = tenth < 3
-                ? new Request(Traffic.AD_HOC, nextAdHoc++, 0)
-                : new Request(tenth < 8 ? Traffic.DASHBOARD : Traffic.LOOKUP, random.nextLong(), 0);
+        DayRequest request = tenth < 3
+                ? new DayRequest(RequestClass.AD_HOC, nextAdHoc++, 0)
+                : new DayRequest(tenth < 8 ? RequestClass.DASHBOARD : RequestClass.LOOKUP, random.nextLong(), 0);
         return new Arrival(
                 offsetNanos,
                 random.nextInt(nodes),
@@ -63,7 +63,7 @@ final class Schedule {
                 arrivals.add(new Arrival(
                         second * SECOND + random.nextLong(SECOND),
                         0,
-                        new Request(Traffic.COMMIT, row, rows),
+                        new DayRequest(RequestClass.COMMIT, row, rows),
                         csv.toString(UTF_8)));
                 row += rows;
             }

@@ -1,6 +1,6 @@
 package dev.tideline.bench.day;
 
-import dev.tideline.bench.day.Result.Outcome;
+import dev.tideline.bench.day.RequestResult.Outcome;
 import dev.tideline.bench.report.Check;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,8 +46,8 @@ record Targets(Sample day, Sample baseline) {
         Sample settled = day.in(DayPhase.SETTLED);
         Sample events = day.in(DayPhase.EVENTS);
         Sample slow = day.in(DayPhase.SLOW);
-        Sample arriving = events.of(Traffic.COMMIT).size() == 0 ? new Sample(List.of()) : events;
-        for (Traffic traffic : Traffic.QUERIES) {
+        Sample arriving = events.of(RequestClass.COMMIT).size() == 0 ? new Sample(List.of()) : events;
+        for (RequestClass traffic : RequestClass.QUERIES) {
             targets.add(beside(
                     events,
                     within(
@@ -58,28 +58,28 @@ record Targets(Sample day, Sample baseline) {
                             1.25,
                             25)));
         }
-        for (Traffic traffic : Traffic.TIMED) {
+        for (RequestClass traffic : RequestClass.TIMED) {
             targets.add(beside(
                     slow, within("slow node, others", traffic, slow.ownClients(false), healthy(traffic), 1.25, 25)));
         }
-        for (Traffic traffic : Traffic.TIMED) {
+        for (RequestClass traffic : RequestClass.TIMED) {
             targets.add(beside(
                     slow,
                     within("slow node, its clients", traffic, slow.ownClients(true), healthy(traffic), 1.25, 200)));
         }
         for (DayPhase phase : List.of(DayPhase.LEADER_DIES, DayPhase.NODE_DIES)) {
             Sample after = day.in(phase);
-            for (Traffic traffic : Traffic.QUERIES) {
+            for (RequestClass traffic : RequestClass.QUERIES) {
                 targets.add(beside(after, within(phase.label(), traffic, after, healthy(traffic), 2, 25)));
             }
             targets.add(beside(
                     after,
                     Check.atMost(
-                            phase.label() + ": commit", after.of(Traffic.COMMIT).p99(), 1500, "ms")));
+                            phase.label() + ": commit", after.of(RequestClass.COMMIT).p99(), 1500, "ms")));
         }
         targets.add(
                 new Target(Check.atMost("failed, wrong or cut off", unanswered().size(), 0, "requests"), true));
-        for (Traffic traffic : Traffic.QUERIES) {
+        for (RequestClass traffic : RequestClass.QUERIES) {
             targets.add(new Target(
                     within(
                             "settled, against the baseline",
@@ -110,26 +110,26 @@ record Targets(Sample day, Sample baseline) {
     }
 
     /** The p99 that a fault is held against: that with events arriving, but at most what that is allowed, or slow arrival would excuse a slow node. */
-    private double healthy(Traffic traffic) {
+    private double healthy(RequestClass traffic) {
         double settled = day.in(DayPhase.SETTLED).of(traffic).p99();
         double events = day.in(DayPhase.EVENTS).of(traffic).p99();
-        if (day.of(Traffic.COMMIT).size() == 0) {
+        if (day.of(RequestClass.COMMIT).size() == 0) {
             return settled;
         }
-        return traffic == Traffic.COMMIT ? events : Math.min(events, 1.25 * settled + 25);
+        return traffic == RequestClass.COMMIT ? events : Math.min(events, 1.25 * settled + 25);
     }
 
     private static Target beside(Sample phase, Check check) {
         return new Target(
                 check,
-                phase.of(Traffic.COMMIT)
+                phase.of(RequestClass.COMMIT)
                                 .only(commit -> commit.reply().isEmpty())
                                 .size()
                         == 0);
     }
 
     private static Check within(
-            String title, Traffic traffic, Sample measured, double before, double factor, double slackMillis) {
+            String title, RequestClass traffic, Sample measured, double before, double factor, double slackMillis) {
         return Check.within(title + ": " + traffic.label(), measured.of(traffic).p99(), before, factor, slackMillis);
     }
 }

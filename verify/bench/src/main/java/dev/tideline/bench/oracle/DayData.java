@@ -127,14 +127,14 @@ public final class DayData {
 
     private static long[] longs(Vector vector) {
         long[] values = ((LongVector) vector).values();
-        Arrays.setAll(values, row -> vector.isNull(row) ? Field.NULL : values[row]);
+        Arrays.setAll(values, row -> vector.isNull(row) ? EventField.NULL : values[row]);
         return values;
     }
 
     private static long[] tenths(Vector vector) {
         double[] values = ((DoubleVector) vector).values();
         return IntStream.range(0, values.length)
-                .mapToLong(row -> vector.isNull(row) ? Field.NULL : Math.round(values[row] * 10))
+                .mapToLong(row -> vector.isNull(row) ? EventField.NULL : Math.round(values[row] * 10))
                 .toArray();
     }
 

@@ -9,36 +9,36 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Function;
 
-/** Some events, as an array for each {@link Field}. */
+/** Some events, as an array for each {@link EventField}. */
 final class Events {
-    private final Map<Field, long[]> columns = new EnumMap<>(Field.class);
-    private final Map<Field, LongSummaryStatistics> bounds = new EnumMap<>(Field.class);
+    private final Map<EventField, long[]> columns = new EnumMap<>(EventField.class);
+    private final Map<EventField, LongSummaryStatistics> bounds = new EnumMap<>(EventField.class);
 
-    Events(Function<Field, long[]> values) {
-        for (Field field : Field.values()) {
+    Events(Function<EventField, long[]> values) {
+        for (EventField field : EventField.values()) {
             long[] column = values.apply(field);
             columns.put(field, column);
             bounds.put(field, Arrays.stream(column).summaryStatistics());
         }
     }
 
-    long[] column(Field field) {
+    long[] column(EventField field) {
         return requireNonNull(columns.get(field));
     }
 
     /** The positions of the events that meet all the conditions. */
-    int[] select(List<Range> conditions) {
-        for (Range range : conditions) {
+    int[] select(List<FieldRange> conditions) {
+        for (FieldRange range : conditions) {
             if (bounds(range).getMax() < range.from() || bounds(range).getMin() >= range.to()) {
                 return new int[0];
             }
         }
-        int count = column(Field.SHIPMENT).length;
+        int count = column(EventField.SHIPMENT).length;
         int[] rows = new int[count];
         for (int row = 0; row < count; row++) {
             rows[row] = row;
         }
-        for (Range range : conditions) {
+        for (FieldRange range : conditions) {
             if (bounds(range).getMin() < range.from() || bounds(range).getMax() >= range.to()) {
                 count = narrow(rows, count, column(range.field()), range.from(), range.to());
             }
@@ -46,7 +46,7 @@ final class Events {
         return Arrays.copyOf(rows, count);
     }
 
-    private LongSummaryStatistics bounds(Range range) {
+    private LongSummaryStatistics bounds(FieldRange range) {
         return requireNonNull(bounds.get(range.field()));
     }
 

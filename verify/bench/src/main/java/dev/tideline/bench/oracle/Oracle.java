@@ -39,7 +39,7 @@ public final class Oracle {
 
     public Set<Answer> wrongAmong(List<Answer> answers) {
         Set<Answer> wrong = ConcurrentHashMap.newKeySet();
-        Set<Grouping> groupings =
+        Set<EventGrouping> groupings =
                 answers.stream().map(answer -> answer.query().grouping()).collect(Collectors.toSet());
         new SettledScan(data).inRounds(groupings, settled -> {
             forEach(answers, settled, MAX_WITNESS_GROUPS, Trial::noteWhatItSaw);
@@ -52,12 +52,12 @@ public final class Oracle {
         return wrong;
     }
 
-    private void forEach(List<Answer> answers, Map<Grouping, Groups> settled, int maxGroups, Consumer<Trial> action) {
+    private void forEach(List<Answer> answers, Map<EventGrouping, GroupedEvents> settled, int maxGroups, Consumer<Trial> action) {
         List<Commit> known = commits.stream()
                 .map(commit -> commit.seenAt(seenByFirstRow.getOrDefault(commit.firstRow(), Commit.NEVER)))
                 .toList();
         answers.parallelStream().forEach(answer -> {
-            Groups groups = settled.get(answer.query().grouping());
+            GroupedEvents groups = settled.get(answer.query().grouping());
             if (groups != null && groups.size() <= maxGroups) {
                 action.accept(new Trial(answer, groups, known));
             }
@@ -67,10 +67,10 @@ public final class Oracle {
     /** One answer, the groups that it must include, and those that each open commit would add. */
     private final class Trial {
         private final Answer answer;
-        private final Groups certain;
-        private final Map<Commit, Groups> open = new LinkedHashMap<>();
+        private final GroupedEvents certain;
+        private final Map<Commit, GroupedEvents> open = new LinkedHashMap<>();
 
-        Trial(Answer answer, Groups settled, List<Commit> known) {
+        Trial(Answer answer, GroupedEvents settled, List<Commit> known) {
             this.answer = answer;
             this.certain = settled.copy();
             for (Commit commit : known) {
@@ -78,7 +78,7 @@ public final class Oracle {
                 if (commit.visible() < answer.sent()) {
                     certain.add(events);
                 } else if (commit.sent() <= answer.ended()) {
-                    Groups added = new Groups(answer.query().grouping());
+                    GroupedEvents added = new GroupedEvents(answer.query().grouping());
                     added.add(events);
                     if (added.size() > 0) {
                         open.put(commit, added);
@@ -92,7 +92,7 @@ public final class Oracle {
         }
 
         boolean explains(List<Commit> snapshot) {
-            Groups groups = certain.copy();
+            GroupedEvents groups = certain.copy();
             snapshot.forEach(commit -> groups.add(requireNonNull(open.get(commit))));
             return answer.query().answer(groups).matches(answer.digest());
         }

@@ -16,11 +16,11 @@ record SettledScan(DayData data) {
     private static final int SAMPLE_ROWS = 1 << 16;
 
     /** Hands over the groups in rounds that fit in memory, the smallest first. Each round generates the rows again. */
-    void inRounds(Collection<Grouping> groupings, Consumer<Map<Grouping, Groups>> out) {
+    void inRounds(Collection<EventGrouping> groupings, Consumer<Map<EventGrouping, GroupedEvents>> out) {
         Events sample = data.sample(SAMPLE_ROWS);
-        Map<Grouping, Double> bytes = groupings.parallelStream()
+        Map<EventGrouping, Double> bytes = groupings.parallelStream()
                 .collect(Collectors.toMap(grouping -> grouping, grouping -> estimateBytes(grouping, sample)));
-        List<Grouping> round = new ArrayList<>();
+        List<EventGrouping> round = new ArrayList<>();
         double used = 0;
         for (var entry : bytes.entrySet().stream()
                 .sorted(Comparator.comparingDouble(Map.Entry::getValue))
@@ -38,7 +38,7 @@ record SettledScan(DayData data) {
         }
     }
 
-    private double estimateBytes(Grouping grouping, Events sample) {
+    private double estimateBytes(EventGrouping grouping, Events sample) {
         double rows = (double) sample.select(grouping.conditions()).length / SAMPLE_ROWS * data.settledRows();
         double keys = grouping.keys().stream()
                 .mapToDouble(key -> (double) key.maxDistinct)
@@ -48,9 +48,9 @@ record SettledScan(DayData data) {
                 * (1 + grouping.keys().size() + grouping.measures().size());
     }
 
-    private Map<Grouping, Groups> scan(List<Grouping> groupings) {
-        Map<Grouping, Groups> result = groupings.stream().collect(Collectors.toMap(grouping -> grouping, Groups::new));
-        List<Groups> all = List.copyOf(result.values());
+    private Map<EventGrouping, GroupedEvents> scan(List<EventGrouping> groupings) {
+        Map<EventGrouping, GroupedEvents> result = groupings.stream().collect(Collectors.toMap(grouping -> grouping, GroupedEvents::new));
+        List<GroupedEvents> all = List.copyOf(result.values());
         for (long first = 0; first < data.settledRows(); first += STRETCH_ROWS) {
             List<Events> stretch = generate(first, Math.min(first + STRETCH_ROWS, data.settledRows()));
             all.parallelStream().forEach(groups -> stretch.forEach(groups::add));

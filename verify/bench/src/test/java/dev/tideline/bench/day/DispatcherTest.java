@@ -3,7 +3,7 @@ package dev.tideline.bench.day;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.tideline.bench.day.Result.Outcome;
+import dev.tideline.bench.day.RequestResult.Outcome;
 import dev.tideline.bench.run.FakeNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,14 +22,14 @@ class DispatcherTest {
     @Test
     void aSilentNodesQueriesAreCutOffAndHoldUpNoOthers() throws Exception {
         assertThat(run(sql -> sql.startsWith(QUERY) ? Optional.empty() : ANSWER, Set.of(), 0, 0, 1))
-                .extracting(Result::outcome, Result::tries, Result::error)
+                .extracting(RequestResult::outcome, RequestResult::tries, RequestResult::error)
                 .containsExactly(
                         tuple(Outcome.CUT_OFF, 1, ""), tuple(Outcome.CUT_OFF, 0, ""), tuple(Outcome.DONE, 1, ""));
     }
 
     @Test
     void theWaitForAConnectionCounts() throws Exception {
-        List<Result> results = run(_ -> ANSWER, Set.of(), 0, 0);
+        List<RequestResult> results = run(_ -> ANSWER, Set.of(), 0, 0);
         assertThat(results.get(1).sent()).isGreaterThan(results.get(0).ended());
         assertThat(results.get(1).millis()).isGreaterThan(results.get(0).millis());
     }
@@ -40,13 +40,13 @@ class DispatcherTest {
             throw new IOException("Hanging up.");
         };
         assertThat(run(hangsUp, Set.of(0), 0))
-                .extracting(Result::outcome, Result::ownClient)
+                .extracting(RequestResult::outcome, RequestResult::ownClient)
                 .containsExactly(tuple(Outcome.DONE, true));
-        assertThat(run(hangsUp, Set.of(), 0)).extracting(Result::outcome).containsExactly(Outcome.FAILED);
+        assertThat(run(hangsUp, Set.of(), 0)).extracting(RequestResult::outcome).containsExactly(Outcome.FAILED);
     }
 
     /** Plans a query through each of these nodes, all at once. */
-    private static List<Result> run(FakeNode.Script first, Set<Integer> killed, int... nodes) throws Exception {
+    private static List<RequestResult> run(FakeNode.Script first, Set<Integer> killed, int... nodes) throws Exception {
         try (FakeNode bad = new FakeNode(first);
                 FakeNode good = new FakeNode(_ -> ANSWER);
                 ClientPool clients = new ClientPool(
@@ -57,7 +57,7 @@ class DispatcherTest {
                         "")) {
             clients.expectDeathOf(killed);
             List<Arrival> arrivals = IntStream.of(nodes)
-                    .mapToObj(node -> new Arrival(0, node, new Request(Traffic.LOOKUP, 0, 0), QUERY))
+                    .mapToObj(node -> new Arrival(0, node, new DayRequest(RequestClass.LOOKUP, 0, 0), QUERY))
                     .toList();
             return new Dispatcher(clients, Duration.ofSeconds(5))
                     .openLoop("test", arrivals, Duration.ZERO, killed, () -> {}).stream()

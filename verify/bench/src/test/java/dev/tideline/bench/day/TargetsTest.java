@@ -2,7 +2,7 @@ package dev.tideline.bench.day;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.bench.day.Result.Outcome;
+import dev.tideline.bench.day.RequestResult.Outcome;
 import dev.tideline.bench.day.Targets.Verdict;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,8 +10,8 @@ import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 
 class TargetsTest {
-    private static final Result SETTLED = query("settled", 100);
-    private static final Result COMMIT = result("events", Traffic.COMMIT, 10, Outcome.DONE);
+    private static final RequestResult SETTLED = query("settled", 100);
+    private static final RequestResult COMMIT = result("events", RequestClass.COMMIT, 10, Outcome.DONE);
     private static final String ARRIVING = "events arriving: ad_hoc";
 
     @Test
@@ -23,17 +23,17 @@ class TargetsTest {
 
     @Test
     void failingFastOrSheddingEventsMeetsNothing() {
-        assertThat(verdict(ARRIVING, SETTLED, COMMIT, result("events", Traffic.AD_HOC, 1, Outcome.FAILED)))
+        assertThat(verdict(ARRIVING, SETTLED, COMMIT, result("events", RequestClass.AD_HOC, 1, Outcome.FAILED)))
                 .isEqualTo(Verdict.MISSED);
         assertThat(verdict(
-                        ARRIVING, SETTLED, result("events", Traffic.COMMIT, 1, Outcome.CUT_OFF), query("events", 100)))
+                        ARRIVING, SETTLED, result("events", RequestClass.COMMIT, 1, Outcome.CUT_OFF), query("events", 100)))
                 .isEqualTo(Verdict.MISSED);
     }
 
     @Test
     void aBadEarlierPhaseExcusesNothing() {
         assertThat(verdict(
-                        ARRIVING, result("settled", Traffic.AD_HOC, 1, Outcome.CUT_OFF), COMMIT, query("events", 100)))
+                        ARRIVING, result("settled", RequestClass.AD_HOC, 1, Outcome.CUT_OFF), COMMIT, query("events", 100)))
                 .isEqualTo(Verdict.MISSED);
         assertThat(verdict("slow node, others: ad_hoc", SETTLED, COMMIT, query("events", 5000), query("slow", 1000)))
                 .isEqualTo(Verdict.MISSED);
@@ -47,7 +47,7 @@ class TargetsTest {
     }
 
     private static int search(int capacity) {
-        List<Result> results = new ArrayList<>();
+        List<RequestResult> results = new ArrayList<>();
         for (OptionalInt rate = OptionalInt.of(50);
                 rate.isPresent();
                 rate = RateSearch.of(results, 100).next(50)) {
@@ -56,7 +56,7 @@ class TargetsTest {
         return RateSearch.of(results, 100).highestHeld();
     }
 
-    private static Verdict verdict(String label, Result... results) {
+    private static Verdict verdict(String label, RequestResult... results) {
         return new Targets(new Sample(List.of(results)), new Sample(List.of()))
                 .all().stream()
                         .filter(target -> target.check().label().equals(label))
@@ -65,14 +65,14 @@ class TargetsTest {
                         .verdict();
     }
 
-    private static Result query(String phase, long millis) {
-        return result(phase, Traffic.AD_HOC, millis, Outcome.DONE);
+    private static RequestResult query(String phase, long millis) {
+        return result(phase, RequestClass.AD_HOC, millis, Outcome.DONE);
     }
 
-    private static Result result(String phase, Traffic traffic, long millis, Outcome outcome) {
-        return new Result(
+    private static RequestResult result(String phase, RequestClass traffic, long millis, Outcome outcome) {
+        return new RequestResult(
                 phase,
-                new Request(traffic, 0, 1),
+                new DayRequest(traffic, 0, 1),
                 false,
                 0,
                 0,

@@ -53,7 +53,7 @@ class OracleTest {
 
     @Test
     void everyShapeOfQueryGetsDuckDbsAnswer() throws SQLException {
-        Queries queries = new Queries(DATA, 11);
+        DayQueries queries = new DayQueries(DATA, 11);
         List<Answer> answers = new ArrayList<>();
         for (int number = 0; number < 180; number++) {
             answers.add(answer(queries.adHoc(number), "a c", 40, 50));
@@ -83,7 +83,7 @@ class OracleTest {
     })
     void acceptsASnapshotThatTheQueryMayHaveRead(String name, String commits, long sent, long ended)
             throws SQLException {
-        assertThat(wrong(COMMITS, List.of(answer(Queries.audit(), commits, sent, ended))))
+        assertThat(wrong(COMMITS, List.of(answer(DayQueries.audit(), commits, sent, ended))))
                 .as(name)
                 .isEmpty();
     }
@@ -98,7 +98,7 @@ class OracleTest {
         "a later one without an earlier,  b,       5,  90"
     })
     void catchesACommitThatIs(String name, String commits, long sent, long ended) throws SQLException {
-        assertThat(wrong(COMMITS, List.of(answer(Queries.audit(), commits, sent, ended))))
+        assertThat(wrong(COMMITS, List.of(answer(DayQueries.audit(), commits, sent, ended))))
                 .as(name)
                 .hasSize(1);
     }
@@ -106,23 +106,23 @@ class OracleTest {
     @Test
     void catchesACommitThatIsTornByOneRow() throws SQLException {
         duckDb.execute("CREATE TABLE torn AS FROM b LIMIT 4999");
-        assertThat(wrong(COMMITS, List.of(answer(Queries.audit(), "a torn", 40, 50))))
+        assertThat(wrong(COMMITS, List.of(answer(DayQueries.audit(), "a torn", 40, 50))))
                 .hasSize(1);
     }
 
     @Test
     void aCommitThatOneQuerySawMustBeInEveryLaterOne() throws SQLException {
-        Answer witness = answer(Queries.audit(), "a b", 40, 42);
-        Answer overlapping = answer(Queries.audit(), "a", 41, 50);
-        Answer later = answer(Queries.audit(), "a", 43, 50);
+        Answer witness = answer(DayQueries.audit(), "a b", 40, 42);
+        Answer overlapping = answer(DayQueries.audit(), "a", 41, 50);
+        Answer later = answer(DayQueries.audit(), "a", 43, 50);
         assertThat(wrong(COMMITS, List.of(later, overlapping, witness))).containsExactly(later);
     }
 
     @Test
     void aCommitInDoubtMayAppearLateButNotVanish() throws SQLException {
-        Answer vanished = answer(Queries.audit(), "", 100, 110);
+        Answer vanished = answer(DayQueries.audit(), "", 100, 110);
         List<Answer> answers =
-                List.of(answer(Queries.audit(), "", 40, 50), answer(Queries.audit(), "a", 80, 90), vanished);
+                List.of(answer(DayQueries.audit(), "", 40, 50), answer(DayQueries.audit(), "a", 80, 90), vanished);
         assertThat(wrong(List.of(new Commit(ROWS, 5000, 10, Commit.NEVER)), answers))
                 .containsExactly(vanished);
     }
@@ -131,7 +131,7 @@ class OracleTest {
         return new Oracle(DATA, commits).wrongAmong(answers);
     }
 
-    private static Answer answer(Query query, String commits, long sent, long ended) throws SQLException {
+    private static Answer answer(OracleQuery query, String commits, long sent, long ended) throws SQLException {
         duckDb.execute("CREATE OR REPLACE VIEW shipment_events AS FROM "
                 + ("settled " + commits).strip().replace(" ", " UNION ALL FROM "));
         Digest digest = new Digest(query.sql());

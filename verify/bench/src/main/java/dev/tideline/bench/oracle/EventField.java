@@ -9,7 +9,7 @@ import java.time.format.DateTimeFormatter;
 import org.jspecify.annotations.Nullable;
 
 /** What a query can ask of an event: the columns of shipment_events in their order, then values that follow from them. All are held as longs. */
-enum Field {
+enum EventField {
     SHIPMENT("e.shipment_id", Long.MAX_VALUE),
     /** In seconds. */
     TIME("e.event_time", Long.MAX_VALUE),
@@ -34,7 +34,7 @@ enum Field {
     final String sql;
     final long maxDistinct;
 
-    Field(String sql, long maxDistinct) {
+    EventField(String sql, long maxDistinct) {
         this.sql = sql;
         this.maxDistinct = maxDistinct;
     }

@@ -1,19 +1,19 @@
 package dev.tideline.bench.oracle;
 
 /** A condition: the field is at least {@code from}, and below {@code to}. NULL is in no range. */
-record Range(Field field, long from, long to) {
-    private static final long LOWEST = Field.NULL + 1;
+record FieldRange(EventField field, long from, long to) {
+    private static final long LOWEST = EventField.NULL + 1;
 
-    static Range equal(Field field, long value) {
-        return new Range(field, value, value + 1);
+    static FieldRange equal(EventField field, long value) {
+        return new FieldRange(field, value, value + 1);
     }
 
-    static Range atLeast(Field field, long from) {
-        return new Range(field, from, Long.MAX_VALUE);
+    static FieldRange atLeast(EventField field, long from) {
+        return new FieldRange(field, from, Long.MAX_VALUE);
     }
 
-    static Range below(Field field, long to) {
-        return new Range(field, LOWEST, to);
+    static FieldRange below(EventField field, long to) {
+        return new FieldRange(field, LOWEST, to);
     }
 
     String sql() {

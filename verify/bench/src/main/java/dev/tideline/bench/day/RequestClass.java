@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** The classes of request, which are reported apart. */
-enum Traffic {
+enum RequestClass {
     AD_HOC,
     DASHBOARD,
     LOOKUP,
@@ -12,8 +12,8 @@ enum Traffic {
     /** Follows a phase with events, so that its last commits are read back too. */
     AUDIT;
 
-    static final List<Traffic> QUERIES = List.of(AD_HOC, DASHBOARD, LOOKUP);
-    static final List<Traffic> TIMED = List.of(AD_HOC, DASHBOARD, LOOKUP, COMMIT);
+    static final List<RequestClass> QUERIES = List.of(AD_HOC, DASHBOARD, LOOKUP);
+    static final List<RequestClass> TIMED = List.of(AD_HOC, DASHBOARD, LOOKUP, COMMIT);
 
     String label() {
         return name().toLowerCase(Locale.ROOT);

@@ -12,9 +12,9 @@ import java.util.stream.Stream;
  * @param reply the digest of a query's final answer, or a commit's acknowledgement. Empty if none came.
  * @param error the first that counts as a failure, or empty
  */
-record Result(
+record RequestResult(
         String phase,
-        Request request,
+        DayRequest request,
         boolean ownClient,
         long planned,
         long queued,
@@ -37,8 +37,8 @@ record Result(
         return outcome == Outcome.DONE ? (ended - planned) / 1e6 : Double.POSITIVE_INFINITY;
     }
 
-    Result asWrong(String why) {
-        return new Result(phase, request, ownClient, planned, queued, sent, ended, tries, Outcome.WRONG, reply, why);
+    RequestResult asWrong(String why) {
+        return new RequestResult(phase, request, ownClient, planned, queued, sent, ended, tries, Outcome.WRONG, reply, why);
     }
 
     String toLine() {
@@ -60,11 +60,11 @@ record Result(
                 .collect(Collectors.joining("\t"));
     }
 
-    static Result parse(String line) {
+    static RequestResult parse(String line) {
         String[] fields = line.split("\t", -1);
-        return new Result(
+        return new RequestResult(
                 fields[0],
-                new Request(Traffic.valueOf(fields[1]), Long.parseLong(fields[2]), Integer.parseInt(fields[3])),
+                new DayRequest(RequestClass.valueOf(fields[1]), Long.parseLong(fields[2]), Integer.parseInt(fields[3])),
                 Boolean.parseBoolean(fields[4]),
                 Long.parseLong(fields[5]),
                 Long.parseLong(fields[6]),

@@ -1,27 +1,27 @@
 package dev.tideline.bench.day;
 
-import dev.tideline.bench.day.Result.Outcome;
+import dev.tideline.bench.day.RequestResult.Outcome;
 import java.sql.SQLException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** An arrival on its way. Its client and the driver share it, and its lock guards all that changes. The first to end it decides its result. */
-final class Job {
+final class PendingRequest {
     final Arrival arrival;
-    final CompletableFuture<Result> result = new CompletableFuture<>();
+    final CompletableFuture<RequestResult> result = new CompletableFuture<>();
 
     private final String phase;
     private final Set<Integer> victims;
     private final long planned;
     private final long queued = System.nanoTime();
-    private @Nullable Session session;
+    private @Nullable ClientConnection session;
     private boolean ownClient;
     private long sent;
     private int tries;
     private String error = "";
 
-    Job(String phase, Arrival arrival, long planned, Set<Integer> victims) {
+    PendingRequest(String phase, Arrival arrival, long planned, Set<Integer> victims) {
         this.phase = phase;
         this.arrival = arrival;
         this.planned = planned;
@@ -30,7 +30,7 @@ final class Job {
     }
 
     /** Returns false if it has been cut off, and must not be sent. */
-    synchronized boolean beginTry(int node, Session through) {
+    synchronized boolean beginTry(int node, ClientConnection through) {
         if (result.isDone()) {
             return false;
         }
@@ -70,7 +70,7 @@ final class Job {
     private boolean end(Outcome outcome, String reply) {
         long now = System.nanoTime();
         String label = now < planned - arrival.offsetNanos() ? phase + " lead-in" : phase;
-        return result.complete(new Result(
+        return result.complete(new RequestResult(
                 label,
                 arrival.request(),
                 ownClient,

@@ -7,16 +7,16 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** All that a query needs to know of the events: some measures of those that meet its conditions, for each value of some keys. */
-record Grouping(List<Range> conditions, List<Field> keys, List<Measure> measures) {
+record EventGrouping(List<FieldRange> conditions, List<EventField> keys, List<EventMeasure> measures) {
     /** For a query that does not read the events. */
-    static final Grouping NOTHING = new Grouping(List.of(Range.below(Field.SHIPMENT, 0)), List.of(), List.of());
+    static final EventGrouping NOTHING = new EventGrouping(List.of(FieldRange.below(EventField.SHIPMENT, 0)), List.of(), List.of());
 
     /** The FROM and WHERE clauses. */
     String source() {
         return "FROM shipment_events e"
-                + (uses(Field.REGION) ? " JOIN depots d ON d.depot_id = e.depot_id" : "")
-                + (uses(Field.TIER) ? " JOIN customers c ON c.customer_id = e.customer_id" : "")
-                + conditions.stream().map(Range::sql).collect(joining(" AND ", " WHERE ", ""));
+                + (uses(EventField.REGION) ? " JOIN depots d ON d.depot_id = e.depot_id" : "")
+                + (uses(EventField.TIER) ? " JOIN customers c ON c.customer_id = e.customer_id" : "")
+                + conditions.stream().map(FieldRange::sql).collect(joining(" AND ", " WHERE ", ""));
     }
 
     String keyList() {
@@ -46,7 +46,7 @@ record Grouping(List<Range> conditions, List<Field> keys, List<Measure> measures
         return row;
     }
 
-    private boolean uses(Field field) {
+    private boolean uses(EventField field) {
         return keys.contains(field) || conditions.stream().anyMatch(condition -> condition.field() == field);
     }
 }

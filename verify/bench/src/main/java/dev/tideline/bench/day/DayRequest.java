@@ -1,7 +1,7 @@
 package dev.tideline.bench.day;
 
-import dev.tideline.bench.oracle.Queries;
-import dev.tideline.bench.oracle.Query;
+import dev.tideline.bench.oracle.DayQueries;
+import dev.tideline.bench.oracle.OracleQuery;
 
 /**
  * A query or a commit.
@@ -9,17 +9,17 @@ import dev.tideline.bench.oracle.Query;
  * @param number what the query is drawn from, or the commit's first row
  * @param rows in a commit
  */
-record Request(Traffic traffic, long number, int rows) {
+record DayRequest(RequestClass traffic, long number, int rows) {
     boolean isCommit() {
-        return traffic == Traffic.COMMIT;
+        return traffic == RequestClass.COMMIT;
     }
 
-    Query query(Queries queries) {
+    OracleQuery query(DayQueries queries) {
         return switch (traffic) {
             case AD_HOC -> queries.adHoc(number);
             case DASHBOARD -> queries.dashboard(number);
             case LOOKUP -> queries.lookup(number);
-            case AUDIT -> Queries.audit();
+            case AUDIT -> DayQueries.audit();
             case COMMIT -> throw new IllegalStateException("A commit is not a query.");
         };
     }

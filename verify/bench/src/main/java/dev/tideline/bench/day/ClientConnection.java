@@ -13,14 +13,14 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
 /** One connection to a node. */
-interface Session {
+interface ClientConnection {
     /** Returns the reply, once it is final or saved. */
     String send(Arrival arrival) throws SQLException;
 
     /** Closes the connection and gives up its statement, from any thread and without waiting. */
     void abort();
 
-    static Session forQueries(String url, String settings) throws SQLException {
+    static ClientConnection forQueries(String url, String settings) throws SQLException {
         StreamingClient client = new StreamingClient(url);
         try {
             client.run(settings);
@@ -31,11 +31,11 @@ interface Session {
         return new Analyst(client);
     }
 
-    static Session forCommits(String url) throws SQLException {
+    static ClientConnection forCommits(String url) throws SQLException {
         return new Feed(Connections.open(url));
     }
 
-    record Analyst(StreamingClient client) implements Session {
+    record Analyst(StreamingClient client) implements ClientConnection {
         @Override
         public String send(Arrival arrival) throws SQLException {
             Digest digest = new Digest(arrival.text());
@@ -56,7 +56,7 @@ interface Session {
         }
     }
 
-    record Feed(Connection connection) implements Session {
+    record Feed(Connection connection) implements ClientConnection {
         /** The id is set before every try, so a repeat of a commit that was saved succeeds and adds nothing. */
         @Override
         public String send(Arrival arrival) throws SQLException {

@@ -13,13 +13,13 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** A query's text, and how its answer follows from a {@link Grouping} of the events. Each form states the two side by side. */
-public final class Query {
+/** A query's text, and how its answer follows from a {@link EventGrouping} of the events. Each form states the two side by side. */
+public final class OracleQuery {
     private final String sql;
-    private final Grouping grouping;
-    private final BiConsumer<Groups, Digest> finish;
+    private final EventGrouping grouping;
+    private final BiConsumer<GroupedEvents, Digest> finish;
 
-    private Query(String sql, Grouping grouping, BiConsumer<Groups, Digest> finish) {
+    private OracleQuery(String sql, EventGrouping grouping, BiConsumer<GroupedEvents, Digest> finish) {
         this.sql = sql;
         this.grouping = grouping;
         this.finish = finish;
@@ -29,19 +29,19 @@ public final class Query {
         return sql;
     }
 
-    Grouping grouping() {
+    EventGrouping grouping() {
         return grouping;
     }
 
-    Digest answer(Groups groups) {
+    Digest answer(GroupedEvents groups) {
         Digest digest = new Digest(sql);
         finish.accept(groups, digest);
         return digest;
     }
 
-    static Query rows(List<Range> conditions, List<Field> columns) {
-        Grouping all = new Grouping(conditions, columns, List.of(Measure.COUNT));
-        return new Query(
+    static OracleQuery rows(List<FieldRange> conditions, List<EventField> columns) {
+        EventGrouping all = new EventGrouping(conditions, columns, List.of(EventMeasure.COUNT));
+        return new OracleQuery(
                 "SELECT " + all.keyList() + " " + all.source(),
                 all,
                 (groups, out) -> groups.stream().forEach(group -> {
@@ -51,31 +51,31 @@ public final class Query {
                 }));
     }
 
-    static Query distinct(List<Range> conditions, List<Field> columns) {
-        Grouping all = new Grouping(conditions, columns, List.of());
+    static OracleQuery distinct(List<FieldRange> conditions, List<EventField> columns) {
+        EventGrouping all = new EventGrouping(conditions, columns, List.of());
         return everyGroup("SELECT DISTINCT " + all.keyList() + " " + all.source(), all);
     }
 
-    static Query grouped(List<Range> conditions, List<Field> keys, List<Measure> measures) {
-        Grouping all = new Grouping(conditions, keys, measures);
+    static OracleQuery grouped(List<FieldRange> conditions, List<EventField> keys, List<EventMeasure> measures) {
+        EventGrouping all = new EventGrouping(conditions, keys, measures);
         return everyGroup(all.sql(), all);
     }
 
     /** The key must be a number, since it breaks ties. */
-    static Query top(List<Range> conditions, Field key, Measure measure, int limit) {
-        Grouping all = new Grouping(conditions, List.of(key), List.of(measure));
+    static OracleQuery top(List<FieldRange> conditions, EventField key, EventMeasure measure, int limit) {
+        EventGrouping all = new EventGrouping(conditions, List.of(key), List.of(measure));
         Comparator<long[]> order =
                 Comparator.<long[]>comparingLong(group -> group[1]).reversed().thenComparingLong(group -> group[0]);
-        return new Query(
+        return new OracleQuery(
                 all.sql() + " ORDER BY m0 DESC NULLS LAST, k0 LIMIT " + limit,
                 all,
                 (groups, out) ->
                         groups.stream().sorted(order).limit(limit).forEachOrdered(group -> out.add(all.text(group))));
     }
 
-    static Query keysAbove(List<Range> conditions, Field key, Measure measure, long threshold) {
-        Grouping all = new Grouping(conditions, List.of(key), List.of(measure));
-        return new Query(
+    static OracleQuery keysAbove(List<FieldRange> conditions, EventField key, EventMeasure measure, long threshold) {
+        EventGrouping all = new EventGrouping(conditions, List.of(key), List.of(measure));
+        return new OracleQuery(
                 "SELECT %s %s GROUP BY %s HAVING %s > %s"
                         .formatted(key.sql, all.source(), key.sql, measure.sql(), measure.text(threshold)),
                 all,
@@ -84,9 +84,9 @@ public final class Query {
                         .forEach(group -> out.add(key.text(group[0]))));
     }
 
-    static Query countDistinct(List<Range> conditions, Field key, Field counted) {
-        Grouping pairs = new Grouping(conditions, List.of(key, counted), List.of());
-        return new Query(
+    static OracleQuery countDistinct(List<FieldRange> conditions, EventField key, EventField counted) {
+        EventGrouping pairs = new EventGrouping(conditions, List.of(key, counted), List.of());
+        return new OracleQuery(
                 "SELECT %s, COUNT(DISTINCT %s) %s GROUP BY %s".formatted(key.sql, counted.sql, pairs.source(), key.sql),
                 pairs,
                 (groups, out) -> groups.stream()
@@ -95,9 +95,9 @@ public final class Query {
     }
 
     /** For each outer key, the greatest measure that any inner key has under it. */
-    static Query regrouped(List<Range> conditions, Field outer, Field inner, Measure measure) {
-        Grouping pairs = new Grouping(conditions, List.of(outer, inner), List.of(measure));
-        return new Query("SELECT k0, MAX(m0) FROM (" + pairs.sql() + ") pairs GROUP BY k0", pairs, (groups, out) -> {
+    static OracleQuery regrouped(List<FieldRange> conditions, EventField outer, EventField inner, EventMeasure measure) {
+        EventGrouping pairs = new EventGrouping(conditions, List.of(outer, inner), List.of(measure));
+        return new OracleQuery("SELECT k0, MAX(m0) FROM (" + pairs.sql() + ") pairs GROUP BY k0", pairs, (groups, out) -> {
             Map<Long, Long> greatest = new HashMap<>();
             groups.stream().forEach(pair -> greatest.merge(pair[0], pair[2], Math::max));
             greatest.forEach((key, value) -> out.add(outer.text(key), measure.text(value)));
@@ -105,9 +105,9 @@ public final class Query {
     }
 
     /** Joins the events to themselves: a measure by key, over the subjects that had a delay above the threshold. */
-    static Query amongDelayed(List<Range> conditions, Field key, Measure measure, Field subject, long threshold) {
-        Measure worst = Measure.max(Field.DELAY);
-        Grouping pairs = new Grouping(conditions, List.of(key, subject), List.of(measure, worst));
+    static OracleQuery amongDelayed(List<FieldRange> conditions, EventField key, EventMeasure measure, EventField subject, long threshold) {
+        EventMeasure worst = EventMeasure.max(EventField.DELAY);
+        EventGrouping pairs = new EventGrouping(conditions, List.of(key, subject), List.of(measure, worst));
         String sql = "SELECT %s, %s %s AND %s IN (%s) GROUP BY %s"
                 .formatted(
                         key.sql,
@@ -116,7 +116,7 @@ public final class Query {
                         subject.sql,
                         keysAbove(conditions, subject, worst, threshold).sql,
                         key.sql);
-        return new Query(sql, pairs, (groups, out) -> {
+        return new OracleQuery(sql, pairs, (groups, out) -> {
             Set<Long> delayed = groups.stream()
                     .filter(pair -> pair[3] > threshold)
                     .map(pair -> pair[1])
@@ -130,14 +130,14 @@ public final class Query {
     }
 
     /** The depots that can be reached from one, or those that cannot. */
-    static Query reach(DayData data, int first, int minutesLimit, boolean reached) {
+    static OracleQuery reach(DayData data, int first, int minutesLimit, boolean reached) {
         String sql = "WITH RECURSIVE reach(depot) AS (SELECT " + first
                 + " UNION SELECT l.dst FROM reach r JOIN route_legs l ON l.src = r.depot WHERE l.active AND l.minutes < "
                 + minutesLimit + ") "
                 + (reached
                         ? "SELECT depot FROM reach"
                         : "SELECT depot_id FROM depots WHERE depot_id NOT IN (SELECT depot FROM reach)");
-        return new Query(sql, Grouping.NOTHING, (_, out) -> {
+        return new OracleQuery(sql, EventGrouping.NOTHING, (_, out) -> {
             BitSet reachable = data.reachable(first, minutesLimit);
             IntStream.range(0, Freight.DEPOTS)
                     .filter(depot -> reachable.get(depot) == reached)
@@ -145,7 +145,7 @@ public final class Query {
         });
     }
 
-    private static Query everyGroup(String sql, Grouping all) {
-        return new Query(sql, all, (groups, out) -> groups.stream().forEach(group -> out.add(all.text(group))));
+    private static OracleQuery everyGroup(String sql, EventGrouping all) {
+        return new OracleQuery(sql, all, (groups, out) -> groups.stream().forEach(group -> out.add(all.text(group))));
     }
 }

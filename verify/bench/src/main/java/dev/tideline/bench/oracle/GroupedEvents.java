@@ -4,10 +4,10 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A {@link Grouping}'s groups so far, each its keys and then its measures. One thread may change it, or many read it. */
-final class Groups {
-    private final Grouping grouping;
-    private final Measure[] measures;
+/** A {@link EventGrouping}'s groups so far, each its keys and then its measures. One thread may change it, or many read it. */
+final class GroupedEvents {
+    private final EventGrouping grouping;
+    private final EventMeasure[] measures;
     private final int keys;
     private final int width;
     private long[] cells = {};
@@ -17,9 +17,9 @@ final class Groups {
 
     private int size;
 
-    Groups(Grouping grouping) {
+    GroupedEvents(EventGrouping grouping) {
         this.grouping = grouping;
-        this.measures = grouping.measures().toArray(Measure[]::new);
+        this.measures = grouping.measures().toArray(EventMeasure[]::new);
         this.keys = grouping.keys().size();
         this.width = keys + measures.length;
     }
@@ -33,8 +33,8 @@ final class Groups {
                 .mapToObj(group -> Arrays.copyOfRange(cells, group * width, (group + 1) * width));
     }
 
-    Groups copy() {
-        Groups copy = new Groups(grouping);
+    GroupedEvents copy() {
+        GroupedEvents copy = new GroupedEvents(grouping);
         copy.cells = cells.clone();
         copy.slots = slots.clone();
         copy.size = size;
@@ -47,7 +47,7 @@ final class Groups {
             return;
         }
         long[][] columns = Stream.concat(
-                        grouping.keys().stream(), grouping.measures().stream().map(Measure::field))
+                        grouping.keys().stream(), grouping.measures().stream().map(EventMeasure::field))
                 .map(events::column)
                 .toArray(long[][]::new);
         long[] group = new long[width];
@@ -60,7 +60,7 @@ final class Groups {
         }
     }
 
-    void add(Groups other) {
+    void add(GroupedEvents other) {
         other.stream().forEach(this::add);
     }
 

@@ -6,7 +6,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
 /** What analysts ask. Each query follows from the seed and a number, so a record of a run need not hold its text. */
-public record Queries(DayData data, long seed) {
+public record DayQueries(DayData data, long seed) {
     private static final List<Kind> KINDS = List.of(Kind.values());
     private static final int PANELS = 400;
     private static final List<Kind> PANEL_KINDS =
@@ -19,10 +19,10 @@ public record Queries(DayData data, long seed) {
     }
 
     /** A new shape. A third read all days, a third the latest, and a third some days in the past. */
-    public Query adHoc(long number) {
+    public OracleQuery adHoc(long number) {
         RandomGenerator random = random(number);
         int days = random.nextInt(1, 60);
-        List<Range> dates = switch (random.nextInt(3)) {
+        List<FieldRange> dates = switch (random.nextInt(3)) {
             case 0 -> List.of();
             case 1 -> List.of(dates(days, 0));
             default -> List.of(dates(days, random.nextInt(1, Freight.DAYS - days)));
@@ -31,35 +31,35 @@ public record Queries(DayData data, long seed) {
     }
 
     /** One of a fixed set of panels, some far more popular than others. Half the time it runs up to now, and otherwise its dates are moved back. */
-    public Query dashboard(long number) {
+    public OracleQuery dashboard(long number) {
         RandomGenerator random = random(number);
         int panel = (int) (PANELS * Math.pow(random.nextDouble(), 2));
-        Range dates = dates(
+        FieldRange dates = dates(
                 PANEL_DAYS.get(panel % PANEL_DAYS.size()), random.nextBoolean() ? 0 : 1 + (int) skewed(random, 30));
         return new QueryShapes(data, random(~panel), List.of(dates)).draw(PANEL_KINDS.get(panel % PANEL_KINDS.size()));
     }
 
     /** One shipment's events. Half are of any shipment, and half crowd on those that are still under way. */
-    public Query lookup(long number) {
+    public OracleQuery lookup(long number) {
         RandomGenerator random = random(number);
         long newest = Freight.newestShipment(data.settledRows());
         long shipment = random.nextBoolean() ? random.nextLong(newest + 1) : newest - skewed(random, newest);
-        return Query.rows(
-                List.of(Range.equal(Field.SHIPMENT, shipment)),
-                List.of(Field.TIME, Field.DEPOT, Field.STATUS, Field.CHARGE));
+        return OracleQuery.rows(
+                List.of(FieldRange.equal(EventField.SHIPMENT, shipment)),
+                List.of(EventField.TIME, EventField.DEPOT, EventField.STATUS, EventField.CHARGE));
     }
 
     /** Totals that every event counts in. */
-    public static Query audit() {
-        return Query.grouped(
-                List.of(Range.atLeast(Field.PIECES, 0)),
-                List.of(Field.CARRIER),
-                List.of(Measure.COUNT, Measure.sum(Field.CHARGE), Measure.sum(Field.DEPOT)));
+    public static OracleQuery audit() {
+        return OracleQuery.grouped(
+                List.of(FieldRange.atLeast(EventField.PIECES, 0)),
+                List.of(EventField.CARRIER),
+                List.of(EventMeasure.COUNT, EventMeasure.sum(EventField.CHARGE), EventMeasure.sum(EventField.DEPOT)));
     }
 
-    private static Range dates(int days, int daysAgo) {
+    private static FieldRange dates(int days, int daysAgo) {
         long end = Freight.FIRST_SECOND + (Freight.DAYS - daysAgo) * 86_400L;
-        return new Range(Field.TIME, end - days * 86_400L, daysAgo == 0 ? Long.MAX_VALUE : end);
+        return new FieldRange(EventField.TIME, end - days * 86_400L, daysAgo == 0 ? Long.MAX_VALUE : end);
     }
 
     /** Below the bound, each about as likely as one over its rank. */

@@ -3,8 +3,8 @@ package dev.tideline.bench.oracle;
 import org.jspecify.annotations.Nullable;
 
 /** An aggregate of one field. */
-record Measure(Function function, Field field) {
-    static final Measure COUNT = new Measure(Function.COUNT, Field.SHIPMENT);
+record EventMeasure(Function function, EventField field) {
+    static final EventMeasure COUNT = new EventMeasure(Function.COUNT, EventField.SHIPMENT);
 
     enum Function {
         COUNT,
@@ -13,16 +13,16 @@ record Measure(Function function, Field field) {
         MAX
     }
 
-    static Measure sum(Field field) {
-        return new Measure(Function.SUM, field);
+    static EventMeasure sum(EventField field) {
+        return new EventMeasure(Function.SUM, field);
     }
 
-    static Measure min(Field field) {
-        return new Measure(Function.MIN, field);
+    static EventMeasure min(EventField field) {
+        return new EventMeasure(Function.MIN, field);
     }
 
-    static Measure max(Field field) {
-        return new Measure(Function.MAX, field);
+    static EventMeasure max(EventField field) {
+        return new EventMeasure(Function.MAX, field);
     }
 
     long lift(long value) {
@@ -30,8 +30,8 @@ record Measure(Function function, Field field) {
     }
 
     long merge(long left, long right) {
-        if (left == Field.NULL || right == Field.NULL) {
-            return left == Field.NULL ? right : left;
+        if (left == EventField.NULL || right == EventField.NULL) {
+            return left == EventField.NULL ? right : left;
         }
         return switch (function) {
             case COUNT, SUM -> Math.addExact(left, right);
