@@ -1,0 +1,5 @@
+# A benchmark for a working day
+
+2027-01-08
+
+## What was deleted
