@@ -18,7 +18,8 @@ import java.util.concurrent.locks.LockSupport;
  */
 record Dispatcher(ClientPool clients, Duration patience) {
     /** Keeps to the schedule, whatever the cluster does. Runs {@code atZero} when the lead-in ends. */
-    List<PendingRequest> openLoop(String phase, List<Arrival> arrivals, Duration leadIn, Set<Integer> victims, Runnable atZero)
+    List<PendingRequest> openLoop(
+            String phase, List<Arrival> arrivals, Duration leadIn, Set<Integer> victims, Runnable atZero)
             throws InterruptedException {
         long zero = System.nanoTime() + leadIn.toNanos();
         List<PendingRequest> jobs = new ArrayList<>();
@@ -41,7 +42,8 @@ record Dispatcher(ClientPool clients, Duration patience) {
     }
 
     /** Keeps so many queries running, each through a node of its own drawing. */
-    List<PendingRequest> closedLoop(String phase, Schedule schedule, int atOnce, Duration length) throws InterruptedException {
+    List<PendingRequest> closedLoop(String phase, Schedule schedule, int atOnce, Duration length)
+            throws InterruptedException {
         long end = System.nanoTime() + length.toNanos();
         Semaphore places = new Semaphore(atOnce);
         List<PendingRequest> jobs = new ArrayList<>();
@@ -56,7 +58,10 @@ record Dispatcher(ClientPool clients, Duration patience) {
 
     List<PendingRequest> audit(int node) throws InterruptedException {
         Arrival audit = new Arrival(
-                0, node, new DayRequest(RequestClass.AUDIT, 0, 0), DayQueries.audit().sql());
+                0,
+                node,
+                new DayRequest(RequestClass.AUDIT, 0, 0),
+                DayQueries.audit().sql());
         return openLoop("audit", List.of(audit), Duration.ZERO, Set.of(), () -> {});
     }
 

@@ -38,7 +38,8 @@ record RequestResult(
     }
 
     RequestResult asWrong(String why) {
-        return new RequestResult(phase, request, ownClient, planned, queued, sent, ended, tries, Outcome.WRONG, reply, why);
+        return new RequestResult(
+                phase, request, ownClient, planned, queued, sent, ended, tries, Outcome.WRONG, reply, why);
     }
 
     String toLine() {

@@ -75,7 +75,10 @@ record Targets(Sample day, Sample baseline) {
             targets.add(beside(
                     after,
                     Check.atMost(
-                            phase.label() + ": commit", after.of(RequestClass.COMMIT).p99(), 1500, "ms")));
+                            phase.label() + ": commit",
+                            after.of(RequestClass.COMMIT).p99(),
+                            1500,
+                            "ms")));
         }
         targets.add(
                 new Target(Check.atMost("failed, wrong or cut off", unanswered().size(), 0, "requests"), true));

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** All that a query needs to know of the events: some measures of those that meet its conditions, for each value of some keys. */
 record EventGrouping(List<FieldRange> conditions, List<EventField> keys, List<EventMeasure> measures) {
     /** For a query that does not read the events. */
-    static final EventGrouping NOTHING = new EventGrouping(List.of(FieldRange.below(EventField.SHIPMENT, 0)), List.of(), List.of());
+    static final EventGrouping NOTHING =
+            new EventGrouping(List.of(FieldRange.below(EventField.SHIPMENT, 0)), List.of(), List.of());
 
     /** The FROM and WHERE clauses. */
     String source() {

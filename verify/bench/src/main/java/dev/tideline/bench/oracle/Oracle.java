@@ -52,7 +52,8 @@ public final class Oracle {
         return wrong;
     }
 
-    private void forEach(List<Answer> answers, Map<EventGrouping, GroupedEvents> settled, int maxGroups, Consumer<Trial> action) {
+    private void forEach(
+            List<Answer> answers, Map<EventGrouping, GroupedEvents> settled, int maxGroups, Consumer<Trial> action) {
         List<Commit> known = commits.stream()
                 .map(commit -> commit.seenAt(seenByFirstRow.getOrDefault(commit.firstRow(), Commit.NEVER)))
                 .toList();

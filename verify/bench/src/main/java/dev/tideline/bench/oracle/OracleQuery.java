@@ -95,17 +95,20 @@ public final class OracleQuery {
     }
 
     /** For each outer key, the greatest measure that any inner key has under it. */
-    static OracleQuery regrouped(List<FieldRange> conditions, EventField outer, EventField inner, EventMeasure measure) {
+    static OracleQuery regrouped(
+            List<FieldRange> conditions, EventField outer, EventField inner, EventMeasure measure) {
         EventGrouping pairs = new EventGrouping(conditions, List.of(outer, inner), List.of(measure));
-        return new OracleQuery("SELECT k0, MAX(m0) FROM (" + pairs.sql() + ") pairs GROUP BY k0", pairs, (groups, out) -> {
-            Map<Long, Long> greatest = new HashMap<>();
-            groups.stream().forEach(pair -> greatest.merge(pair[0], pair[2], Math::max));
-            greatest.forEach((key, value) -> out.add(outer.text(key), measure.text(value)));
-        });
+        return new OracleQuery(
+                "SELECT k0, MAX(m0) FROM (" + pairs.sql() + ") pairs GROUP BY k0", pairs, (groups, out) -> {
+                    Map<Long, Long> greatest = new HashMap<>();
+                    groups.stream().forEach(pair -> greatest.merge(pair[0], pair[2], Math::max));
+                    greatest.forEach((key, value) -> out.add(outer.text(key), measure.text(value)));
+                });
     }
 
     /** Joins the events to themselves: a measure by key, over the subjects that had a delay above the threshold. */
-    static OracleQuery amongDelayed(List<FieldRange> conditions, EventField key, EventMeasure measure, EventField subject, long threshold) {
+    static OracleQuery amongDelayed(
+            List<FieldRange> conditions, EventField key, EventMeasure measure, EventField subject, long threshold) {
         EventMeasure worst = EventMeasure.max(EventField.DELAY);
         EventGrouping pairs = new EventGrouping(conditions, List.of(key, subject), List.of(measure, worst));
         String sql = "SELECT %s, %s %s AND %s IN (%s) GROUP BY %s"

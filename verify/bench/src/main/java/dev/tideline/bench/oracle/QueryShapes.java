@@ -28,7 +28,11 @@ record QueryShapes(DayData data, RandomGenerator random, List<FieldRange> dates)
     private static final List<EventMeasure> TOTALS =
             List.of(EventMeasure.COUNT, EventMeasure.sum(CHARGE), EventMeasure.sum(PIECES), EventMeasure.sum(DELAY));
     private static final List<EventMeasure> EXTREMES = List.of(
-            EventMeasure.max(DELAY), EventMeasure.max(WEIGHT), EventMeasure.max(CHARGE), EventMeasure.min(CHARGE), EventMeasure.max(TIME));
+            EventMeasure.max(DELAY),
+            EventMeasure.max(WEIGHT),
+            EventMeasure.max(CHARGE),
+            EventMeasure.min(CHARGE),
+            EventMeasure.max(TIME));
 
     OracleQuery draw(Kind kind) {
         return switch (kind) {
@@ -37,7 +41,8 @@ record QueryShapes(DayData data, RandomGenerator random, List<FieldRange> dates)
             case MAXIMUM -> maximum();
             case DISTINCT -> distinct();
             case REACHABILITY ->
-                OracleQuery.reach(data, random.nextInt(Freight.DEPOTS), random.nextInt(150, 400), random.nextInt(3) > 0);
+                OracleQuery.reach(
+                        data, random.nextInt(Freight.DEPOTS), random.nextInt(150, 400), random.nextInt(3) > 0);
             case CHAINED -> chained();
         };
     }
@@ -70,9 +75,12 @@ record QueryShapes(DayData data, RandomGenerator random, List<FieldRange> dates)
                         where(carrier(), FieldRange.below(DEPOT, random.nextLong(500, 10_000))),
                         List.of(DEPOT),
                         some(EXTREMES, 2));
-            case 1 -> OracleQuery.keysAbove(where(broad()), any(MANY_VALUES), EventMeasure.max(DELAY), random.nextLong(500, 3000));
+            case 1 ->
+                OracleQuery.keysAbove(
+                        where(broad()), any(MANY_VALUES), EventMeasure.max(DELAY), random.nextLong(500, 3000));
             case 2 ->
-                OracleQuery.keysAbove(where(trouble(), broad()), SHIPMENT, EventMeasure.max(DELAY), random.nextLong(100, 500));
+                OracleQuery.keysAbove(
+                        where(trouble(), broad()), SHIPMENT, EventMeasure.max(DELAY), random.nextLong(100, 500));
             default -> OracleQuery.grouped(where(broad()), some(FEW_VALUES, 2), some(EXTREMES, 2));
         };
     }

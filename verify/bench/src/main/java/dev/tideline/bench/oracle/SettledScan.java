@@ -49,7 +49,8 @@ record SettledScan(DayData data) {
     }
 
     private Map<EventGrouping, GroupedEvents> scan(List<EventGrouping> groupings) {
-        Map<EventGrouping, GroupedEvents> result = groupings.stream().collect(Collectors.toMap(grouping -> grouping, GroupedEvents::new));
+        Map<EventGrouping, GroupedEvents> result =
+                groupings.stream().collect(Collectors.toMap(grouping -> grouping, GroupedEvents::new));
         List<GroupedEvents> all = List.copyOf(result.values());
         for (long first = 0; first < data.settledRows(); first += STRETCH_ROWS) {
             List<Events> stretch = generate(first, Math.min(first + STRETCH_ROWS, data.settledRows()));

@@ -26,14 +26,20 @@ class TargetsTest {
         assertThat(verdict(ARRIVING, SETTLED, COMMIT, result("events", RequestClass.AD_HOC, 1, Outcome.FAILED)))
                 .isEqualTo(Verdict.MISSED);
         assertThat(verdict(
-                        ARRIVING, SETTLED, result("events", RequestClass.COMMIT, 1, Outcome.CUT_OFF), query("events", 100)))
+                        ARRIVING,
+                        SETTLED,
+                        result("events", RequestClass.COMMIT, 1, Outcome.CUT_OFF),
+                        query("events", 100)))
                 .isEqualTo(Verdict.MISSED);
     }
 
     @Test
     void aBadEarlierPhaseExcusesNothing() {
         assertThat(verdict(
-                        ARRIVING, result("settled", RequestClass.AD_HOC, 1, Outcome.CUT_OFF), COMMIT, query("events", 100)))
+                        ARRIVING,
+                        result("settled", RequestClass.AD_HOC, 1, Outcome.CUT_OFF),
+                        COMMIT,
+                        query("events", 100)))
                 .isEqualTo(Verdict.MISSED);
         assertThat(verdict("slow node, others: ad_hoc", SETTLED, COMMIT, query("events", 5000), query("slow", 1000)))
                 .isEqualTo(Verdict.MISSED);
