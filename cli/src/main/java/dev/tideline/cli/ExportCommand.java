@@ -16,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -24,6 +25,15 @@ import picocli.CommandLine.Parameters;
 final class ExportCommand implements Callable<Integer> {
     @Mixin
     private Nodes nodes;
+
+    /**
+     * Gives programs each text exactly. Off because a spreadsheet would run a text such as =1+1. Give it when a program
+     * other than {@code load} reads the file. See journal/csv-exports-and-spreadsheets.md.
+     */
+    @Option(
+            names = "--raw",
+            description = "Writes CSV for programs: no mark before text that a spreadsheet would run as a formula.")
+    private boolean raw;
 
     @Parameters(index = "0", paramLabel = "TABLE_OR_QUERY")
     private String source;
@@ -79,6 +89,7 @@ final class ExportCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "The file's name must end in .parquet, .csv, .csv.gz, .jsonl or .jsonl.gz.");
         }
-        return name.matches(".*\\.csv(\\.gz)?") ? OutputFormat.CSV : OutputFormat.JSON;
+        OutputFormat csv = raw ? OutputFormat.RAW_CSV : OutputFormat.CSV;
+        return name.matches(".*\\.csv(\\.gz)?") ? csv : OutputFormat.JSON;
     }
 }

@@ -3,6 +3,7 @@ package dev.tideline.cli;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.files.DataFiles;
 import dev.tideline.cli.files.DataFolders;
+import dev.tideline.cli.files.ReadOptions;
 import dev.tideline.cli.output.LiveLine;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
@@ -14,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -44,11 +44,8 @@ final class LoadCommand implements Callable<Integer> {
             description = "Commits at most once under this id, so the command can be repeated.")
     private String loadId;
 
-    @Option(
-            names = "--header",
-            negatable = true,
-            description = "Whether CSV files start with a header. By default they do if the first line names columns.")
-    private Boolean header;
+    @Mixin
+    private ReadOptions options;
 
     @Parameters(index = "0", paramLabel = "TABLE")
     private String table;
@@ -70,7 +67,7 @@ final class LoadCommand implements Callable<Integer> {
         if (nodes.urls().stream().anyMatch(Connections::setsLoadId)) {
             throw new IllegalArgumentException("Give the load id with --load-id, and not in the URL.");
         }
-        List<Path> files = DataFolders.expand(paths, file -> warn("A file that is named twice is read once", file));
+        List<Path> files = DataFolders.expand(paths, this::warn);
         String id = loadId == null ? UUID.randomUUID().toString() : loadId;
         Loader.Receipt receipt;
         try (LiveLine live = new LiveLine(() -> status)) {
@@ -101,7 +98,7 @@ final class LoadCommand implements Callable<Integer> {
             Path file = files.get(index);
             Consumer<String> warn = warning -> warn(warning, file);
             String place = "file %d of %d, %s".formatted(index + 1, files.size(), file.getFileName());
-            DataFiles.read(file, table, columns, Optional.ofNullable(header), warn, batch -> {
+            DataFiles.read(file, table, columns, options, warn, batch -> {
                 out.accept(batch);
                 long rows = sent.addAndGet(batch.size());
                 long perSecond = (long) (rows * 1e9 / (System.nanoTime() - startNanos));

@@ -1,82 +1,183 @@
 package dev.tideline.cli.files;
 
+import dev.tideline.cli.output.TextGuard;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.server.copy.RecordBatches;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.VectorBuilder;
+import dev.tideline.server.copy.ColumnMapping;
+import dev.tideline.server.copy.PendingRows;
 import dev.tideline.server.copy.RecordReader;
-import dev.tideline.sql.Statement.CopyFormat;
-import java.io.BufferedInputStream;
+import dev.tideline.server.copy.RecordReader.Dialect;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
-/** CSV as PostgreSQL reads it, perhaps gzipped. With a header, columns go by name; without, by position. */
+/** Turns a CSV file's records into rows. With a header, columns go by name; without, by position. */
 final class CsvFiles {
-    private static final CopyFormat FORMAT = new CopyFormat(true, false, ',', "", '"', '"');
-    private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+    private final CsvRecords records;
+    private final RecordReader record;
+    private final ReadOptions options;
+    private final FileColumns.Reading reading;
+    private final Target[] targets;
 
-    private CsvFiles() {}
+    /** The fields that a record must have. */
+    private final int leastFields;
 
-    static void read(Path file, FileColumns columns, Optional<Boolean> header, Consumer<Batch> out) throws IOException {
-        List<String> first = firstLine(file);
-        boolean hasHeader = header.orElseGet(() -> namesColumns(file, first, columns));
-        if (first.isEmpty()) {
-            return;
-        }
-        FileColumns.Reading reading = hasHeader ? columns.byName(first, out) : columns.byPosition(first.size(), out);
-        try (InputStream in = open(file)) {
-            new RecordBatches(new RecordReader(in, FORMAT), reading.mapping(), file.toString())
-                    .readAll(hasHeader, reading.out());
-        }
+    /** The fields that it may have. A spreadsheet can end each line, the header too, with empty ones. */
+    private final int mostFields;
+
+    /** A column, and the field that gives it. */
+    private record Target(int field, Column column, boolean isText, TextValues values) {}
+
+    private CsvFiles(
+            CsvRecords records, ReadOptions options, FileColumns.Reading reading, int leastFields, int mostFields) {
+        this.records = records;
+        this.record = records.current();
+        this.options = options;
+        this.reading = reading;
+        this.leastFields = leastFields;
+        this.mostFields = mostFields;
+        this.targets = new Target[reading.fields().size()];
+        Arrays.setAll(targets, index -> {
+            Column column = reading.mapping().given().get(index);
+            boolean isText = column.type().kind() == Type.Kind.TEXT;
+            return new Target(reading.fields().get(index), column, isText, new TextValues(column, options));
+        });
     }
 
-    /** A header with misspelt names must be an error, not a row of data. With under half right, it could be either. */
-    private static boolean namesColumns(Path file, List<String> line, FileColumns columns) {
-        List<String> names =
-                line.stream().filter(name -> columns.find(name).isPresent()).toList();
-        if (!names.isEmpty() && 2 * names.size() < line.size()) {
-            throw new SqlException(
-                    SqlState.BAD_COPY_FORMAT,
-                    "%s: line 1 names some columns, such as \"%s\", but not most. Give --header or --no-header."
-                            .formatted(file, names.getFirst()));
-        }
-        return !names.isEmpty();
-    }
-
-    private static List<String> firstLine(Path file) throws IOException {
-        try (InputStream in = open(file)) {
-            RecordReader records = new RecordReader(in, FORMAT);
-            return records.next()
-                    ? IntStream.range(0, records.fields())
-                            .mapToObj(records::text)
-                            .toList()
-                    : List.of();
-        } catch (SqlException e) {
-            throw new SqlException(e.state(), file + ", line 1: " + e.getMessage());
-        }
-    }
-
-    private static InputStream open(Path file) throws IOException {
-        FileChannel raw = FileChannel.open(file);
-        try {
-            InputStream in = new BufferedInputStream(
-                    file.toString().endsWith(".gz") ? new WholeGzip(raw) : Channels.newInputStream(raw));
-            in.mark(BYTE_ORDER_MARK.length);
-            if (!Arrays.equals(in.readNBytes(BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
-                in.reset();
+    static void read(
+            Path file, DataFiles.Content content, FileColumns columns, ReadOptions options, Consumer<Batch> out)
+            throws IOException {
+        CsvStart.Layout layout = new CsvStart(file, content, columns, options).layout();
+        List<String> first = layout.first().fields();
+        boolean spaced =
+                layout.hasHeader() && first.size() > 1 && first.stream().skip(1).allMatch(name -> name.startsWith(" "));
+        try (InputStream in = content.open()) {
+            var records = new CsvRecords(
+                    file, in, options, layout.first().delimiter(), spaced ? Dialect.SPACED_FILE : Dialect.FILE);
+            if (layout.hasHeader()) {
+                List<String> names = first.reversed().stream()
+                        .dropWhile(String::isBlank)
+                        .toList()
+                        .reversed();
+                new CsvFiles(records, options, columns.byName(names, out), names.size(), first.size())
+                        .readBelow(layout.first().number());
+            } else {
+                FileColumns.Reading reading = columns.byPosition(first.size(), out);
+                int width = reading.fields().size();
+                new CsvFiles(records, options, reading, width, width).readBelow(0);
             }
-            return in;
-        } catch (IOException e) {
-            raw.close();
-            throw e;
         }
+    }
+
+    private void readBelow(long headerLine) throws IOException {
+        while (record.line() < headerLine && records.next()) {
+            // Only blank lines come before the header.
+        }
+        boolean mayRepeatHeader = headerLine > 0 && leastFields > 1 && options.header == null;
+        byte[] header = mayRepeatHeader ? Arrays.copyOf(record.bytes(), recordBytes()) : new byte[0];
+        PendingRows pending = new PendingRows(reading.mapping());
+        while (records.next()) {
+            if (isEmpty() && !keepsEmptyRow()) {
+                continue;
+            }
+            if (mayRepeatHeader && Arrays.equals(record.bytes(), 0, recordBytes(), header, 0, header.length)) {
+                throw records.malformed("the header comes again. Remove it, or give --header if this line is data.");
+            }
+            checkWidth();
+            addRow(pending.startRow());
+            if (pending.endRow(recordBytes())) {
+                pending.flush(reading.out());
+            }
+        }
+        pending.flush(reading.out());
+    }
+
+    private int recordBytes() {
+        return record.end(record.fields() - 1);
+    }
+
+    /** Whether the line is blank, or has only delimiters. In a file of one column, spaces are a value. */
+    private boolean isEmpty() {
+        return record.fields() == 1 && mostFields > 1 ? isBlank(0) : recordBytes() == 0 && !record.hasQuotes();
+    }
+
+    /** Spreadsheets and editors leave such lines, and programs write a row of NULLs in just the same way. */
+    private boolean keepsEmptyRow() {
+        if (record.fields() != mostFields) {
+            return false;
+        }
+        if (options.emptyRows == null) {
+            throw records.malformed(
+                    "this row is empty. Give --empty-rows skip to leave out such rows, or --empty-rows keep to save them as NULLs.");
+        }
+        return options.emptyRows == ReadOptions.EmptyRows.KEEP;
+    }
+
+    private void checkWidth() {
+        int fields = record.fields();
+        if (fields < leastFields) {
+            String column = Arrays.stream(targets)
+                    .filter(target -> target.field() >= fields)
+                    .map(target -> target.column().name())
+                    .findFirst()
+                    .orElse("");
+            String problem = "missing data: the line has %d of %d fields".formatted(fields, leastFields);
+            throw records.located(new SqlException(SqlState.BAD_COPY_FORMAT, problem), column);
+        }
+        for (int field = leastFields; field < fields; field++) {
+            if (field >= mostFields || !isBlank(field)) {
+                throw records.malformed(
+                        "extra data after the last column. A value with a delimiter in it must be in quotes.");
+            }
+        }
+    }
+
+    private void addRow(VectorBuilder[] builders) {
+        int index = 0;
+        try {
+            for (; index < targets.length; index++) {
+                addValue(targets[index], builders[index]);
+            }
+        } catch (SqlException e) {
+            throw records.located(e, targets[index].column().name());
+        }
+    }
+
+    private void addValue(Target target, VectorBuilder out) {
+        int field = target.field();
+        int start = record.start(field);
+        int end = record.end(field);
+        boolean isNull;
+        if (!target.isText()) {
+            isNull = isBlank(field) || record.isNullText(field);
+        } else if (TextGuard.isAt(record.bytes(), start, end)) {
+            start += TextGuard.LENGTH;
+            isNull = start == end;
+        } else {
+            isNull = record.isNull(field);
+        }
+        if (!isNull) {
+            target.values().add(record.bytes(), start, end, out);
+        } else if (target.column().nullable()) {
+            out.addNull();
+        } else {
+            throw ColumnMapping.nullNotAllowed();
+        }
+    }
+
+    private boolean isBlank(int field) {
+        for (int at = record.start(field); at < record.end(field); at++) {
+            if (record.bytes()[at] != ' ' && record.bytes()[at] != '\t') {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -7,24 +7,26 @@ import dev.tideline.columns.SqlState;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
+import java.util.Locale;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.zip.ZipException;
 
 /** Reads a Parquet or CSV file into batches of a table's columns. */
 public final class DataFiles {
-    private static final String PARQUET_MAGIC = "PAR1";
-    private static final Pattern JSON_NAME = Pattern.compile("(?i)\\.(json|jsonl|ndjson)(\\.gz)?$");
+    /** A file's bytes, unpacked, which can be read more than once. */
+    interface Content {
+        InputStream open() throws IOException;
+    }
 
     private DataFiles() {}
 
     /**
-     * Without {@code csvHeader}, a CSV file's first line decides whether it is a header.
+     * Gives {@code out} the file's rows, or fails with the cause.
      *
      * @param warnings told of each column that the file does not give, and of each folder name that is not used
      */
@@ -32,32 +34,59 @@ public final class DataFiles {
             Path file,
             String table,
             List<Column> tableColumns,
-            Optional<Boolean> csvHeader,
+            ReadOptions options,
             Consumer<String> warnings,
             Consumer<Batch> out)
             throws IOException {
-        FileColumns columns = new FileColumns(file, table, tableColumns, warnings);
-        if (isParquet(file)) {
-            ParquetFiles.read(file, columns, out);
+        FileColumns columns = new FileColumns(file, table, tableColumns, options, warnings);
+        Content content = () -> Files.newInputStream(file);
+        FileFormat format = formatOf(file, content);
+        // The name counts too, so that a file whose start is damaged or missing is not taken for CSV.
+        String name = file.toString().toLowerCase(Locale.ROOT);
+        if (format == FileFormat.PARQUET || name.endsWith(".parquet")) {
+            ParquetFiles.read(file, columns, options, out);
             return;
         }
-        // A line of JSON is a sound line of CSV too, so it would be saved with its braces and keys.
-        if (JSON_NAME.matcher(file.toString()).find()) {
-            throw new SqlException(SqlState.NOT_SUPPORTED, file + " is JSON, and only Parquet and CSV can be loaded");
+        if (name.matches("(?s).*\\.(json|jsonl|ndjson)(\\.gz)?")) {
+            throw new SqlException(SqlState.NOT_SUPPORTED, file + " is JSON. Only Parquet and CSV can be loaded.");
         }
         try {
-            CsvFiles.read(file, columns, csvHeader, out);
+            if (format == FileFormat.GZIP || name.endsWith(".gz")) {
+                content = () -> gunzip(file);
+                format = formatOf(file, content);
+            }
+            requireText(file, format, options);
+            CsvFiles.read(file, content, columns, options, out);
         } catch (ZipException | EOFException e) {
             String why = e instanceof ZipException ? e.getMessage() : "it ends too soon";
-            throw new SqlException(SqlState.BAD_COPY_FORMAT, file + " is not a sound gzip file: " + why);
+            throw new SqlException(SqlState.BAD_COPY_FORMAT, file + " is not a sound gzip file: " + why, e);
         }
     }
 
-    private static boolean isParquet(Path file) throws IOException {
-        try (InputStream in = Files.newInputStream(file)) {
-            String start = new String(in.readNBytes(PARQUET_MAGIC.length()), StandardCharsets.ISO_8859_1);
-            return file.toString().endsWith(".parquet")
-                    || !file.toString().endsWith(".csv") && start.equals(PARQUET_MAGIC);
+    private static void requireText(Path file, FileFormat format, ReadOptions options) {
+        if (format == FileFormat.PARQUET || format == FileFormat.GZIP) {
+            throw new SqlException(SqlState.NOT_SUPPORTED, file + " is gzip with no CSV inside. Unpack it first.");
+        }
+        if (format == FileFormat.WIDE_TEXT && options.encoding.equals(StandardCharsets.UTF_8)) {
+            throw new SqlException(
+                    SqlState.INVALID_ENCODING,
+                    file + " is not UTF-8. If it is UTF-16, as Excel's \"Unicode text\" is, give --encoding UTF-16.");
+        }
+    }
+
+    private static FileFormat formatOf(Path file, Content content) throws IOException {
+        try (InputStream in = content.open()) {
+            return FileFormat.of(file, in);
+        }
+    }
+
+    private static InputStream gunzip(Path file) throws IOException {
+        FileChannel raw = FileChannel.open(file);
+        try {
+            return new WholeGzip(raw);
+        } catch (IOException e) {
+            raw.close();
+            throw e;
         }
     }
 }

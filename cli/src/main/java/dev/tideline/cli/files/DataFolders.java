@@ -1,14 +1,16 @@
 package dev.tideline.cli.files;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /** Finds the data files in folders such as Hive and Spark write. */
@@ -21,45 +23,56 @@ public final class DataFolders {
 
     private DataFolders() {}
 
-    /** Replaces each folder with the files beneath it, in order of their names.
+    /**
+     * Replaces each folder with the files beneath it, in order of their names.
      *
-     * @param repeated told of a file that is left out because it has been named before
+     * @param warnings told of each warning, and the file that it is about
      */
-    public static List<Path> expand(List<Path> paths, Consumer<Path> repeated) throws IOException {
+    public static List<Path> expand(List<Path> paths, BiConsumer<String, Path> warnings) throws IOException {
         List<Path> files = new ArrayList<>();
         for (Path path : paths) {
             int before = files.size();
-            if (Files.isDirectory(path)) {
-                refuseInsideTable(path);
-            }
             collect(path, files);
             if (files.size() == before) {
                 throw new IllegalArgumentException(path + " holds no data files.");
+            }
+            // A table's log also governs the folders of its partitions.
+            for (Path above = path.toRealPath().getParent(); above != null; above = above.getParent()) {
+                Optional<Path> log = tableLog(above);
+                if (log.isPresent() && Files.isDirectory(path)) {
+                    throw onlyLogKnows(log.get(), path);
+                }
+                log.ifPresent(found -> warnings.accept(
+                        "All of a file's rows are read, even those that " + found + " has deleted", path));
             }
         }
         Map<Identity, Path> distinct = new LinkedHashMap<>();
         for (Path file : files) {
             if (distinct.putIfAbsent(new Identity(file.toRealPath(), FolderColumns.of(file)), file) != null) {
-                repeated.accept(file);
+                warnings.accept("A file that is named twice is read once", file);
             }
         }
         return List.copyOf(distinct.values());
     }
 
-    /** A table's log also governs the folders of its partitions. */
-    private static void refuseInsideTable(Path folder) throws IOException {
-        for (Path above = folder.toRealPath().getParent(); above != null; above = above.getParent()) {
-            for (String log : TABLE_LOGS) {
-                if (Files.exists(above.resolve(log))) {
-                    throw onlyLogKnows(above.resolve(log).toString(), folder);
+    /** The log of the Delta, Hudi, Iceberg or streamed Spark table whose root is this folder. */
+    private static Optional<Path> tableLog(Path folder) throws IOException {
+        Path iceberg = folder.resolve("metadata");
+        if (Files.isDirectory(iceberg) && Files.isReadable(iceberg)) {
+            try (DirectoryStream<Path> versions = Files.newDirectoryStream(iceberg, "*.metadata.json{,.gz}")) {
+                if (versions.iterator().hasNext()) {
+                    return Optional.of(iceberg);
                 }
             }
         }
+        return TABLE_LOGS.stream().map(folder::resolve).filter(Files::exists).findAny();
     }
 
-    private static IllegalArgumentException onlyLogKnows(String log, Path folder) {
+    private static IllegalArgumentException onlyLogKnows(Path log, Path folder) {
         return new IllegalArgumentException(
-                "Only %s knows which files in %s are current. Name those files instead.".formatted(log, folder));
+                ("%s belongs to a table with a log, as Delta, Hudi and Iceberg keep. Only %s knows which"
+                                + " of its files and rows are current. Export the table to plain Parquet, and load that.")
+                        .formatted(folder, log));
     }
 
     private static void collect(Path path, List<Path> files) throws IOException {
@@ -70,15 +83,15 @@ public final class DataFolders {
         if (!Files.isDirectory(path)) {
             throw new IllegalArgumentException(path + " is not a file or a folder.");
         }
+        if (tableLog(path).orElse(null) instanceof Path log) {
+            throw onlyLogKnows(log, path);
+        }
         List<Path> entries;
         try (Stream<Path> listing = Files.list(path)) {
             entries = listing.sorted().toList();
         }
         for (Path entry : entries) {
             String name = entry.getFileName().toString();
-            if (TABLE_LOGS.contains(name)) {
-                throw onlyLogKnows(name, path);
-            }
             if (!isBookkeeping(name)) {
                 collect(entry, files);
             }

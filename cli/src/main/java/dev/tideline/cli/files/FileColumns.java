@@ -4,33 +4,56 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.server.copy.ColumnMapping;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Where each of a table's columns comes from in one file: its content, the names of its folders, or nowhere. */
 final class FileColumns {
+    /** Symbols are kept, since "charge €" and "charge $" are different things. So is the percent sign. */
+    private static final Pattern SPACE_OR_PUNCTUATION = Pattern.compile("[\\s\\p{Z}\\p{P}\\p{Cf}`&&[^%]]");
+
+    /** What pandas calls the row labels that it adds: in Parquet, in CSV, and in CSV that it has read and written again. */
+    private static final Pattern PANDAS_INDEX = Pattern.compile("__index_level_\\d+__|__null_dask_index__||Unnamed: 0");
+
     private final Path file;
     private final String table;
     private final List<Column> columns;
+    private final ReadOptions options;
     private final Consumer<String> warnings;
+    private final Map<String, List<Column>> byPlainName;
     private final Map<Column, String> inFolders = new HashMap<>();
 
-    /** A file's mapping, which leaves out the columns that its folders give, and where its batches must go to gain them. */
-    record Reading(ColumnMapping mapping, Consumer<Batch> out) {}
+    /**
+     * How to read a file.
+     *
+     * @param mapping leaves out the columns that the file's folders give
+     * @param fields for each given column, its position in the file
+     * @param out adds the folders' columns to a batch, and passes it on
+     */
+    record Reading(ColumnMapping mapping, List<Integer> fields, Consumer<Batch> out) {}
 
-    FileColumns(Path file, String table, List<Column> columns, Consumer<String> warnings) {
+    FileColumns(Path file, String table, List<Column> columns, ReadOptions options, Consumer<String> warnings) {
         this.file = file;
         this.table = table;
         this.columns = columns;
+        this.options = options;
         this.warnings = warnings;
+        this.byPlainName = columns.stream().collect(Collectors.groupingBy(column -> plain(column.name())));
         FolderColumns.of(file)
                 .forEach((name, value) -> find(name)
                         .ifPresentOrElse(
@@ -40,67 +63,121 @@ final class FileColumns {
                                                 .formatted(name))));
     }
 
-    /** The table's column of that name: exactly, or else ignoring case. */
+    /** The table's column of that name: exactly, or else the only one that differs just in case, spaces and punctuation. */
     Optional<Column> find(String name) {
-        return columns.stream()
-                .filter(column -> column.name().equals(name))
-                .findFirst()
-                .or(() -> columns.stream()
-                        .filter(column -> name.strip().equalsIgnoreCase(column.name()))
-                        .findFirst());
+        List<Column> alike = byPlainName.getOrDefault(plain(name), List.of());
+        return alike.size() == 1
+                ? Optional.of(alike.getFirst())
+                : alike.stream().filter(column -> column.name().equals(name)).findFirst();
     }
 
-    /** For a file without names. It has all the table's columns, or all but those of its folders. */
-    Reading byPosition(int fields, Consumer<Batch> out) {
-        List<Column> given = columns.stream()
+    /** Whether a header may have this name. */
+    boolean isKnown(String name) {
+        return find(name).isPresent() || isSkipped(name);
+    }
+
+    /** The columns of a file without names. It has all the table's, or all but those of its folders. */
+    List<Column> inOrder(int fields) {
+        return columns.stream()
                 .filter(column -> fields >= columns.size()
                         || inFolders.size() == columns.size()
                         || !inFolders.containsKey(column))
                 .toList();
-        return byName(given.stream().map(Column::name).toList(), out);
     }
 
-    Reading byName(List<String> written, Consumer<Batch> out) {
-        List<String> names = written.stream()
-                .map(name -> find(name).map(Column::name).orElse(name))
-                .toList();
-        Map<Column, Object> constants = new HashMap<>();
+    Reading byPosition(int fields, Consumer<Batch> out) {
+        if (!options.skipColumns.isEmpty()) {
+            throw new SqlException(SqlState.BAD_COPY_FORMAT, file + " has no header, which --skip-columns needs.");
+        }
+        List<Column> given = inOrder(fields);
+        return reading(given, IntStream.range(0, given.size()).boxed().toList(), out);
+    }
+
+    Reading byName(List<String> names, Consumer<Batch> out) {
+        List<Column> given = new ArrayList<>();
+        List<Integer> fields = new ArrayList<>();
+        List<String> unknown = new ArrayList<>();
+        for (int field = 0; field < names.size(); field++) {
+            String name = names.get(field);
+            if (!isKnown(name)) {
+                unknown.add(name.strip());
+            } else if (!isSkipped(name)) {
+                given.add(find(name).orElseThrow());
+                fields.add(field);
+            }
+        }
+        // While a column is missing, the index may be that column.
+        boolean complete = columns.stream().allMatch(column -> given.contains(column) || inFolders.containsKey(column));
+        if (complete && unknown.removeIf(PANDAS_INDEX.asMatchPredicate())) {
+            warnings.accept("A column without a name, such as the index that pandas adds, is left out");
+        }
+        if (!unknown.isEmpty()) {
+            throw new SqlException(
+                    SqlState.UNDEFINED_COLUMN,
+                    "%s: column \"%s\" of table \"%s\" does not exist. Correct the name, or give --skip-columns '%s'."
+                            .formatted(
+                                    file,
+                                    unknown.getFirst(),
+                                    table,
+                                    unknown.stream()
+                                            .map(name -> name.replaceAll("[,']", " "))
+                                            .collect(Collectors.joining(","))));
+        }
+        if (given.isEmpty()) {
+            throw new SqlException(SqlState.BAD_COPY_FORMAT, file + " has none of the table's columns.");
+        }
+        return reading(given, fields, out);
+    }
+
+    private boolean isSkipped(String name) {
+        return options.skipColumns.stream().anyMatch(skipped -> plain(skipped).equals(plain(name)));
+    }
+
+    private static String plain(String name) {
+        String folded = Normalizer.normalize(name, Normalizer.Form.NFC).toUpperCase(Locale.ROOT);
+        String letters = SPACE_OR_PUNCTUATION.matcher(folded).replaceAll("");
+        return letters.isEmpty() ? folded.strip() : letters;
+    }
+
+    private Reading reading(List<Column> given, List<Integer> fields, Consumer<Batch> out) {
+        Map<Column, Vector> constants = new HashMap<>();
         for (Column column : columns) {
             String text = inFolders.get(column);
-            boolean inFile = names.contains(column.name());
+            boolean inFile = given.contains(column);
             if (text != null && !inFile) {
-                constants.put(column, FolderColumns.value(file, column, text));
+                constants.put(column, FolderColumns.value(file, column, text, options));
             }
-            warning(column, inFile, text).ifPresent(warnings);
+            warn(column, inFile, text);
         }
         List<Column> others = columns.stream()
                 .filter(column -> !constants.containsKey(column))
                 .toList();
         try {
-            return new Reading(ColumnMapping.of(table, others, names), batch -> out.accept(with(constants, batch)));
+            ColumnMapping mapping = ColumnMapping.of(
+                    table, others, given.stream().map(Column::name).toList());
+            return new Reading(mapping, fields, batch -> out.accept(with(constants, batch)));
         } catch (SqlException e) {
-            throw new SqlException(e.state(), file + ": " + e.getMessage());
+            throw new SqlException(e.state(), file + ": " + e.getMessage(), e);
         }
     }
 
-    private static Optional<String> warning(Column column, boolean inFile, String folderText) {
-        String warning = null;
+    private void warn(Column column, boolean inFile, @Nullable String folderText) {
         if (folderText == null && !inFile) {
-            warning = "Column \"%s\" is not given, so it is NULL";
+            warnings.accept("Column \"%s\" is not given, so it is NULL".formatted(column.name()));
         } else if (folderText != null && inFile) {
-            warning = "Column \"%s\" is read from the file, and not from its folder's name";
+            warnings.accept(
+                    "Column \"%s\" is read from the file, and not from its folder's name".formatted(column.name()));
         } else if (FolderColumns.DUCKDB_NULL.equals(folderText) && column.type().equals(Type.TEXT)) {
-            warning = "The folder name %s=NULL is read as the text 'NULL'";
+            warnings.accept("The folder name %s=NULL is read as the text 'NULL'".formatted(column.name()));
         }
-        return Optional.ofNullable(warning).map(text -> text.formatted(column.name()));
     }
 
-    private Batch with(Map<Column, Object> constants, Batch batch) {
+    private Batch with(Map<Column, Vector> constants, Batch batch) {
         List<Vector> vectors = new ArrayList<>(batch.columns());
         for (int index = 0; index < columns.size(); index++) {
             Column column = columns.get(index);
-            if (constants.containsKey(column)) {
-                vectors.add(index, Batches.constant(column.type(), constants.get(column), batch.size()));
+            if (constants.get(column) instanceof Vector value) {
+                vectors.add(index, Batches.constant(column.type(), value.get(0), batch.size()));
             }
         }
         return new Batch(batch.size(), vectors);

@@ -4,7 +4,8 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.text.ValueText;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.VectorBuilder;
 import dev.tideline.server.copy.ColumnMapping;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
@@ -42,17 +43,19 @@ final class FolderColumns {
         return values;
     }
 
-    /** Boxed as the column's layout says. */
-    static Object value(Path file, Column column, String text) {
+    /** A vector of one row. */
+    static Vector value(Path file, Column column, String text, ReadOptions options) {
+        VectorBuilder value = new VectorBuilder(column.type());
         try {
             if (!text.equals(HIVE_NULL)
                     && (!text.equals(DUCKDB_NULL) || column.type().equals(Type.TEXT))) {
-                return ValueText.parse(column, text);
-            }
-            if (!column.nullable()) {
+                new TextValues(column, options).add(text, value);
+            } else if (column.nullable()) {
+                value.addNull();
+            } else {
                 throw ColumnMapping.nullNotAllowed();
             }
-            return null;
+            return value.build();
         } catch (SqlException e) {
             throw new SqlException(
                     e.state(), "%s, the folder for column %s: %s".formatted(file, column.name(), e.getMessage()));

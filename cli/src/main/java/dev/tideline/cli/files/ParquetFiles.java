@@ -1,16 +1,11 @@
 package dev.tideline.cli.files;
 
-import dev.hardwood.InputFile;
-import dev.hardwood.Validity;
-import dev.hardwood.metadata.FileMetaData;
-import dev.hardwood.metadata.PhysicalType;
-import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.reader.ColumnReader;
-import dev.hardwood.reader.ColumnReaders;
-import dev.hardwood.reader.ParquetFileReader;
-import dev.hardwood.schema.ColumnProjection;
-import dev.hardwood.schema.ColumnSchema;
-import dev.hardwood.schema.FileSchema;
+import static dev.tideline.server.copy.PendingRows.BATCH_BYTES;
+import static dev.tideline.server.copy.PendingRows.BATCH_ROWS;
+
+import dev.tideline.cli.parquet.ColumnValues;
+import dev.tideline.cli.parquet.ParquetFile;
+import dev.tideline.cli.parquet.ParquetFile.Field;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -19,50 +14,75 @@ import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.server.copy.ColumnMapping;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.apache.parquet.format.RowGroup;
 
-/** Flat Parquet files. Columns go by name. */
+/** Turns a Parquet file's flat columns into batches, side by side. Columns go by name. */
 final class ParquetFiles {
-    private static final int BATCH_ROWS = 4 * Batch.USUAL_ROWS;
-    private static final int BATCH_BYTES = 4 << 20;
-
-    private ParquetFiles() {}
-
     private record Range(int from, int to) {}
-
-    /** Where the rows that have been read come from. */
-    private record Source(Path file, String writer, long rowsBefore) {}
 
     private interface Step<T> {
         T take() throws IOException;
     }
 
-    static void read(Path file, FileColumns columns, Consumer<Batch> out) throws IOException {
-        InputFile input = InputFile.of(file);
-        try (ParquetFileReader parquet = reading(file, () -> ParquetFileReader.open(input))) {
-            FileSchema schema = parquet.getFileSchema();
-            if (!schema.isFlatSchema()) {
-                throw SqlException.notSupported(file + ": a nested column");
+    private final Path file;
+    private final ParquetFile parquet;
+    private final ReadOptions options;
+    private final FileColumns.Reading target;
+
+    /** The field for each given column. */
+    private final List<Field> fields;
+
+    private long rowsBefore;
+
+    private ParquetFiles(
+            Path file, ParquetFile parquet, FileColumns columns, ReadOptions options, Consumer<Batch> out) {
+        this.file = file;
+        this.parquet = parquet;
+        this.options = options;
+        List<Field> all = reading(file, parquet::fields);
+        this.target = columns.byName(all.stream().map(Field::name).toList(), out);
+        this.fields = target.fields().stream().map(all::get).toList();
+        for (Field field : fields) {
+            if (field.isNested()) {
+                throw new SqlException(
+                        SqlState.NOT_SUPPORTED,
+                        "%s: column \"%s\" is a list, map or struct, which cannot be loaded. Give --skip-columns '%2$s'."
+                                .formatted(file, field.name()));
             }
-            FileColumns.Reading target = columns.byName(
-                    schema.getColumns().stream().map(ColumnSchema::name).toList(), out);
-            try (ColumnReaders readers = reading(file, () -> {
-                ParquetClaims.check(input, parquet.getFileMetaData());
-                return parquet.buildColumnReaders(ColumnProjection.all())
-                        .batchSize(rowsAtOnce(parquet.getFileMetaData()))
-                        .build();
-            })) {
-                for (long before = 0; reading(file, readers::nextBatch); before += readers.getRecordCount()) {
-                    Source source = new Source(file, parquet.getFileMetaData().createdBy(), before);
-                    for (Range rows : reading(file, () -> cut(readers, target.mapping()))) {
-                        target.out().accept(reading(file, () -> convert(readers, rows, target.mapping(), source)));
-                    }
-                }
+        }
+    }
+
+    static void read(Path file, FileColumns columns, ReadOptions options, Consumer<Batch> out) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            ParquetFile parquet = reading(file, () -> new ParquetFile(channel));
+            ParquetFiles reader = new ParquetFiles(file, parquet, columns, options, out);
+            parquet.rowGroups().stream()
+                    .filter(group -> group.getNum_rows() != 0)
+                    .forEach(reader::readGroup);
+        }
+    }
+
+    private void readGroup(RowGroup group) {
+        List<ColumnValues> columns = fields.stream()
+                .map(field -> reading(file, () -> parquet.values(group, field)))
+                .toList();
+        // Only a guess, since pages may use a dictionary and rows may differ.
+        int rowsAtOnce =
+                Math.clamp(BATCH_BYTES / Math.max(1, group.getTotal_byte_size() / group.getNum_rows()), 1, BATCH_ROWS);
+        for (long left = group.getNum_rows(); left > 0; left -= rowsAtOnce) {
+            int rows = (int) Math.min(left, rowsAtOnce);
+            for (Range range : reading(file, () -> decode(columns, rows))) {
+                target.out().accept(reading(file, () -> convert(columns, range)));
             }
+            rowsBefore += rows;
         }
     }
 
@@ -72,43 +92,35 @@ final class ParquetFiles {
             return step.take();
         } catch (SqlException e) {
             throw e;
-        } catch (UnsupportedOperationException e) {
-            throw new SqlException(SqlState.NOT_SUPPORTED, file + ": " + e.getMessage());
         } catch (IOException | RuntimeException | StackOverflowError e) {
-            throw new SqlException(SqlState.BAD_COPY_FORMAT, file + " is not a sound Parquet file: " + e.getMessage());
+            Throwable cause = e;
+            while (cause.getCause() != null) {
+                cause = cause.getCause();
+            }
+            throw cause instanceof UnsupportedOperationException
+                    ? new SqlException(SqlState.NOT_SUPPORTED, file + ": " + cause.getMessage(), e)
+                    : new SqlException(
+                            SqlState.BAD_COPY_FORMAT, file + " is not a sound Parquet file: " + cause.getMessage(), e);
         } catch (OutOfMemoryError e) {
-            throw new SqlException(SqlState.RESOURCE_LIMIT, file + " has a page that does not fit in memory.");
+            throw new SqlException(SqlState.RESOURCE_LIMIT, file + " has a page that does not fit in memory.", e);
         }
     }
 
-    /** Only a guess, since pages may use a dictionary and rows may differ. */
-    private static int rowsAtOnce(FileMetaData footer) {
-        long widest = 1;
-        for (RowGroup group : footer.rowGroups()) {
-            widest = Math.max(widest, group.totalByteSize() / Math.max(1, group.numRows()));
-        }
-        return Math.clamp(BATCH_BYTES / widest, 1, BATCH_ROWS);
-    }
-
-    /** Cuts the rows that have been read into batches that a node can take. */
-    private static List<Range> cut(ColumnReaders readers, ColumnMapping mapping) {
-        long[] bytes = new long[readers.getRecordCount()];
-        Arrays.fill(bytes, (long) mapping.table().size() * Long.BYTES);
-        for (int i = 0; i < mapping.given().size(); i++) {
-            ColumnReader reader = readers.getColumnReader(i);
-            PhysicalType type = reader.getColumnSchema().type();
-            if (type == PhysicalType.BYTE_ARRAY || type == PhysicalType.FIXED_LEN_BYTE_ARRAY) {
-                Validity validity = reader.getLeafValidity();
-                int[] starts = reader.getBinaryStarts();
-                int[] ends = reader.getBinaryEnds();
-                for (int row = 0; row < bytes.length; row++) {
-                    bytes[row] += validity.isNotNull(row) ? ends[row] - starts[row] : 0;
+    /** Decodes the next rows, and cuts them into batches that a node can take. */
+    private List<Range> decode(List<ColumnValues> columns, int rows) {
+        columns.parallelStream().forEach(column -> column.advance(rows));
+        long[] bytes = new long[rows];
+        Arrays.fill(bytes, (long) target.mapping().table().size() * Long.BYTES);
+        for (ColumnValues column : columns) {
+            if (column.isBinary()) {
+                for (int row = 0; row < rows; row++) {
+                    bytes[row] += column.isNull(row) ? 0 : column.binary(row).length();
                 }
             }
         }
         List<Range> ranges = new ArrayList<>();
-        for (int from = 0, to = 0; from < bytes.length; from = to) {
-            for (long taken = 0; to < bytes.length && taken < BATCH_BYTES; to++) {
+        for (int from = 0, to = 0; from < rows; from = to) {
+            for (long taken = 0; to < rows && taken < BATCH_BYTES; to++) {
                 taken += bytes[to];
             }
             ranges.add(new Range(from, to));
@@ -116,26 +128,27 @@ final class ParquetFiles {
         return ranges;
     }
 
-    private static Batch convert(ColumnReaders readers, Range rows, ColumnMapping mapping, Source source) {
-        List<Vector> vectors = new ArrayList<>();
-        for (int i = 0; i < mapping.given().size(); i++) {
-            vectors.add(
-                    convert(readers.getColumnReader(i), rows, mapping.given().get(i), source));
-        }
-        return mapping.complete(rows.to() - rows.from(), vectors);
+    private Batch convert(List<ColumnValues> columns, Range rows) {
+        List<Vector> vectors = IntStream.range(0, columns.size())
+                .parallel()
+                .mapToObj(index -> convert(index, columns.get(index), rows))
+                .toList();
+        return target.mapping().complete(rows.to() - rows.from(), vectors);
     }
 
-    private static Vector convert(ColumnReader reader, Range rows, Column column, Source source) {
+    private Vector convert(int index, ColumnValues values, Range rows) {
+        Column column = target.mapping().given().get(index);
         VectorBuilder out = new VectorBuilder(column.type());
-        Validity validity = reader.getLeafValidity();
         int row = rows.from();
         try {
-            ParquetValues.Copier copier = null;
+            IntConsumer copier = null;
             for (; row < rows.to(); row++) {
-                if (validity.isNotNull(row)) {
-                    // Made late, because a column of nothing but NULLs may have any type.
-                    copier = copier == null ? ParquetValues.copier(reader, source.writer(), column, out) : copier;
-                    copier.copy(row);
+                if (!values.isNull(row)) {
+                    if (copier == null) {
+                        // Made late, because a column of nothing but NULLs may have any type.
+                        copier = new ParquetValues(parquet, fields.get(index), values, column, options, out).copier();
+                    }
+                    copier.accept(row);
                 } else if (column.nullable()) {
                     out.addNull();
                 } else {
@@ -146,8 +159,8 @@ final class ParquetFiles {
         } catch (SqlException e) {
             throw new SqlException(
                     e.state(),
-                    "%s, row %d, column %s: %s"
-                            .formatted(source.file(), source.rowsBefore() + row + 1, column.name(), e.getMessage()));
+                    "%s, row %d, column %s: %s".formatted(file, rowsBefore + row + 1, column.name(), e.getMessage()),
+                    e);
         }
     }
 }

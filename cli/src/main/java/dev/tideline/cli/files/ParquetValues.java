@@ -1,10 +1,10 @@
 package dev.tideline.cli.files;
 
-import dev.hardwood.metadata.LogicalType;
-import dev.hardwood.metadata.PhysicalType;
-import dev.hardwood.reader.ColumnReader;
-import dev.hardwood.schema.ColumnSchema;
+import dev.tideline.cli.parquet.ColumnValues;
+import dev.tideline.cli.parquet.Meaning;
+import dev.tideline.cli.parquet.ParquetFile;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -15,68 +15,73 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
+import java.util.UUID;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
-import java.util.function.IntToLongFunction;
+import org.apache.parquet.format.SchemaElement;
 
 /**
  * Converts one batch of a Parquet column. A value that already fits its column is copied. Any other
  * goes through its text, so it is rounded or refused just as it would be in a CSV file.
  */
 final class ParquetValues {
-    private static final long MICROS_PER_DAY = 86_400_000_000L;
-    private static final int JULIAN_DAY_OF_1970 = 2_440_588;
-    /** Days from 1970 that are surely valid, as dates and as timestamps. */
-    private static final long SAFE_DAYS = 2_000_000;
-
     private static final int LARGEST_PLAIN_SCALE = 1000;
 
-    /** Adds one row's value, which is not NULL. */
-    interface Copier {
-        void copy(int row);
-    }
+    /** From here on, several integers share a double, so an id that became one may have lost its last digits. */
+    private static final double FIRST_INEXACT_INTEGER = 0x1p53;
 
-    private final ColumnReader reader;
-    private final PhysicalType physical;
+    private final ParquetFile file;
+    private final SchemaElement schema;
+    private final ColumnValues values;
     private final Column column;
     private final Type target;
+    private final ReadOptions options;
     private final VectorBuilder out;
 
-    /** DuckDB writes infinity as the extremes of nanoseconds. To pandas they are times, which often stand for an open end. */
-    private final boolean extremeNanosAreInfinite;
-
-    private ParquetValues(ColumnReader reader, String writer, Column column, VectorBuilder out) {
-        this.extremeNanosAreInfinite = writer != null && writer.startsWith("DuckDB");
-        this.reader = reader;
-        this.physical = reader.getColumnSchema().type();
+    ParquetValues(
+            ParquetFile file,
+            ParquetFile.Field field,
+            ColumnValues values,
+            Column column,
+            ReadOptions options,
+            VectorBuilder out) {
+        this.file = file;
+        this.schema = field.schema();
+        this.values = values;
         this.column = column;
         this.target = column.type();
+        this.options = options;
         this.out = out;
     }
 
-    /** @param writer the program that the file says it was made by, or null */
-    static Copier copier(ColumnReader reader, String writer, Column column, VectorBuilder out) {
-        return new ParquetValues(reader, writer, column, out).choose(reader.getColumnSchema());
-    }
-
-    private Copier choose(ColumnSchema schema) {
-        boolean integral = physical == PhysicalType.INT32 || physical == PhysicalType.INT64;
-        return switch (schema.logicalType()) {
-            case null -> plain();
-            case LogicalType.IntType type when type.isSigned() -> plain();
-            case LogicalType.IntType _ -> unsigned();
-            case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ -> text();
-            case LogicalType.DecimalType type when integral -> numbers(type.scale());
-            case LogicalType.DecimalType type -> wideDecimals(type.scale());
-            case LogicalType.DateType _ -> times(Type.DATE, integers(), SAFE_DAYS);
-            case LogicalType.TimestampType type -> timestamps(micros(type.unit()));
-            default -> throw SqlException.notSupported("The Parquet type " + schema.logicalType());
+    /** Returns what adds the value of a row, which must not be NULL. */
+    IntConsumer copier() {
+        return switch (Meaning.of(schema)) {
+            case Meaning.Simple.AS_STORED -> asStored();
+            case Meaning.Simple.UNSIGNED -> unsigned();
+            case Meaning.Simple.HALF_FLOAT ->
+                floats(row -> Float.float16ToFloat(littleEndian(row).getShort()));
+            case Meaning.Simple.DATE -> times().dates();
+            case Meaning.Simple.INTERVAL -> throughText(row -> interval(littleEndian(row)));
+            case Meaning.Simple.UUID -> throughText(row -> uuid(ByteBuffer.wrap(bytes(row))));
+            case Meaning.Decimal(int scale)
+            when values.isBinary() -> throughText(row -> digits(new BigDecimal(new BigInteger(bytes(row)), scale)));
+            case Meaning.Decimal(int scale) -> numbers(scale);
+            case Meaning.TimeOfDay(long perSecond) -> throughText(row -> timeOfDay(values.integer(row), perSecond));
+            case Meaning.Timestamp timestamp -> times().timestamps(timestamp);
+            case Meaning.Unsupported(String name) -> throw SqlException.notSupported("The Parquet type " + name);
         };
     }
 
-    private Copier plain() {
-        return switch (physical) {
-            case BOOLEAN -> booleans(reader.getBooleans());
+    private IntConsumer asStored() {
+        return switch (schema.getType()) {
+            case BOOLEAN ->
+                target.equals(Type.BOOLEAN)
+                        ? row -> out.addLong(values.integer(row))
+                        : throughText(row -> Boolean.toString(values.integer(row) != 0));
             case INT32, INT64 -> {
                 if (target.equals(Type.INTERVAL)) {
                     // Arrow writes durations so, in any unit down to nanoseconds, and Spark microseconds or months.
@@ -86,24 +91,18 @@ final class ParquetValues {
                 }
                 yield numbers(0);
             }
-            case INT96 -> timestamps(legacyMicros(reader.getBinaries()));
-            case FLOAT -> floats(reader.getFloats());
-            case DOUBLE -> {
-                double[] values = reader.getDoubles();
-                yield doubles(row -> values[row]);
-            }
+            case INT96 -> times().int96();
+            case FLOAT -> floats(values::floating);
+            case DOUBLE -> doubles(values::floating);
             case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> text();
         };
     }
 
-    private Copier booleans(boolean[] values) {
-        return target.equals(Type.BOOLEAN)
-                ? row -> out.addLong(values[row] ? 1 : 0)
-                : throughText(row -> Boolean.toString(values[row]));
+    private ParquetTimes times() {
+        return new ParquetTimes(file, values, column, out);
     }
 
-    private Copier numbers(int scale) {
-        IntToLongFunction values = integers();
+    private IntConsumer numbers(int scale) {
         long greatest = target.scale() != scale || target.layout() != Type.Layout.LONG
                 ? -1
                 : switch (target.kind()) {
@@ -113,25 +112,54 @@ final class ParquetValues {
                     case DECIMAL -> Math.powExact(10L, target.precision()) - 1;
                     default -> -1;
                 };
-        return within(greatest, values, row -> digits(BigDecimal.valueOf(values.applyAsLong(row), scale)));
+        IntConsumer otherwise = throughText(row -> digits(BigDecimal.valueOf(values.integer(row), scale)));
+        return row -> {
+            long value = values.integer(row);
+            if (value <= greatest && value >= -greatest) {
+                out.addLong(value);
+            } else {
+                otherwise.accept(row);
+            }
+        };
     }
 
-    private Copier unsigned() {
-        IntToLongFunction values = integers();
-        long mask = physical == PhysicalType.INT32 ? 0xFFFF_FFFFL : -1;
-        return throughText(row -> Long.toUnsignedString(values.applyAsLong(row) & mask));
-    }
-
-    private Copier wideDecimals(int scale) {
-        byte[][] values = reader.getBinaries();
-        return throughText(row -> digits(new BigDecimal(new BigInteger(values[row]), scale)));
+    private IntConsumer unsigned() {
+        long mask = schema.getType() == org.apache.parquet.format.Type.INT32 ? 0xFFFF_FFFFL : -1;
+        return throughText(row -> Long.toUnsignedString(values.integer(row) & mask));
     }
 
     /** Where digits are kept, they are the float's own: as a double, 0.1 would be 0.10000000149011612. */
-    private Copier floats(float[] values) {
+    private IntConsumer floats(IntToDoubleFunction numbers) {
         return target.isDecimal() || target.equals(Type.TEXT)
-                ? throughText(row -> ValueText.format(Type.REAL, (double) values[row]))
-                : doubles(row -> values[row]);
+                ? throughText(row -> ValueText.format(Type.REAL, numbers.applyAsDouble(row)))
+                : doubles(numbers);
+    }
+
+    private IntConsumer doubles(IntToDoubleFunction numbers) {
+        if (target.equals(Type.DOUBLE)) {
+            return row -> out.addDouble(numbers.applyAsDouble(row));
+        }
+        return throughText(row -> {
+            double number = numbers.applyAsDouble(row);
+            if (!target.isInteger() || number != Math.rint(number)) {
+                return ValueText.format(Type.DOUBLE, number);
+            }
+            if (Math.abs(number) >= FIRST_INEXACT_INTEGER) {
+                throw new SqlException(
+                        SqlState.OVERFLOW,
+                        "the floating-point number %s is too large to be an exact integer. Write the column as integers."
+                                .formatted(ValueText.format(Type.DOUBLE, number)));
+            }
+            return Long.toString((long) number);
+        });
+    }
+
+    private IntConsumer text() {
+        TextValues texts = new TextValues(column, options);
+        return row -> {
+            ByteBuffer text = values.binary(row).toByteBuffer();
+            texts.add(text.array(), text.arrayOffset() + text.position(), text.arrayOffset() + text.limit(), out);
+        };
     }
 
     /** Without an exponent, unless the file's scale is absurd. */
@@ -139,85 +167,34 @@ final class ParquetValues {
         return Math.abs((long) number.scale()) <= LARGEST_PLAIN_SCALE ? number.toPlainString() : number.toString();
     }
 
-    private Copier doubles(IntToDoubleFunction values) {
-        return target.equals(Type.DOUBLE)
-                ? row -> out.addDouble(values.applyAsDouble(row))
-                : throughText(row -> ValueText.format(Type.DOUBLE, values.applyAsDouble(row)));
+    private static String uuid(ByteBuffer bytes) {
+        return new UUID(bytes.getLong(), bytes.getLong()).toString();
     }
 
-    private Copier text() {
-        byte[] bytes = reader.getBinaryValues();
-        int[] starts = reader.getBinaryStarts();
-        int[] ends = reader.getBinaryEnds();
-        return row -> ValueText.parse(column, bytes, starts[row], ends[row] - starts[row], out);
+    private static String interval(ByteBuffer bytes) {
+        long months = Integer.toUnsignedLong(bytes.getInt());
+        long days = Integer.toUnsignedLong(bytes.getInt());
+        long millis = Integer.toUnsignedLong(bytes.getInt());
+        return ValueText.format(
+                Type.INTERVAL, Interval.of(months, days, millis * 1000).pack());
     }
 
-    private Copier timestamps(IntToLongFunction micros) {
-        return times(Type.TIMESTAMP, micros, SAFE_DAYS * MICROS_PER_DAY);
+    private static String timeOfDay(long units, long unitsPerSecond) {
+        long nanos = Math.multiplyExact(units, 1_000_000_000 / unitsPerSecond);
+        return nanos == Interval.DAY * 1000
+                ? "24:00:00"
+                : DateTimeFormatter.ISO_LOCAL_TIME.format(LocalTime.ofNanoOfDay(nanos));
     }
 
-    private Copier times(Type type, IntToLongFunction values, long safe) {
-        return within(target.equals(type) ? safe : -1, values, row -> ValueText.format(type, values.applyAsLong(row)));
+    private byte[] bytes(int row) {
+        return values.binary(row).getBytes();
     }
 
-    private IntToLongFunction micros(LogicalType.TimeUnit unit) {
-        long[] values = reader.getLongs();
-        return switch (unit) {
-            case MILLIS -> row -> scaled(values[row], 1000);
-            case MICROS -> row -> scaled(values[row], 1);
-            case NANOS ->
-                row -> rounded(
-                        extremeNanosAreInfinite || values[row] == Long.MIN_VALUE
-                                ? scaled(values[row], 1)
-                                : values[row]);
-        };
+    private ByteBuffer littleEndian(int row) {
+        return ByteBuffer.wrap(bytes(row)).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    /** Spark's and Impala's form: nanoseconds of the day, then the Julian day. */
-    private static IntToLongFunction legacyMicros(byte[][] values) {
-        return row -> {
-            ByteBuffer value = ByteBuffer.wrap(values[row]).order(ByteOrder.LITTLE_ENDIAN);
-            return rounded(value.getLong()) + scaled((long) value.getInt() - JULIAN_DAY_OF_1970, MICROS_PER_DAY);
-        };
-    }
-
-    /** To microseconds. A half goes where it does in PostgreSQL, which reads the fraction of a second as a double. */
-    private static long rounded(long nanos) {
-        double fraction = Math.floorMod(nanos, 1_000_000_000L) / 1e9;
-        return Math.floorDiv(nanos, 1_000_000_000L) * 1_000_000 + (long) Math.rint(fraction * 1e6);
-    }
-
-    /** Writers use the extremes for infinity, which we do not have, and pandas the least for a missing time. */
-    private static long scaled(long value, long factor) {
-        if (value >= Long.MAX_VALUE / factor || value <= -Long.MAX_VALUE / factor) {
-            throw new SqlException(SqlState.DATETIME_OVERFLOW, "timestamp out of range");
-        }
-        return value * factor;
-    }
-
-    private IntToLongFunction integers() {
-        if (physical == PhysicalType.INT32) {
-            int[] values = reader.getInts();
-            return row -> values[row];
-        }
-        long[] values = reader.getLongs();
-        return row -> values[row];
-    }
-
-    /** Copies values no further than {@code greatest} from zero; none, if that is negative. */
-    private Copier within(long greatest, IntToLongFunction values, IntFunction<String> text) {
-        Copier otherwise = throughText(text);
-        return row -> {
-            long value = values.applyAsLong(row);
-            if (value <= greatest && value >= -greatest) {
-                out.addLong(value);
-            } else {
-                otherwise.copy(row);
-            }
-        };
-    }
-
-    private Copier throughText(IntFunction<String> text) {
+    private IntConsumer throughText(IntFunction<String> text) {
         return row -> {
             byte[] bytes = text.apply(row).getBytes(StandardCharsets.UTF_8);
             ValueText.parse(column, bytes, 0, bytes.length, out);

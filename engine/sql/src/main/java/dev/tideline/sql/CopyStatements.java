@@ -4,7 +4,9 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Tokens;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +15,8 @@ import java.util.stream.Collectors;
 
 /** Parses COPY, with its options in parentheses or in the older form that psql still sends. */
 final class CopyStatements {
-    private static final Set<String> OPTIONS = Set.of("format", "header", "delimiter", "null", "quote", "escape");
+    private static final Set<String> OPTIONS =
+            Set.of("format", "header", "delimiter", "null", "quote", "escape", "encoding", "force_null");
 
     private CopyStatements() {}
 
@@ -45,7 +48,9 @@ final class CopyStatements {
         }
         tokens.accept("with");
         Map<String, Option> options = new HashMap<>();
-        for (Option option : tokens.sees("(") ? tokens.list(() -> Option.read(tokens)) : olderOptions(tokens)) {
+        List<String> forceNull = new ArrayList<>();
+        for (Option option :
+                tokens.sees("(") ? tokens.list(() -> option(tokens, forceNull)) : olderOptions(tokens, forceNull)) {
             if (!OPTIONS.contains(option.name())) {
                 throw SqlException.notSupported("The COPY option " + option.name());
             }
@@ -58,13 +63,53 @@ final class CopyStatements {
         if (!csv && (options.containsKey("quote") || options.containsKey("escape"))) {
             throw SqlException.notSupported("QUOTE or ESCAPE in any format but CSV");
         }
+        Option header = orElse(options, "header", "false");
+        boolean matchHeader = header.value().equalsIgnoreCase("match");
+        if (!csv && !forceNull.isEmpty()) {
+            throw SqlException.notSupported("FORCE_NULL in any format but CSV");
+        }
+        if (stream.equals("stdout") && (matchHeader || !forceNull.isEmpty())) {
+            throw SqlException.notSupported("HEADER MATCH or FORCE_NULL in COPY TO");
+        }
         return unambiguous(new Statement.CopyFormat(
                 csv,
-                orElse(options, "header", "false").isOn(),
+                matchHeader || header.isOn(),
                 orElse(options, "delimiter", csv ? "," : "\t").character(),
                 orElse(options, "null", csv ? "" : "\\N").value(),
                 quote.character(),
-                orElse(options, "escape", quote.value()).character()));
+                orElse(options, "escape", quote.value()).character(),
+                encoding(orElse(options, "encoding", "UTF8").value()),
+                matchHeader,
+                List.copyOf(forceNull)));
+    }
+
+    /** As in PostgreSQL, ASCII must keep its bytes, so that each row can be converted by itself. */
+    private static Charset encoding(String name) {
+        Charset encoding = Encodings.named(name);
+        if (!encoding.canEncode() || !Arrays.equals("a\n".getBytes(encoding), new byte[] {'a', '\n'})) {
+            throw SqlException.notSupported("COPY in the encoding " + name);
+        }
+        return encoding;
+    }
+
+    private static Option option(Tokens tokens, List<String> forceNull) {
+        if (!tokens.accept("force_null")) {
+            return Option.read(tokens);
+        }
+        if (tokens.sees("*")) {
+            throw SqlException.notSupported("FORCE_NULL without a list of columns");
+        }
+        tokens.expect("(");
+        Option option = forceNull(tokens, forceNull);
+        tokens.expect(")");
+        return option;
+    }
+
+    private static Option forceNull(Tokens tokens, List<String> columns) {
+        do {
+            columns.add(tokens.name());
+        } while (tokens.accept(","));
+        return new Option("force_null", "true");
     }
 
     /** Refuses a format in which a field's end, a quote or a NULL could be mistaken for another. */
@@ -87,7 +132,7 @@ final class CopyStatements {
         return format;
     }
 
-    private static List<Option> olderOptions(Tokens tokens) {
+    private static List<Option> olderOptions(Tokens tokens, List<String> forceNull) {
         List<Option> options = new ArrayList<>();
         while (!tokens.atEnd()) {
             String name = tokens.name();
@@ -95,7 +140,8 @@ final class CopyStatements {
             options.add(
                     switch (name) {
                         case "csv", "binary" -> new Option("format", name);
-                        case "delimiter", "null", "quote", "escape" -> new Option(name, tokens.string());
+                        case "delimiter", "null", "quote", "escape", "encoding" -> new Option(name, tokens.string());
+                        case "force" -> tokens.accept("null") ? forceNull(tokens, forceNull) : new Option(name, "true");
                         default -> new Option(name, "true");
                     });
         }

@@ -3,6 +3,8 @@ package dev.tideline.sql;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.columns.Column;
 import dev.tideline.sql.syntax.Token;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -68,8 +70,26 @@ public sealed interface Statement {
     /** COPY TO STDOUT, of a query or a table. */
     record CopyTo(Query query, CopyFormat format) implements Statement {}
 
-    /** The options of COPY, with the defaults of its format filled in. */
-    record CopyFormat(boolean csv, boolean header, char delimiter, String nullText, char quote, char escape) {}
+    /**
+     * The options of COPY, with the defaults of its format filled in.
+     *
+     * @param matchHeader whether the header must name the columns, in their order
+     * @param forceNull the columns in which the NULL text is NULL even in quotes
+     */
+    record CopyFormat(
+            boolean csv,
+            boolean header,
+            char delimiter,
+            String nullText,
+            char quote,
+            char escape,
+            Charset encoding,
+            boolean matchHeader,
+            List<String> forceNull) {
+        public CopyFormat(boolean csv, boolean header, char delimiter, String nullText, char quote, char escape) {
+            this(csv, header, delimiter, nullText, quote, escape, StandardCharsets.UTF_8, false, List.of());
+        }
+    }
 
     /** SET. Several values are joined by commas. A local one lasts until its transaction ends. */
     record SetSetting(String name, String value, boolean local) implements Statement {

@@ -12,7 +12,6 @@ import java.util.function.Consumer;
  * falls silent, since that client may be busy with another COPY.
  */
 public final class PacedRecords {
-    private final CopyFormat format;
     private final CopyMemory.Grant grant;
     private final Consumer<Batch> out;
     private final RecordReader records;
@@ -24,16 +23,16 @@ public final class PacedRecords {
             ColumnMapping mapping,
             String source,
             CopyMemory.Grant grant,
-            Consumer<Batch> out) {
-        this.format = format;
+            Consumer<Batch> out)
+            throws IOException {
         this.grant = grant;
         this.out = out;
-        this.records = new RecordReader(new Paced(data), format, grant::awaitHugeRow);
-        this.batches = new RecordBatches(records, mapping, source);
+        this.records = new RecordReader(new Paced(data), format, RecordReader.Dialect.COPY, grant::awaitHugeRow);
+        this.batches = new RecordBatches(records, format, mapping, source);
     }
 
     public void readAll() throws IOException {
-        batches.readAll(format.header(), out, () -> {
+        batches.readAll(out, () -> {
             grant.close();
             grant.await(CopyMemory.BATCH_BYTES);
         });

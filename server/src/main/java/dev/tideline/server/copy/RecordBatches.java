@@ -6,47 +6,49 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.sql.Statement.CopyFormat;
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Parses records into batches. An error names its source, line and column. */
-public final class RecordBatches {
-    private static final int BATCH_ROWS = 4 * Batch.USUAL_ROWS;
-    private static final int BATCH_BYTES = 4 << 20;
-
+final class RecordBatches {
     private final RecordReader records;
-    private final ColumnMapping mapping;
+    private final CopyFormat format;
     private final String source;
     private final Column[] columns;
-    private final VectorBuilder[] builders;
-    private int rows;
-    private int bytes;
+    private final boolean[] forceNull;
+    private final PendingRows pending;
 
-    public RecordBatches(RecordReader records, ColumnMapping mapping, String source) {
+    RecordBatches(RecordReader records, CopyFormat format, ColumnMapping mapping, String source) {
         this.records = records;
-        this.mapping = mapping;
+        this.format = format;
         this.source = source;
         this.columns = mapping.given().toArray(Column[]::new);
-        this.builders = new VectorBuilder[columns.length];
-    }
-
-    public void readAll(boolean skipHeader, Consumer<Batch> out) throws IOException {
-        readAll(skipHeader, out, () -> {});
+        this.pending = new PendingRows(mapping);
+        this.forceNull = new boolean[columns.length];
+        List<String> names = mapping.given().stream().map(Column::name).toList();
+        for (String name : format.forceNull()) {
+            if (!names.contains(name)) {
+                throw new SqlException(
+                        SqlState.INVALID_COLUMN_REFERENCE,
+                        "FORCE_NULL column \"%s\" is not among the columns of the COPY".formatted(name));
+            }
+            forceNull[names.indexOf(name)] = true;
+        }
     }
 
     /** @param betweenBatches runs while no rows are held here, so it may wait */
-    void readAll(boolean skipHeader, Consumer<Batch> out, Runnable betweenBatches) throws IOException {
-        boolean more = !skipHeader || advance();
+    void readAll(Consumer<Batch> out, Runnable betweenBatches) throws IOException {
+        boolean more = !format.header() || advance();
+        if (format.matchHeader()) {
+            matchHeader();
+        }
         while (more && advance()) {
-            if (rows == 0) {
-                Arrays.setAll(builders, i -> new VectorBuilder(columns[i].type()));
-            }
-            addRecord();
-            // Columns that are not given take room too, as NULLs.
-            bytes += records.end(columns.length - 1) + mapping.table().size() * Long.BYTES;
+            addRecord(pending.startRow());
+            boolean full = pending.endRow(records.end(columns.length - 1));
             records.forgetRecord();
-            if (++rows == BATCH_ROWS || bytes >= BATCH_BYTES) {
+            if (full) {
                 endBatch(out);
                 betweenBatches.run();
             }
@@ -56,14 +58,23 @@ public final class RecordBatches {
 
     /** Hands over the whole records so far, if there are any. */
     void endBatch(Consumer<Batch> out) {
-        if (rows > 0) {
-            Batch batch = mapping.complete(
-                    rows, Arrays.stream(builders).map(VectorBuilder::build).toList());
-            Arrays.fill(builders, null);
-            rows = 0;
-            bytes = 0;
-            out.accept(batch);
+        pending.flush(out);
+    }
+
+    private void matchHeader() {
+        if (records.fields() != columns.length) {
+            throw badHeader("has %d fields, and %d are expected".formatted(records.fields(), columns.length));
         }
+        for (int field = 0; field < columns.length; field++) {
+            if (!records.text(field).equals(columns[field].name())) {
+                throw badHeader("has \"%s\" in field %d, and \"%s\" is expected"
+                        .formatted(records.text(field), field + 1, columns[field].name()));
+            }
+        }
+    }
+
+    private SqlException badHeader(String problem) {
+        return located(new SqlException(SqlState.BAD_COPY_FORMAT, "the header " + problem), "");
     }
 
     private boolean advance() throws IOException {
@@ -74,28 +85,28 @@ public final class RecordBatches {
         }
     }
 
-    private void addRecord() {
+    private void addRecord(VectorBuilder[] builders) {
         if (records.fields() > columns.length) {
             throw located(new SqlException(SqlState.BAD_COPY_FORMAT, "extra data after the last column"), "");
         }
         int field = 0;
         try {
             for (; field < columns.length; field++) {
-                addField(field);
+                addField(field, builders[field]);
             }
         } catch (SqlException e) {
             throw located(e, ", column " + columns[field].name());
         }
     }
 
-    private void addField(int field) {
+    private void addField(int field, VectorBuilder out) {
         if (field == records.fields()) {
             throw new SqlException(SqlState.BAD_COPY_FORMAT, "missing data");
-        } else if (!records.isNull(field)) {
+        } else if (!(forceNull[field] ? records.isNullText(field) : records.isNull(field))) {
             int start = records.start(field);
-            ValueText.parse(columns[field], records.bytes(), start, records.end(field) - start, builders[field]);
+            ValueText.parse(columns[field], records.bytes(), start, records.end(field) - start, out);
         } else if (columns[field].nullable()) {
-            builders[field].addNull();
+            out.addNull();
         } else {
             throw ColumnMapping.nullNotAllowed();
         }

@@ -6,6 +6,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -14,7 +15,21 @@ import java.util.Arrays;
  * distinct from NULL, which is why no CSV library serves here.
  */
 public final class RecordReader {
+    /** The rules for quotes and line ends. */
+    public enum Dialect {
+        /** PostgreSQL's: a quotation may open and close anywhere in a field. */
+        COPY,
+        /**
+         * CSV as programs save it: a quotation is a whole field, and any other quote is text, such as an inch mark. Lines
+         * end in LF or CR LF, and a byte order mark may come first.
+         */
+        FILE,
+        /** The same, with a space after each delimiter. */
+        SPACED_FILE
+    }
+
     private static final int END = -1;
+    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(StandardCharsets.UTF_8);
 
     /** A little more than the longest line that is ever sent to a client. */
     private static final int MAX_RECORD_BYTES = 66 << 20;
@@ -26,6 +41,7 @@ public final class RecordReader {
 
     private final InputStream in;
     private final CopyFormat format;
+    private final Dialect dialect;
     private final Runnable beforeHugeRecord;
     private final byte[] nullText;
     private final boolean[] special = new boolean[256];
@@ -39,24 +55,29 @@ public final class RecordReader {
     private boolean[] nulls = new boolean[16];
     private int fields;
     private boolean quoted;
+    private boolean hasQuotes;
     private long line;
     private long nextLine = 1;
 
     /** How the first line ended. Null until it has. */
     private String lineEnd;
 
-    public RecordReader(InputStream in, CopyFormat format) {
-        this(in, format, () -> {});
+    public RecordReader(InputStream in, CopyFormat format, Dialect dialect) throws IOException {
+        this(in, format, dialect, () -> {});
     }
 
     /** @param beforeHugeRecord runs before a record gets more than 16 MB, and may wait until there is room */
-    RecordReader(InputStream in, CopyFormat format, Runnable beforeHugeRecord) {
+    RecordReader(InputStream in, CopyFormat format, Dialect dialect, Runnable beforeHugeRecord) throws IOException {
         this.beforeHugeRecord = beforeHugeRecord;
-        this.in = in;
+        this.in = Transcoding.toUtf8(in, format.encoding());
         this.format = format;
+        this.dialect = dialect;
         this.nullText = format.nullText().getBytes(StandardCharsets.UTF_8);
-        for (int character : new int[] {'\n', '\r', format.delimiter(), format.csv() ? format.quote() : '\\'}) {
+        for (int character : new int[] {'\n', '\r', format.delimiter()}) {
             special[character] = true;
+        }
+        if (dialect == Dialect.COPY) {
+            special[format.csv() ? format.quote() : '\\'] = true;
         }
     }
 
@@ -64,7 +85,11 @@ public final class RecordReader {
     public boolean next() throws IOException {
         size = 0;
         fields = 0;
+        hasQuotes = false;
         line = nextLine;
+        if (line == 1 && dialect != Dialect.COPY) {
+            skipByteOrderMark();
+        }
         if (peek() == END) {
             return false;
         }
@@ -76,7 +101,24 @@ public final class RecordReader {
             endLine(terminator);
         }
         nextLine++;
-        return fields > 1 || !isEndMarker();
+        return fields > 1 || dialect != Dialect.COPY || !isEndMarker();
+    }
+
+    /** Skips lines until the one of that number is behind it. They need not be records, so quotes mean nothing. */
+    public void skipPastLine(long number) throws IOException {
+        while (nextLine <= number && peek() != END) {
+            int character = read();
+            if (character == '\n' || (character == '\r' && peek() != '\n')) {
+                nextLine++;
+            }
+        }
+    }
+
+    private void skipByteOrderMark() throws IOException {
+        int length = BYTE_ORDER_MARK.length;
+        if (peek() != END && Arrays.equals(input, 0, length, BYTE_ORDER_MARK, 0, length)) {
+            position = length;
+        }
     }
 
     /** The memory that it takes, or zero unless it is in the middle of a long one. */
@@ -100,6 +142,11 @@ public final class RecordReader {
         return fields;
     }
 
+    /** Whether any field of this record is in quotes. */
+    public boolean hasQuotes() {
+        return hasQuotes;
+    }
+
     public byte[] bytes() {
         return bytes;
     }
@@ -116,6 +163,11 @@ public final class RecordReader {
         return nulls[field];
     }
 
+    /** Whether the field would be NULL without its quotes. */
+    public boolean isNullText(int field) {
+        return Arrays.equals(bytes, start(field), end(field), nullText, 0, nullText.length);
+    }
+
     public String text(int field) {
         return new String(bytes, start(field), end(field) - start(field), StandardCharsets.UTF_8);
     }
@@ -125,7 +177,7 @@ public final class RecordReader {
         String end = terminator == '\n' ? "LF" : "CR";
         if (terminator == '\r' && peek() == '\n') {
             position++;
-            end = "CR LF";
+            end = dialect == Dialect.COPY ? "CR LF" : "LF";
         }
         if (lineEnd == null) {
             lineEnd = end;
@@ -151,6 +203,9 @@ public final class RecordReader {
         int start = size;
         boolean escaped = false;
         quoted = false;
+        if (dialect != Dialect.COPY) {
+            readWholeQuotation();
+        }
         int character;
         while (true) {
             copyOrdinary();
@@ -176,6 +231,21 @@ public final class RecordReader {
         return character;
     }
 
+    /** Reads a field that starts with a quote. If more follows the closing quote, the quotes do not pair as they seem to. */
+    private void readWholeQuotation() throws IOException {
+        if (dialect == Dialect.SPACED_FILE && fields > 0 && peek() == ' ') {
+            position++;
+        }
+        if (peek() == format.quote()) {
+            position++;
+            readQuoted();
+            int next = peek();
+            if (next != END && !special[next]) {
+                throw new BadQuotes("a quoted field goes on after its closing quote");
+            }
+        }
+    }
+
     private void copyOrdinary() {
         int end = position;
         while (end < limit && !special[input[end] & 0xFF]) {
@@ -189,10 +259,11 @@ public final class RecordReader {
 
     private void readQuoted() throws IOException {
         quoted = true;
+        hasQuotes = true;
         while (true) {
             int character = read();
             if (character == END) {
-                throw malformed("a quoted field never ends");
+                throw new BadQuotes("a quoted field never ends");
             } else if (character == format.escape() && (peek() == format.quote() || peek() == format.escape())) {
                 character = read();
             } else if (character == format.quote()) {
@@ -247,10 +318,22 @@ public final class RecordReader {
 
     private int peek() throws IOException {
         if (position == limit) {
-            position = 0;
-            limit = Math.max(0, in.read(input));
+            fill();
         }
         return position == limit ? END : input[position] & 0xFF;
+    }
+
+    private void fill() throws IOException {
+        position = 0;
+        try {
+            limit = Math.max(0, in.read(input));
+        } catch (CharacterCodingException e) {
+            // The decoder works ahead of the line that is being read.
+            throw new SqlException(
+                    SqlState.INVALID_ENCODING,
+                    "this line or a later one has bytes that are not text in the encoding " + format.encoding(),
+                    e);
+        }
     }
 
     private int read() throws IOException {
@@ -259,6 +342,13 @@ public final class RecordReader {
             position++;
         }
         return character;
+    }
+
+    /** The quotes of a record do not pair up. */
+    public static final class BadQuotes extends SqlException {
+        private BadQuotes(String problem) {
+            super(SqlState.BAD_COPY_FORMAT, problem);
+        }
     }
 
     private static SqlException malformed(String problem) {

@@ -20,12 +20,20 @@ public final class RecordWriter {
 
     private final CopyFormat format;
     private final byte[] nullText;
+    private final boolean[] quoted = new boolean[256];
     private byte[] line = new byte[256];
     private int size;
 
     public RecordWriter(CopyFormat format) {
         this.format = format;
         this.nullText = format.nullText().getBytes(StandardCharsets.UTF_8);
+        alsoQuoting("\n\r" + format.delimiter() + format.quote());
+    }
+
+    /** Has CSV fields quoted if they hold any of these ASCII characters. Returns this writer. */
+    public RecordWriter alsoQuoting(String characters) {
+        characters.chars().forEach(character -> quoted[character] = true);
+        return this;
     }
 
     /** Takes UTF-8, or null for NULL. */
@@ -55,7 +63,9 @@ public final class RecordWriter {
             }
         }
         append('\n');
-        byte[] whole = Headroom.copyOf(line, size);
+        byte[] whole = format.encoding().equals(StandardCharsets.UTF_8)
+                ? Headroom.copyOf(line, size)
+                : Headroom.call(4L * size, () -> Transcoding.fromUtf8(line, size, format.encoding()));
         if (line.length > USUAL_BYTES) {
             line = new byte[USUAL_BYTES];
         }
@@ -64,10 +74,7 @@ public final class RecordWriter {
 
     private boolean needsQuotes(byte[] field) {
         for (byte character : field) {
-            if (character == format.delimiter()
-                    || character == format.quote()
-                    || character == '\n'
-                    || character == '\r') {
+            if (quoted[character & 0xFF]) {
                 return true;
             }
         }

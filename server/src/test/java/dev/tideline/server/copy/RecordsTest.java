@@ -87,7 +87,7 @@ class RecordsTest {
                 return super.read(target, offset, Math.min(length, 2));
             }
         };
-        RecordReader reader = new RecordReader(trickle, format);
+        RecordReader reader = new RecordReader(trickle, format, RecordReader.Dialect.COPY);
         List<List<String>> records = new ArrayList<>();
         while (reader.next()) {
             records.add(IntStream.range(0, reader.fields())

@@ -1,6 +1,7 @@
 package dev.tideline.fuzz;
 
 import dev.tideline.cli.files.DataFiles;
+import dev.tideline.cli.files.ReadOptions;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -14,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** A table with a column of each type. */
@@ -65,7 +65,7 @@ final class Sample {
         Files.write(file, content);
         long[] rows = {0};
         try (var _ = new Allocation()) {
-            DataFiles.read(file, "sample", COLUMNS, Optional.empty(), _ -> {}, batch -> {
+            DataFiles.read(file, "sample", COLUMNS, new ReadOptions(), _ -> {}, batch -> {
                 for (int column = 0; column < COLUMNS.size(); column++) {
                     for (int row = 0; row < Math.min(batch.size(), 20); row++) {
                         if (!batch.column(column).isNull(row)) {

@@ -1,0 +1,110 @@
+package dev.tideline.cli.files;
+
+import dev.tideline.sql.Encodings;
+import dev.tideline.sql.Statement.CopyFormat;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What the user says about the files of a load. Each option settles something that a file cannot say for itself. */
+public final class ReadOptions {
+    enum EmptyRows {
+        SKIP,
+        KEEP
+    }
+
+    @Option(
+            names = "--header",
+            negatable = true,
+            description = "Whether CSV files start with a header. Needed only if the first line does not show it.")
+    @Nullable
+    Boolean header;
+
+    @Option(
+            names = "--skip-lines",
+            paramLabel = "N",
+            description = "Skips the first N lines of each CSV file, such as a title.")
+    int skipLines;
+
+    @Option(
+            names = "--skip-columns",
+            paramLabel = "NAME",
+            split = ",",
+            description = "Columns of the files to leave out.")
+    List<String> skipColumns = new ArrayList<>();
+
+    @Option(
+            names = "--null",
+            paramLabel = "TEXT",
+            description = "What stands for NULL in CSV, such as NA. By default, an empty field.")
+    String nullText = "";
+
+    @Option(
+            names = "--empty-rows",
+            paramLabel = "skip|keep",
+            description = "Whether CSV rows with no values are skipped, or saved as NULLs.")
+    @Nullable
+    EmptyRows emptyRows;
+
+    @Option(names = "--decimal-comma", description = "Reads numbers that are written like 1.234,5.")
+    boolean decimalComma;
+
+    @Nullable
+    Character delimiter;
+
+    @Nullable
+    DatePattern datePattern;
+
+    Charset encoding = StandardCharsets.UTF_8;
+    private char escape = '"';
+
+    @Option(
+            names = "--delimiter",
+            paramLabel = "CHARACTER",
+            description =
+                    "What separates CSV fields, such as ';' or tab. By default, what separates the header's names, or a comma.")
+    void setDelimiter(String text) {
+        delimiter = text.equalsIgnoreCase("tab") || text.equals("\\t") ? '\t' : character("--delimiter", text);
+        if (text.equals("\"")) {
+            throw new IllegalArgumentException("--delimiter cannot be the quote.");
+        }
+    }
+
+    @Option(
+            names = "--escape",
+            paramLabel = "CHARACTER",
+            description = "What comes before a quote inside quotes. By default, another quote.")
+    void setEscape(String text) {
+        escape = character("--escape", text);
+    }
+
+    @Option(
+            names = "--encoding",
+            paramLabel = "NAME",
+            description = "The encoding of CSV files, such as windows-1252 or UTF-16. By default, UTF-8.")
+    void setEncoding(String name) {
+        encoding = Encodings.named(name);
+    }
+
+    @Option(
+            names = "--date-format",
+            paramLabel = "PATTERN",
+            description = "How dates are written, such as DD.MM.YYYY. A time of day may follow each.")
+    void setDateFormat(String pattern) {
+        datePattern = new DatePattern(pattern);
+    }
+
+    CopyFormat csvFormat(char separator) {
+        return new CopyFormat(true, false, separator, nullText, '"', escape, encoding, false, List.of());
+    }
+
+    private static char character(String option, String text) {
+        if (!text.matches("[\\p{ASCII}&&[^\r\n]]")) {
+            throw new IllegalArgumentException(option + " must be one ASCII character, other than a line break.");
+        }
+        return text.charAt(0);
+    }
+}

@@ -1,0 +1,113 @@
+package dev.tideline.cli.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.VectorBuilder;
+import dev.tideline.columns.text.Utf8;
+import dev.tideline.columns.text.ValueText;
+import java.util.regex.Pattern;
+
+/** Reads one column's values from the text that files have for them: SQL's forms, and those that the options add. */
+final class TextValues {
+    private static final Pattern COMMA_NUMBER =
+            Pattern.compile("[+-]?(\\d*|[1-9]\\d{0,2}([.\\h]\\d{3})++)(,\\d*)?([eE][+-]?\\d+)?");
+    private static final Pattern THOUSANDS_MARK = Pattern.compile("[.\\h]");
+
+    private final Column column;
+    private final ReadOptions options;
+    private final boolean isTime;
+    private final boolean isInteger;
+    private final boolean hasDecimalComma;
+
+    TextValues(Column column, ReadOptions options) {
+        this.column = column;
+        this.options = options;
+        this.isTime = TimeValues.isTime(column.type());
+        this.isInteger = column.type().isInteger();
+        this.hasDecimalComma = options.decimalComma && isNumber(column.type());
+    }
+
+    void add(String text, VectorBuilder out) {
+        byte[] bytes = text.getBytes(UTF_8);
+        add(bytes, 0, bytes.length, out);
+    }
+
+    void add(byte[] bytes, int from, int to, VectorBuilder out) {
+        try {
+            if (isTime && options.datePattern != null) {
+                byte[] iso = options.datePattern
+                        .toIso(Utf8.string(bytes, from, to).strip())
+                        .getBytes(UTF_8);
+                TimeValues.add(column, iso, 0, iso.length, out);
+            } else if (isTime) {
+                TimeValues.add(column, bytes, from, to, out);
+            } else if (hasDecimalComma) {
+                byte[] plain =
+                        withDecimalPoint(Utf8.string(bytes, from, to).strip()).getBytes(UTF_8);
+                addPlain(plain, 0, plain.length, out);
+            } else {
+                addPlain(bytes, from, to, out);
+            }
+        } catch (SqlException e) {
+            throw new SqlException(e.state(), e.getMessage() + advice(e.state(), Utf8.string(bytes, from, to)), e);
+        }
+    }
+
+    /** Whether the text is a value of the column. */
+    boolean accepts(String text) {
+        try {
+            add(text, new VectorBuilder(column.type()));
+            return true;
+        } catch (SqlException _) {
+            return false;
+        }
+    }
+
+    private void addPlain(byte[] bytes, int from, int to, VectorBuilder out) {
+        ValueText.parse(column, bytes, from, (isInteger ? endOfWholeNumber(bytes, from, to) : to) - from, out);
+    }
+
+    /** Leaves out a fraction of zeros. pandas writes 12 as 12.0 if another value in its column is missing. */
+    private static int endOfWholeNumber(byte[] bytes, int from, int to) {
+        int point = to - 1;
+        while (point > from && bytes[point] == '0') {
+            point--;
+        }
+        // 12.000 may be twelve thousand.
+        return point > from && bytes[point] == '.' && to - point != ".000".length() ? point : to;
+    }
+
+    private static String withDecimalPoint(String text) {
+        if (COMMA_NUMBER.matcher(text).matches()) {
+            return THOUSANDS_MARK.matcher(text).replaceAll("").replace(',', '.');
+        }
+        if (text.contains(".")) {
+            throw new SqlException(SqlState.INVALID_TEXT, "\"%s\" does not fit --decimal-comma".formatted(text));
+        }
+        return text;
+    }
+
+    private String advice(SqlState state, String text) {
+        if (state != SqlState.INVALID_TEXT && state != SqlState.INVALID_DATETIME) {
+            return "";
+        } else if (text.chars().noneMatch(Character::isDigit)) {
+            return ". If that stands for a missing value in CSV, name it with --null.";
+        } else if (isTime && options.datePattern == null) {
+            return ". Dates are read as YYYY-MM-DD, unless --date-format gives another form, such as DD.MM.YYYY.";
+        } else if (isNumber(column.type()) && !hasDecimalComma) {
+            return ". A number is written like %s, with no thousands separator or unit.%s"
+                    .formatted(
+                            isInteger ? "-1234" : "-1234.5",
+                            text.contains(",") ? " For 1.234,5 give --decimal-comma." : "");
+        }
+        return "";
+    }
+
+    private static boolean isNumber(Type type) {
+        return type.isNumber() || type.equals(Type.REAL);
+    }
+}

@@ -1,0 +1,48 @@
+package dev.tideline.cli.files;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Interval;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.VectorBuilder;
+import dev.tideline.columns.text.TimeText;
+import dev.tideline.columns.text.Utf8;
+import dev.tideline.columns.text.ValueText;
+import java.time.OffsetDateTime;
+import java.util.Optional;
+
+/** Saves a time with an offset as its time in UTC, as Parquet has it. SQL would drop the offset. */
+final class TimeValues {
+    private TimeValues() {}
+
+    static boolean isTime(Type type) {
+        return type.equals(Type.DATE) || type.equals(Type.TIMESTAMP);
+    }
+
+    static void add(Column column, byte[] bytes, int from, int to, VectorBuilder out) {
+        Optional<OffsetDateTime> zoned =
+                mayHaveOffset(bytes, from, to) ? TimeText.withOffset(Utf8.string(bytes, from, to)) : Optional.empty();
+        if (zoned.isEmpty() || zoned.get().getOffset().getTotalSeconds() == 0) {
+            ValueText.parse(column, bytes, from, to - from, out);
+            return;
+        }
+        long utc = TimeText.parseTimestamp(bytes, from, to)
+                - zoned.get().getOffset().getTotalSeconds() * Interval.SECOND;
+        if (column.type().equals(Type.DATE)
+                && Math.floorDiv(utc, Interval.DAY) != TimeText.parseDate(bytes, from, to)) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER,
+                    "the day of \"%s\" depends on the time zone".formatted(Utf8.string(bytes, from, to)));
+        }
+        out.add(ValueText.parse(column, TimeText.formatTimestamp(utc)));
+    }
+
+    private static boolean mayHaveOffset(byte[] bytes, int from, int to) {
+        int signs = 0;
+        for (int at = from; at < to; at++) {
+            signs += bytes[at] == '-' || bytes[at] == '+' ? 1 : 0;
+        }
+        return signs > 2;
+    }
+}

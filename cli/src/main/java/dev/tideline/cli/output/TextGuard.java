@@ -1,0 +1,24 @@
+package dev.tideline.cli.output;
+
+/**
+ * The mark in front of a CSV field that keeps a spreadsheet from running it as a formula, and that {@code load} removes.
+ * It is an apostrophe and a tab, because other programs' text can start with an apostrophe alone, and must load unchanged.
+ */
+public final class TextGuard {
+    static final String MARK = "'\t";
+    public static final int LENGTH = MARK.length();
+
+    private TextGuard() {}
+
+    /** Marks a text that could be taken for a formula, or for a marked text. */
+    static String guarded(String text) {
+        String visible = text.stripLeading();
+        boolean isFormula = !visible.isEmpty() && "=+-@＝＋－＠".indexOf(visible.charAt(0)) >= 0;
+        return isFormula || text.startsWith(MARK) ? MARK + text : text;
+    }
+
+    /** Whether these bytes of UTF-8 start with the mark. */
+    public static boolean isAt(byte[] bytes, int from, int to) {
+        return to - from >= LENGTH && bytes[from] == MARK.charAt(0) && bytes[from + 1] == MARK.charAt(1);
+    }
+}

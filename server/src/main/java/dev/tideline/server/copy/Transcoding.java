@@ -1,0 +1,40 @@
+package dev.tideline.server.copy;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.util.Arrays;
+import org.apache.commons.io.input.ReaderInputStream;
+
+/** Converts between UTF-8, in which records are parsed and written, and the encoding that a user names. */
+final class Transcoding {
+    private Transcoding() {}
+
+    /** Reading the result throws {@link CharacterCodingException} at bytes that are not in the encoding. */
+    static InputStream toUtf8(InputStream in, Charset encoding) throws IOException {
+        return encoding.equals(UTF_8)
+                ? in
+                : ReaderInputStream.builder()
+                        .setReader(new InputStreamReader(in, encoding.newDecoder()))
+                        .setCharset(UTF_8)
+                        .get();
+    }
+
+    static byte[] fromUtf8(byte[] text, int length, Charset encoding) {
+        try {
+            ByteBuffer encoded = encoding.newEncoder().encode(CharBuffer.wrap(new String(text, 0, length, UTF_8)));
+            return Arrays.copyOf(encoded.array(), encoded.limit());
+        } catch (CharacterCodingException e) {
+            throw new SqlException(
+                    SqlState.UNTRANSLATABLE_CHARACTER, "a character has no equivalent in the encoding " + encoding, e);
+        }
+    }
+}
