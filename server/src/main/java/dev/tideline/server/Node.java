@@ -143,7 +143,14 @@ public final class Node {
         tellTheCatalog(storage::reconcile);
         logins.findUsersIn(catalog);
         Database database = new Gateway(
-                catalog, storage, engine, new SystemTables(catalog, storage, log, activity), log, queue, budget);
+                catalog,
+                storage,
+                engine,
+                new SystemTables(catalog, storage, log, activity),
+                log,
+                queue,
+                budget,
+                ClusterDisks.own(options.directory().resolve("spill")));
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
         readiness.watch(catalog);
         listener.serve(database);

@@ -1,5 +1,6 @@
 package dev.tideline.cli.files;
 
+import dev.tideline.cli.output.TextGuard;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -182,6 +183,7 @@ final class CsvStart {
                 }
                 List<String> fields = IntStream.range(0, record.fields())
                         .mapToObj(record::text)
+                        .map(TextGuard::removed)
                         .toList();
                 if (!fields.stream().allMatch(String::isBlank)) {
                     lines.add(new Line(record.line(), delimiter, fields));

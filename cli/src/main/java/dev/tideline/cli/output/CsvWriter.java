@@ -8,6 +8,7 @@ import dev.tideline.server.copy.RecordWriter;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -19,17 +20,18 @@ final class CsvWriter implements RowWriter {
     private static final String OTHER_DELIMITERS = ";\t";
 
     private final List<Column> columns;
+    private final List<String> names;
     private final boolean raw;
     private final OutputStream out;
     private final RecordWriter records;
 
     CsvWriter(List<Column> columns, boolean raw, OutputStream out) throws IOException {
         this.columns = columns;
+        this.names = columns.stream().map(Column::name).toList();
         this.raw = raw;
         this.out = out;
         this.records = new RecordWriter(FORMAT).alsoQuoting(raw ? "" : OTHER_DELIMITERS);
-        out.write(
-                records.line(columns.stream().map(column -> text(column.name())).toArray(byte[][]::new)));
+        out.write(records.line(names.stream().map(this::text).toArray(byte[][]::new)));
     }
 
     @Override
@@ -44,6 +46,10 @@ final class CsvWriter implements RowWriter {
         }
         if (allNull && !raw && fields.length > 0) {
             markAsRow(fields);
+        }
+        if (!raw && fields.length > 1 && Arrays.asList(values).equals(names) && isText(0)) {
+            // Otherwise it would look like the header of a second file that was appended.
+            fields[0] = (TextGuard.MARK + values[0]).getBytes(UTF_8);
         }
         out.write(records.line(fields));
     }

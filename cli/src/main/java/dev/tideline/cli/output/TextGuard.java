@@ -17,6 +17,11 @@ public final class TextGuard {
         return isFormula || text.startsWith(MARK) ? MARK + text : text;
     }
 
+    /** The text without its mark, if it has one. */
+    public static String removed(String text) {
+        return text.startsWith(MARK) ? text.substring(LENGTH) : text;
+    }
+
     /** Whether these bytes of UTF-8 start with the mark. */
     public static boolean isAt(byte[] bytes, int from, int to) {
         return to - from >= LENGTH && bytes[from] == MARK.charAt(0) && bytes[from + 1] == MARK.charAt(1);

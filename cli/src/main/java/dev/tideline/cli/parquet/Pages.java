@@ -124,7 +124,8 @@ final class Pages implements PageReader {
                 named(page.getEncoding()),
                 page.isIs_compressed()
                         ? unpack(values, header.getUncompressed_page_size() - repetitions - definitions)
-                        : BytesInput.from(values), null);
+                        : BytesInput.from(values),
+                null);
     }
 
     private PageHeader nextHeader() throws IOException {

@@ -27,7 +27,7 @@ public final class Shell {
               Up, Ctrl-R              recall and search earlier statements
               Ctrl-C                  cancels the statement
               \\d [NAME]               lists the tables and views, or the columns of one
-              \\format table|csv|json  chooses how rows look
+              \\format table|csv|json  chooses how rows look; raw_csv is CSV for programs
               \\q, Ctrl-D              leaves""";
     private static final String TABLES =
             "SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = 'public' ORDER BY 1";
@@ -85,7 +85,7 @@ public final class Shell {
         if (words[0].matches("\\\\dt?")) {
             return runner.run(argument.isEmpty() ? TABLES : COLUMNS.formatted(argument.replace("'", "''")), format);
         }
-        if (words[0].equals("\\format") && argument.matches("table|csv|json")) {
+        if (words[0].equals("\\format") && argument.matches("table|csv|raw_csv|json")) {
             format = OutputFormat.valueOf(argument.toUpperCase(Locale.ROOT));
             return true;
         }

@@ -55,17 +55,14 @@ public final class BatchFrames {
                 throw malformed("its length is not between 0 and 64 MB");
             }
             try (grant) {
-                grant.await(Math.max(length, CopyMemory.BATCH_BYTES));
-                out.accept(read(in, length, columns));
+                out.accept(receive(in, length, grant, columns));
             }
         }
     }
 
-    private static Batch read(InputStream in, int length, List<Column> columns) throws IOException {
-        byte[] body = Headroom.call(length, () -> new byte[length]);
-        if (in.readNBytes(body, 0, length) < length) {
-            throw malformed("it is cut short");
-        }
+    private static Batch receive(InputStream in, int length, CopyMemory.Grant grant, List<Column> columns)
+            throws IOException {
+        byte[] body = new PacedFrame(in, length, grant).receive();
         return Headroom.call(length, () -> decode(body, columns));
     }
 
@@ -115,7 +112,7 @@ public final class BatchFrames {
                 .toString();
     }
 
-    private static SqlException malformed(String why) {
+    static SqlException malformed(String why) {
         return new SqlException(SqlState.BAD_COPY_FORMAT, "malformed batch: " + why);
     }
 }

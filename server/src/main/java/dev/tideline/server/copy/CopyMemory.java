@@ -1,8 +1,11 @@
 package dev.tideline.server.copy;
 
+import dev.tideline.columns.SpillFile;
+import dev.tideline.columns.SpillSpace;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.access.FairShares;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -18,6 +21,7 @@ public final class CopyMemory {
     private static final double SHARE = 0.5;
     private static final long LOOK_MILLIS = 50;
 
+    private final SpillSpace disk;
     private final long mostBytes;
     private final FairShares shares;
 
@@ -29,7 +33,9 @@ public final class CopyMemory {
 
     private final List<Grant> waiting = new ArrayList<>();
 
-    public CopyMemory(long capacityBytes) {
+    /** @param disk the node's own, for the batches of paused loads */
+    public CopyMemory(long capacityBytes, SpillSpace disk) {
+        this.disk = disk;
         this.mostBytes = (long) (capacityBytes * SHARE);
         this.shares = new FairShares(capacityBytes, SHARE);
         this.pausedRows = new FairShares(capacityBytes / 2, SHARE);
@@ -75,12 +81,17 @@ public final class CopyMemory {
             }
         }
 
-        /** Gives up its turn, unless there is no room for the bytes that it must keep meanwhile. */
-        void pause(long keptBytes) {
+        /** Gives up its turn, unless there is no room for the bytes that it must keep meanwhile. Returns whether it did. */
+        boolean pause(long keptBytes) {
             if (heldBytes > 0 && !hasHugeRow && (keptBytes == 0 || pausedRows.tryTake(user, keptBytes))) {
                 close();
                 pausedBytes = keptBytes;
             }
+            return heldBytes == 0;
+        }
+
+        SpillFile newSpillFile() throws IOException {
+            return disk.newFile();
         }
 
         /** It may wait for more afterwards. */

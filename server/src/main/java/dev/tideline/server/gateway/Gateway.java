@@ -5,6 +5,7 @@ import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.MemoryBudget;
+import dev.tideline.columns.SpillSpace;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
@@ -59,12 +60,13 @@ public final class Gateway implements Database {
             SystemTables system,
             QueryLog log,
             QueryQueue queue,
-            MemoryBudget memory) {
+            MemoryBudget memory,
+            SpillSpace disk) {
         this.catalog = catalog;
         this.storage = storage;
         this.memory = memory;
         this.queries = new Queries(engine, system, log, queue);
-        this.writes = new Writes(catalog, planner, queries, log);
+        this.writes = new Writes(catalog, planner, queries, log, disk);
     }
 
     @Override

@@ -10,6 +10,7 @@ import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SpillSpace;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -53,9 +54,10 @@ final class Writes {
     private final Planner planner;
     private final Queries queries;
     private final QueryLog log;
-    private final CopyMemory copyMemory = new CopyMemory(Runtime.getRuntime().maxMemory() / 4);
+    private final CopyMemory copyMemory;
 
-    Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log) {
+    Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log, SpillSpace disk) {
+        this.copyMemory = new CopyMemory(Runtime.getRuntime().maxMemory() / 4, disk);
         this.catalog = catalog;
         this.planner = planner;
         this.queries = queries;

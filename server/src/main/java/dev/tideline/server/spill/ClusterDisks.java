@@ -44,7 +44,7 @@ public final class ClusterDisks implements SpreadFile.Disks {
 
     public ClusterDisks(Catalog catalog, Transport transport, Path folder) {
         this.catalog = catalog;
-        this.own = () -> new TemporaryFile(folder);
+        this.own = own(folder);
         this.lender = new DiskLender(own);
         this.calls = new Calls(
                 transport,
@@ -52,6 +52,11 @@ public final class ClusterDisks implements SpreadFile.Disks {
                 (from, request) -> DiskWatch.start(() -> lender.serve(from, LoanRequest.CODEC.decode(request))));
         long every = RENEW_EVERY.toNanos();
         transport.loop().scheduleWithFixedDelay(this::renew, every, every, TimeUnit.NANOSECONDS);
+    }
+
+    /** This node's disk alone. */
+    public static SpillSpace own(Path folder) {
+        return () -> new TemporaryFile(folder);
     }
 
     /** A file that is kept on so many disks, if so many will have it. */

@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SpillFile;
+import dev.tideline.columns.SpillSpace;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class BatchFramesTest {
@@ -46,6 +52,62 @@ class BatchFramesTest {
         }
     }
 
+    /** A user has one turn, and room for three of these batches. The others wait on disk. */
+    @Test
+    void loadsThatPauseInABatchHoldUpNobody() throws IOException {
+        List<SpillFile> open = new ArrayList<>();
+        List<Integer> openFiles = new ArrayList<>();
+        CopyMemory memory = new CopyMemory(2 * CopyMemory.BATCH_BYTES, () -> {
+            open.add(new FakeFile(new ByteArrayOutputStream(), open));
+            return open.getLast();
+        });
+        String text = "a".repeat(1_800_000) + "z";
+        pauseInside(8, frame(TYPES, 7L, text), memory, batch -> {
+            assertThat(batch.row(0)).containsExactly(7L, text);
+            openFiles.add(open.size());
+        });
+        assertThat(openFiles).containsExactly(4, 3, 2, 1, 0, 0, 0, 0);
+    }
+
+    /** Each client falls silent in the middle of its batch, until the next load is over. */
+    private static void pauseInside(int loads, byte[] frame, CopyMemory memory, Consumer<Batch> out)
+            throws IOException {
+        int half = frame.length / 2;
+        InputStream rest = new InputStream() {
+            private int position = half;
+
+            @Override
+            public int read() throws IOException {
+                if (position == half && loads > 1) {
+                    pauseInside(loads - 1, frame, memory, out);
+                }
+                return position == frame.length ? -1 : frame[position++] & 0xFF;
+            }
+        };
+        CopyMemory.Grant grant = memory.grantFor(1, () -> {
+            throw new IllegalStateException("it would wait");
+        });
+        BatchFrames.read(new SequenceInputStream(new ByteArrayInputStream(frame, 0, half), rest), COLUMNS, grant, out);
+    }
+
+    private record FakeFile(ByteArrayOutputStream content, List<SpillFile> open) implements SpillFile {
+        @Override
+        public long append(byte[] bytes) {
+            content.writeBytes(bytes);
+            return content.size() - bytes.length;
+        }
+
+        @Override
+        public byte[] read(long position, int length) {
+            return Arrays.copyOfRange(content.toByteArray(), (int) position, (int) position + length);
+        }
+
+        @Override
+        public void delete() {
+            open.remove(this);
+        }
+    }
+
     private static void assertRefused(byte[] bytes) {
         assertThatThrownBy(() -> read(bytes)).isInstanceOf(SqlException.class);
     }
@@ -57,7 +119,10 @@ class BatchFramesTest {
     private static List<Batch> read(byte[] bytes) throws IOException {
         List<Batch> batches = new ArrayList<>();
         BatchFrames.read(
-                new ByteArrayInputStream(bytes), COLUMNS, new CopyMemory(1 << 30).grantFor(0, () -> {}), batches::add);
+                new ByteArrayInputStream(bytes),
+                COLUMNS,
+                new CopyMemory(1 << 30, SpillSpace.NONE).grantFor(0, () -> {}),
+                batches::add);
         return batches;
     }
 }

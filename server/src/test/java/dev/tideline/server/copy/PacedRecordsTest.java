@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SpillSpace;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.sql.Statement.CopyFormat;
@@ -22,7 +23,7 @@ class PacedRecordsTest {
             ColumnMapping.of("t", List.of(new Column("a", Type.TEXT, true)), List.of());
 
     /** One COPY at a time for each user. */
-    private final CopyMemory memory = new CopyMemory(2 * CopyMemory.BATCH_BYTES);
+    private final CopyMemory memory = new CopyMemory(2 * CopyMemory.BATCH_BYTES, SpillSpace.NONE);
 
     private final List<Integer> lengths = new ArrayList<>();
 

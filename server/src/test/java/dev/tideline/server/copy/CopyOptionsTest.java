@@ -1,0 +1,82 @@
+package dev.tideline.server.copy;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SpillSpace;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+
+class CopyOptionsTest {
+    private static final ColumnMapping NOTES = ColumnMapping.of(
+            "t", List.of(new Column("id", Type.INTEGER, true), new Column("note", Type.TEXT, true)), List.of());
+
+    @Test
+    void forceNullTakesQuotedFieldsOfItsColumnsForNull() throws IOException {
+        assertThat(copy("(FORMAT csv, FORCE_NULL (id))", "\"\",\"\"\n")).containsExactly("[null, ]");
+        assertThat(copy("CSV NULL 'NA' FORCE NULL id, note", "\"NA\",\"NA\"\n")).containsExactly("[null, null]");
+        assertFails("22P02", () -> copy("CSV", "\"\",a\n"));
+        assertFails("42P10", () -> copy("(FORMAT csv, FORCE_NULL (other))", ""));
+        assertFails("0A000", () -> copy("(FORCE_NULL (id))", ""));
+    }
+
+    @Test
+    void headerMatchChecksTheNames() throws IOException {
+        assertThat(copy("(FORMAT csv, HEADER MATCH)", "id,note\n1,a\"b, c\"d\n"))
+                .containsExactly("[1, ab, cd]");
+        for (String data : List.of("note,id\n", "id\n", "ID,note\n", "")) {
+            assertFails("22P04", () -> copy("(FORMAT csv, HEADER MATCH)", data));
+        }
+        assertFails("0A000", () -> Statements.parse("COPY t TO STDOUT (HEADER MATCH)"));
+    }
+
+    @Test
+    void anEncodingIsObeyedBothWays() throws IOException {
+        assertThat(copy("(ENCODING 'WIN1252')", "1\tKöln \u0080\n")).containsExactly("[1, Köln €]");
+        assertFails("22021", () -> copy("(ENCODING 'WIN1252')", "1\t\u0081\n"));
+        assertFails("22023", () -> copy("(ENCODING 'morse')", ""));
+        assertFails("0A000", () -> copy("(ENCODING 'UTF-16')", ""));
+        RecordWriter latin = new RecordWriter(format("ENCODING 'LATIN1'"));
+        assertThat(latin.line(new byte[][] {"Köln".getBytes(UTF_8)})).isEqualTo("Köln\n".getBytes(ISO_8859_1));
+        assertFails("22P05", () -> latin.line(new byte[][] {"€".getBytes(UTF_8)}));
+    }
+
+    /** Each character of the data stands for one byte. */
+    private static List<String> copy(String options, String data) throws IOException {
+        List<String> rows = new ArrayList<>();
+        CopyMemory.Grant grant = new CopyMemory(1 << 30, SpillSpace.NONE).grantFor(0, () -> {});
+        new PacedRecords(
+                        new ByteArrayInputStream(data.getBytes(ISO_8859_1)),
+                        format(options),
+                        NOTES,
+                        "COPY t",
+                        grant,
+                        batch -> IntStream.range(0, batch.size())
+                                .forEach(row -> rows.add(batch.row(row).toString())))
+                .readAll();
+        return rows;
+    }
+
+    private static Statement.CopyFormat format(String options) {
+        return ((Statement.CopyFrom) Statements.parse("COPY t FROM STDIN " + options)).format();
+    }
+
+    private static void assertFails(String state, ThrowingCallable action) {
+        assertThatThrownBy(action)
+                .isInstanceOfSatisfying(
+                        SqlException.class,
+                        error -> assertThat(error.state().code()).isEqualTo(state));
+    }
+}
