@@ -8,7 +8,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.server.copy.ColumnMapping;
-import dev.tideline.server.copy.PendingRows;
+import dev.tideline.server.copy.ParsedRows;
 import dev.tideline.server.copy.RecordReader;
 import dev.tideline.server.copy.RecordReader.Dialect;
 import java.io.IOException;
@@ -82,7 +82,7 @@ final class CsvFiles {
         }
         boolean mayRepeatHeader = headerLine > 0 && leastFields > 1 && options.header == null;
         byte[] header = mayRepeatHeader ? Arrays.copyOf(record.bytes(), recordBytes()) : new byte[0];
-        PendingRows pending = new PendingRows(reading.mapping());
+        ParsedRows pending = new ParsedRows(reading.mapping());
         while (records.next()) {
             if (isEmpty() && !keepsEmptyRow()) {
                 continue;

@@ -1,7 +1,7 @@
 package dev.tideline.cli.files;
 
-import static dev.tideline.server.copy.PendingRows.BATCH_BYTES;
-import static dev.tideline.server.copy.PendingRows.BATCH_ROWS;
+import static dev.tideline.server.copy.ParsedRows.BATCH_BYTES;
+import static dev.tideline.server.copy.ParsedRows.BATCH_ROWS;
 
 import dev.tideline.cli.parquet.ColumnValues;
 import dev.tideline.cli.parquet.ParquetFile;

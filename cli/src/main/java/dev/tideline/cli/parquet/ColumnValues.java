@@ -23,7 +23,7 @@ public final class ColumnValues {
     private long[] numbers = {};
     private Binary[] binaries = {};
 
-    ColumnValues(SchemaElement schema, Pages pages, String writer) {
+    ColumnValues(SchemaElement schema, ChunkPages pages, String writer) {
         type = schema.getType();
         levelOfValue = schema.getRepetition_type() == FieldRepetitionType.REQUIRED ? 0 : 1;
         var primitive = new PrimitiveType(

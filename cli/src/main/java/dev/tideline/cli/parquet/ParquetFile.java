@@ -1,6 +1,7 @@
 package dev.tideline.cli.parquet;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -32,7 +33,7 @@ public final class ParquetFile {
      */
     public record Field(SchemaElement schema, int chunk) {
         public String name() {
-            return schema.getName();
+            return requireNonNull(schema.getName());
         }
 
         public boolean isNested() {
@@ -60,7 +61,7 @@ public final class ParquetFile {
     }
 
     public List<Field> fields() {
-        List<SchemaElement> schema = footer.getSchema();
+        List<SchemaElement> schema = requireNonNull(footer.getSchema());
         List<Field> fields = new ArrayList<>();
         int chunk = 0;
         for (int next = 1; next < schema.size(); ) {
@@ -75,7 +76,7 @@ public final class ParquetFile {
     }
 
     public List<RowGroup> rowGroups() {
-        return footer.getRow_groups();
+        return requireNonNull(footer.getRow_groups());
     }
 
     /** The program that the file says it was made by, or nothing. */
@@ -86,26 +87,24 @@ public final class ParquetFile {
     /** What the writer noted under a key. */
     public Optional<String> property(String key) {
         return Objects.requireNonNullElse(footer.getKey_value_metadata(), List.<KeyValue>of()).stream()
-                .filter(entry -> entry.getKey().equals(key))
+                .filter(entry -> key.equals(entry.getKey()))
                 .map(entry -> Objects.requireNonNullElse(entry.getValue(), ""))
                 .findFirst();
     }
 
     /** Starts to read a flat column of a row group that has rows. */
     public ColumnValues values(RowGroup group, Field field) throws IOException {
-        ColumnChunk chunk = group.getColumns().get(field.chunk());
+        ColumnChunk chunk = requireNonNull(group.getColumns()).get(field.chunk());
         if (chunk.isSetCrypto_metadata()) {
             throw new UnsupportedOperationException("column \"" + field.name() + "\" is encrypted");
         }
-        ColumnMetaData column = chunk.getMeta_data();
+        ColumnMetaData column = requireNonNull(chunk.getMeta_data(), "a column is not described");
+        require(column.getNum_values() == group.getNum_rows(), "a column has the wrong number of rows");
         require(
-                column != null && column.getNum_values() == group.getNum_rows(),
-                "a column has the wrong number of rows");
-        require(
-                chunk.getMeta_data().getType() == field.schema().getType()
-                        && chunk.getMeta_data().getPath_in_schema().equals(List.of(field.name())),
+                column.getType() == field.schema().getType()
+                        && List.of(field.name()).equals(column.getPath_in_schema()),
                 "a column does not match the schema");
-        return new ColumnValues(field.schema(), new Pages(channel, chunk.getMeta_data()), writer());
+        return new ColumnValues(field.schema(), new ChunkPages(channel, column), writer());
     }
 
     static void require(boolean condition, String otherwise) throws IOException {

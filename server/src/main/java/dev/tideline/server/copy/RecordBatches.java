@@ -18,14 +18,14 @@ final class RecordBatches {
     private final String source;
     private final Column[] columns;
     private final boolean[] forceNull;
-    private final PendingRows pending;
+    private final ParsedRows pending;
 
     RecordBatches(RecordReader records, CopyFormat format, ColumnMapping mapping, String source) {
         this.records = records;
         this.format = format;
         this.source = source;
         this.columns = mapping.given().toArray(Column[]::new);
-        this.pending = new PendingRows(mapping);
+        this.pending = new ParsedRows(mapping);
         this.forceNull = new boolean[columns.length];
         List<String> names = mapping.given().stream().map(Column::name).toList();
         for (String name : format.forceNull()) {

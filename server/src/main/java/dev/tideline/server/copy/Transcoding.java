@@ -11,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.util.Arrays;
 import org.apache.commons.io.input.ReaderInputStream;
 
 /** Converts between UTF-8, in which records are parsed and written, and the encoding that a user names. */
@@ -31,7 +30,9 @@ final class Transcoding {
     static byte[] fromUtf8(byte[] text, int length, Charset encoding) {
         try {
             ByteBuffer encoded = encoding.newEncoder().encode(CharBuffer.wrap(new String(text, 0, length, UTF_8)));
-            return Arrays.copyOf(encoded.array(), encoded.limit());
+            byte[] bytes = new byte[encoded.remaining()];
+            encoded.get(bytes);
+            return bytes;
         } catch (CharacterCodingException e) {
             throw new SqlException(
                     SqlState.UNTRANSLATABLE_CHARACTER, "a character has no equivalent in the encoding " + encoding, e);

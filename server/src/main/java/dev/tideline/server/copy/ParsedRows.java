@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** Parsed rows that wait until they fill a batch. */
-public final class PendingRows {
+public final class ParsedRows {
     public static final int BATCH_ROWS = 4 * Batch.USUAL_ROWS;
     public static final int BATCH_BYTES = 4 << 20;
     private static final VectorBuilder[] NONE = {};
@@ -16,7 +16,7 @@ public final class PendingRows {
     private int rows;
     private int bytes;
 
-    public PendingRows(ColumnMapping mapping) {
+    public ParsedRows(ColumnMapping mapping) {
         this.mapping = mapping;
     }
 

@@ -27,7 +27,7 @@ import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /** The pages of one column chunk, read one at a time. Sizes are held against the file before anything is allocated. */
-final class Pages implements PageReader {
+final class ChunkPages implements PageReader {
     private final ColumnMetaData chunk;
     private final InputStream in;
     private long valuesLeft;
@@ -35,7 +35,7 @@ final class Pages implements PageReader {
     /** A header whose page has not been read yet. */
     private @Nullable PageHeader pending;
 
-    Pages(FileChannel file, ColumnMetaData chunk) throws IOException {
+    ChunkPages(FileChannel file, ColumnMetaData chunk) throws IOException {
         long dictionary = chunk.getDictionary_page_offset();
         long data = chunk.getData_page_offset();
         long start = dictionary > 0 && dictionary < data ? dictionary : data;
