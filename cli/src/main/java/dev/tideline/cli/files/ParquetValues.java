@@ -1,5 +1,6 @@
 package dev.tideline.cli.files;
 
+import static java.util.Objects.requireNonNull;
 import dev.tideline.cli.parquet.ColumnValues;
 import dev.tideline.cli.parquet.Meaning;
 import dev.tideline.cli.parquet.ParquetFile;
@@ -77,7 +78,7 @@ final class ParquetValues {
     }
 
     private IntConsumer asStored() {
-        return switch (schema.getType()) {
+        return switch (requireNonNull(schema.getType())) {
             case BOOLEAN ->
                 target.equals(Type.BOOLEAN)
                         ? row -> out.addLong(values.integer(row))

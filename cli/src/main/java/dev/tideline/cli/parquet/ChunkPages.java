@@ -1,5 +1,6 @@
 package dev.tideline.cli.parquet;
 
+import static java.util.Objects.requireNonNull;
 import static dev.tideline.cli.parquet.ParquetFile.require;
 
 import java.io.BufferedInputStream;
@@ -59,7 +60,7 @@ final class ChunkPages implements PageReader {
                 pending = header;
                 return null;
             }
-            DictionaryPageHeader dictionary = header.getDictionary_page_header();
+            DictionaryPageHeader dictionary = requireNonNull(header.getDictionary_page_header());
             int size = header.getUncompressed_page_size();
             require(dictionary.getNum_values() <= size, "a dictionary claims more values than it could hold");
             return new DictionaryPage(
@@ -96,7 +97,7 @@ final class ChunkPages implements PageReader {
     }
 
     private DataPage version1(PageHeader header, byte[] body) throws IOException {
-        DataPageHeader page = header.getData_page_header();
+        DataPageHeader page = requireNonNull(header.getData_page_header());
         return new DataPageV1(
                 unpack(body, header.getUncompressed_page_size()),
                 page.getNum_values(),
@@ -108,7 +109,7 @@ final class ChunkPages implements PageReader {
     }
 
     private DataPage version2(PageHeader header, byte[] body) throws IOException {
-        DataPageHeaderV2 page = header.getData_page_header_v2();
+        DataPageHeaderV2 page = requireNonNull(header.getData_page_header_v2());
         int repetitions = page.getRepetition_levels_byte_length();
         int definitions = page.getDefinition_levels_byte_length();
         require(
@@ -148,11 +149,11 @@ final class ChunkPages implements PageReader {
     }
 
     private BytesInput unpack(byte[] packed, int size) throws IOException {
-        return BytesInput.from(Codecs.decompress(chunk.getCodec(), packed, size));
+        return BytesInput.from(Codecs.decompress(requireNonNull(chunk.getCodec()), packed, size));
     }
 
-    private static Encoding named(org.apache.parquet.format.Encoding encoding) {
-        return Encoding.valueOf(encoding.name());
+    private static Encoding named(org.apache.parquet.format.@Nullable Encoding encoding) {
+        return Encoding.valueOf(requireNonNull(encoding).name());
     }
 
     /** Part of a file. It keeps its own position, so columns can be read side by side. */

@@ -1,5 +1,6 @@
 package dev.tideline.cli.parquet;
 
+import static java.util.Objects.requireNonNull;
 import org.apache.parquet.VersionParser;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
@@ -24,10 +25,10 @@ public final class ColumnValues {
     private Binary[] binaries = {};
 
     ColumnValues(SchemaElement schema, ChunkPages pages, String writer) {
-        type = schema.getType();
+        type = requireNonNull(schema.getType());
         levelOfValue = schema.getRepetition_type() == FieldRepetitionType.REQUIRED ? 0 : 1;
         var primitive = new PrimitiveType(
-                Repetition.valueOf(schema.getRepetition_type().name()),
+                Repetition.valueOf(requireNonNull(schema.getRepetition_type()).name()),
                 type == Type.BYTE_ARRAY ? PrimitiveTypeName.BINARY : PrimitiveTypeName.valueOf(type.name()),
                 schema.getType_length(),
                 schema.getName());

@@ -1,5 +1,6 @@
 package dev.tideline.cli.parquet;
 
+import static java.util.Objects.requireNonNull;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TimeUnit;
@@ -27,13 +28,13 @@ public sealed interface Meaning {
     record Unsupported(String name) implements Meaning {}
 
     static Meaning of(SchemaElement column) {
-        if (column.isSetLogicalType() && column.getLogicalType().isSet()) {
-            return of(column.getLogicalType());
+        if (column.isSetLogicalType() && requireNonNull(column.getLogicalType()).isSet()) {
+            return of(requireNonNull(column.getLogicalType()));
         }
         if (!column.isSetConverted_type()) {
             return column.isSetLogicalType() ? new Unsupported("of a later version") : Simple.AS_STORED;
         }
-        return switch (column.getConverted_type()) {
+        return switch (requireNonNull(column.getConverted_type())) {
             case UTF8, ENUM, JSON, INT_8, INT_16, INT_32, INT_64 -> Simple.AS_STORED;
             case UINT_8, UINT_16, UINT_32, UINT_64 -> Simple.UNSIGNED;
             case DECIMAL -> new Decimal(column.getScale());
@@ -44,29 +45,29 @@ public sealed interface Meaning {
             case TIMESTAMP_MILLIS -> new Timestamp(1_000, true);
             case TIMESTAMP_MICROS -> new Timestamp(1_000_000, true);
             case BSON, LIST, MAP, MAP_KEY_VALUE ->
-                new Unsupported(column.getConverted_type().name());
+                new Unsupported(requireNonNull(column.getConverted_type()).name());
         };
     }
 
     private static Meaning of(LogicalType type) {
-        return switch (type.getSetField()) {
+        return switch (requireNonNull(type.getSetField())) {
             case STRING, ENUM, JSON -> Simple.AS_STORED;
-            case INTEGER -> type.getINTEGER().isIsSigned() ? Simple.AS_STORED : Simple.UNSIGNED;
-            case DECIMAL -> new Decimal(type.getDECIMAL().getScale());
+            case INTEGER -> requireNonNull(type.getINTEGER()).isIsSigned() ? Simple.AS_STORED : Simple.UNSIGNED;
+            case DECIMAL -> new Decimal(requireNonNull(type.getDECIMAL()).getScale());
             case FLOAT16 -> Simple.HALF_FLOAT;
             case DATE -> Simple.DATE;
             case UUID -> Simple.UUID;
-            case TIME -> new TimeOfDay(perSecond(type.getTIME().getUnit()));
+            case TIME -> new TimeOfDay(perSecond(requireNonNull(requireNonNull(type.getTIME()).getUnit())));
             case TIMESTAMP ->
                 new Timestamp(
-                        perSecond(type.getTIMESTAMP().getUnit()),
-                        type.getTIMESTAMP().isIsAdjustedToUTC());
-            default -> new Unsupported(type.getSetField().name());
+                        perSecond(requireNonNull(requireNonNull(type.getTIMESTAMP()).getUnit())),
+                        requireNonNull(type.getTIMESTAMP()).isIsAdjustedToUTC());
+            default -> new Unsupported(requireNonNull(type.getSetField()).name());
         };
     }
 
     private static long perSecond(TimeUnit unit) {
-        return switch (unit.getSetField()) {
+        return switch (requireNonNull(unit.getSetField())) {
             case MILLIS -> 1_000;
             case MICROS -> 1_000_000;
             case NANOS -> 1_000_000_000;
