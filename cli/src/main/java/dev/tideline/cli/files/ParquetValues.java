@@ -1,6 +1,7 @@
 package dev.tideline.cli.files;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.tideline.cli.parquet.ColumnValues;
 import dev.tideline.cli.parquet.Meaning;
 import dev.tideline.cli.parquet.ParquetFile;

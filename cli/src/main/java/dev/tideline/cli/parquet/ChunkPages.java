@@ -1,7 +1,7 @@
 package dev.tideline.cli.parquet;
 
-import static java.util.Objects.requireNonNull;
 import static dev.tideline.cli.parquet.ParquetFile.require;
+import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedInputStream;
 import java.io.IOException;

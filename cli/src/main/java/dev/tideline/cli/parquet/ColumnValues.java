@@ -1,6 +1,7 @@
 package dev.tideline.cli.parquet;
 
 import static java.util.Objects.requireNonNull;
+
 import org.apache.parquet.VersionParser;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;

@@ -1,6 +1,7 @@
 package dev.tideline.cli.parquet;
 
 import static java.util.Objects.requireNonNull;
+
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TimeUnit;
@@ -57,10 +58,13 @@ public sealed interface Meaning {
             case FLOAT16 -> Simple.HALF_FLOAT;
             case DATE -> Simple.DATE;
             case UUID -> Simple.UUID;
-            case TIME -> new TimeOfDay(perSecond(requireNonNull(requireNonNull(type.getTIME()).getUnit())));
+            case TIME ->
+                new TimeOfDay(
+                        perSecond(requireNonNull(requireNonNull(type.getTIME()).getUnit())));
             case TIMESTAMP ->
                 new Timestamp(
-                        perSecond(requireNonNull(requireNonNull(type.getTIMESTAMP()).getUnit())),
+                        perSecond(requireNonNull(
+                                requireNonNull(type.getTIMESTAMP()).getUnit())),
                         requireNonNull(type.getTIMESTAMP()).isIsAdjustedToUTC());
             default -> new Unsupported(requireNonNull(type.getSetField()).name());
         };
