@@ -1,5 +1,8 @@
 package dev.tideline.catalog.raft;
 
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.server.RaftServer;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport;
@@ -47,7 +50,7 @@ final class Inbox implements AutoCloseable {
             var request = RequestVoteRequestProto.parseFrom(bytes);
             Position last = RaftPeers.position(TermIndex.valueOf(request.getCandidateLastEntry()));
             require(run.fence.allowsVote(request.getPreVote(), request.getCandidateTerm(), last));
-            var reply = run.server().requestVote(request);
+            var reply = run.inTurn(server -> server.requestVote(request));
             run.syncNames(!request.getPreVote() && reply.getServerReply().getSuccess());
             return reply.toByteArray();
         });
@@ -57,9 +60,8 @@ final class Inbox implements AutoCloseable {
         return on(voteThread, () -> {
             requireOwn(catalog);
             require(run.fence.hasCaughtUp());
-            return run.server()
-                    .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(bytes))
-                    .toByteArray();
+            var request = StartLeaderElectionRequestProto.parseFrom(bytes);
+            return run.inTurn(server -> server.startLeaderElection(request)).toByteArray();
         });
     }
 
@@ -105,7 +107,9 @@ final class Inbox implements AutoCloseable {
             var request = InstallSnapshotRequestProto.parseFrom(bytes);
             require(run.fence.allowsLeader(request.getLeaderTerm())
                     && run.guard().admits(leader, request.getLeaderTerm()));
-            var reply = run.server().installSnapshot(request);
+            // Ratis would drop the writes that this voter queued while it led, and count them as made (RATIS-2902).
+            awaitDisk(Long.MAX_VALUE);
+            var reply = run.inTurn(server -> install(server, request));
             if (request.getSnapshotChunk().getDone()) {
                 run.machine.getStateMachineStorage().syncNames();
             }
@@ -113,9 +117,26 @@ final class Inbox implements AutoCloseable {
         });
     }
 
+    /** Ratis takes the list of voters from a snapshot's sender, even if it then turns that one away as deposed. */
+    private InstallSnapshotReplyProto install(RaftServer server, InstallSnapshotRequestProto request)
+            throws IOException {
+        long term = run.division().getInfo().getCurrentTerm();
+        if (request.getLeaderTerm() < term) {
+            return InstallSnapshotReplyProto.newBuilder()
+                    .setResult(InstallSnapshotResult.NOT_LEADER)
+                    .setTerm(term)
+                    .build();
+        }
+        var reply = server.installSnapshot(request);
+        if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
+            throw new IOException("this voter stood for election just then, and must read its list of voters again");
+        }
+        return reply;
+    }
+
     private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws Exception {
         checkSameHistory(request);
-        AppendEntriesReplyProto reply = run.server().appendEntriesAsync(request).get();
+        AppendEntriesReplyProto reply = run.inTurn(server -> server.appendEntriesAsync(request)).get();
         if (reply.getResult() == AppendResult.SUCCESS) {
             long before = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
             long matched = before + request.getEntriesCount();

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import org.apache.ratis.util.function.CheckedFunction;
 import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.fence.Committed;
@@ -61,6 +62,7 @@ final class RaftRun implements AutoCloseable {
     final LocalCatalog copy;
 
     private final int self;
+    private final Object turn = new Object();
     private final RaftDisk disk;
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
     private volatile RaftServer server;
@@ -145,6 +147,17 @@ final class RaftRun implements AutoCloseable {
 
     RaftServer server() {
         return server;
+    }
+
+    /**
+     * For each request that reads or changes the term and the log. Ratis checks an append's term under its lock, but changes
+     * the log outside it (RATIS-2644). A vote or a candidacy in between would be judged by a log without those entries.
+     * Waiting for the disk needs no turn, since votes go by the log in memory.
+     */
+    <T> T inTurn(CheckedFunction<RaftServer, T, IOException> request) throws IOException {
+        synchronized (turn) {
+            return request.apply(server);
+        }
     }
 
     RaftServer.Division division() {
@@ -249,10 +262,11 @@ final class RaftRun implements AutoCloseable {
                 .setRequestorId(server.getId().toByteString())
                 .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(RaftPeers.GROUP.toByteString()));
         if (division.getInfo().getLifeCycleState().isRunning()) {
-            server.requestVote(RequestVoteRequestProto.newBuilder()
+            var request = RequestVoteRequestProto.newBuilder()
                     .setServerRequest(fromItself)
                     .setCandidateTerm(term)
-                    .build());
+                    .build();
+            inTurn(ratis -> ratis.requestVote(request));
         }
     }
 

@@ -47,9 +47,8 @@ public record VoterSettings(
         // By default a pause of a minute closes the server.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(10_000, TimeUnit.DAYS));
 
-        // An option of Ratis for appends that overlap. Why it is off was not recorded, nor was a gain measured. The
-        // fence was tested only without it (journal/the-fence.md, which does not mention it), so do not turn it on
-        // without testing that again.
+        // An option of Ratis for appends that overlap, which ours never do, so it gains nothing. It would change the
+        // log on another thread, after RaftRun.inTurn has ended. Never turn it on (journal/races-inside-ratis.md).
         Log.setAppendEntriesComposeEnabled(properties, false);
         Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("512KB"));
         Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("512KB"));
