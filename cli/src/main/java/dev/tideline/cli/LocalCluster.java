@@ -1,5 +1,7 @@
 package dev.tideline.cli;
 
+import dev.tideline.columns.SqlState;
+import dev.tideline.catalog.raft.Founding;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toSet;
 
@@ -90,7 +92,8 @@ public final class LocalCluster {
 
     /** Records the settings in the folder, and starts nothing. A cluster that is there already may grow, but not shrink or move. */
     public static LocalCluster create(Path directory, Settings settings) {
-        Optional<LocalCluster> before = open(directory).filter(LocalCluster::hasData);
+        Optional<LocalCluster> recorded = open(directory);
+        Optional<LocalCluster> before = recorded.filter(LocalCluster::hasData);
         before.map(LocalCluster::settings).ifPresent(old -> {
             if (settings.port() != old.port() || settings.nodes() < old.nodes()) {
                 throw new IllegalArgumentException(
@@ -101,6 +104,9 @@ public final class LocalCluster {
         ClusterFile file =
                 new ClusterFile(settings, before.map(old -> old.seeds).orElse(settings.nodes()));
         LocalCluster cluster = new LocalCluster(directory, file);
+        if (recorded.isEmpty() && !Files.exists(cluster.log(0))) {
+            cluster.founding().markAsNew();
+        }
         file.write(directory);
         return cluster;
     }
@@ -116,6 +122,11 @@ public final class LocalCluster {
     static LocalCluster existing(Path directory) {
         return open(directory)
                 .orElseThrow(() -> new IllegalStateException("There is no cluster in " + directory + "."));
+    }
+
+    /** The next start founds a cluster, as in a new folder. Empty every node's folder first. */
+    public void forgetFounding() {
+        founding().markAsNew();
     }
 
     /** Nodes take these names in turn, from their next start. */
@@ -263,6 +274,7 @@ public final class LocalCluster {
                 throw new IllegalStateException("Port " + sqlPort(node) + " is in use.");
             }
         }
+        founding().beforeStart();
         boolean serving = startTogether(
                 stopped.stream().filter(node -> !newcomers.contains(node)).toList(), trustDisk);
         for (int node : newcomers) {
@@ -302,6 +314,7 @@ public final class LocalCluster {
             }
             // A busy node may take longer than the grace to learn whom it waits for, so they are asked again and again.
             for (long began = System.nanoTime(); System.nanoTime() - began < START_LIMIT.toNanos(); ) {
+                foundIfNew();
                 if (await(serving, GRACE)) {
                     // Nodes that were waiting for these voters should be serving too when we return.
                     await(() -> running.stream().allMatch(node -> answers(node, "ready")), GRACE);
@@ -310,12 +323,44 @@ public final class LocalCluster {
                 List<Integer> left = running.stream()
                         .filter(node -> process(node).isPresent())
                         .toList();
-                if (lacksVoters(left, trustDisk) || needAChoice(left)) {
+                if (lacksVoters(left, trustDisk) || needAChoice(left) || hasLostItsCatalog()) {
                     return false;
                 }
             }
         }
         throw new IllegalStateException("The nodes did not become ready. Their logs are in " + directory + ".");
+    }
+
+    private void foundIfNew() {
+        LocalFounding founding = founding();
+        if (!founding.isDue() || IntStream.range(0, VOTERS).anyMatch(node -> process(node).isEmpty())) {
+            return;
+        }
+        try {
+            StreamingClient.foundCluster(url(0));
+            founding.markAsFounded();
+        } catch (SQLException e) {
+            // Another command may have founded it. Any other failure is tried again, and the nodes say why they wait.
+            if (SqlState.WRONG_STATE.code().equals(e.getSQLState())) {
+                founding.markAsFounded();
+            }
+        }
+    }
+
+    /** Whether this folder has held a cluster, and yet every running node has an empty disk. */
+    boolean hasLostItsCatalog() {
+        List<Integer> running = nodes().stream().filter(node -> process(node).isPresent()).toList();
+        if (founding().isDue() || running.stream().anyMatch(node -> answers(node, "ready"))) {
+            return false;
+        }
+        SortedMap<Integer, String> waits = waits();
+        return waits.headMap(VOTERS).size() == VOTERS
+                && running.stream().allMatch(node -> waits.getOrDefault(node, "").contains(Founding.ADVICE));
+    }
+
+    private LocalFounding founding() {
+        return new LocalFounding(
+                directory, IntStream.range(0, VOTERS).mapToObj(this::dataDirectory).toList());
     }
 
     /** Whether the running nodes are held up by one that is not running, rather than just slow to start. */
@@ -433,16 +478,10 @@ public final class LocalCluster {
                 resources.queryBytes(),
                 secrets.protection(),
                 trustDisk,
-                node < VOTERS && outlivesItsFounders(),
+                false,
                 roster.rack(node))));
         command.addAll(afterJava, javaOptions.apply(node));
         return local(node).launch(command);
-    }
-
-    /** Whether any other node than the first five has served. It may hold votes and rows, of which their folders show nothing. */
-    private boolean outlivesItsFounders() {
-        return nodes().stream()
-                .anyMatch(node -> node >= VOTERS && local(node).bookmark().catalog() != 0);
     }
 
     private boolean allAnswer(List<Integer> nodes, List<ProcessHandle> processes, String question) {

@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             DrainCommand.class,
             NodeCommand.class,
+            InitCommand.class,
             LoadCommand.class,
             ExportCommand.class,
             SqlCommand.class

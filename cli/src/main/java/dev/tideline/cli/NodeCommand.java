@@ -19,7 +19,8 @@ import picocli.CommandLine.Option;
         name = "node",
         sortOptions = false,
         description = {
-            "Runs one node in the foreground. The same command on every machine forms the cluster.",
+            "Runs one node in the foreground. It is the same command on every machine.",
+            "With an empty folder it joins its cluster, or waits. A new cluster is founded by ./tideline init.",
             "Off loopback it needs a secret or certificates, and a password: see docs/operate/security.md."
         })
 final class NodeCommand implements Callable<Integer> {
@@ -79,12 +80,12 @@ final class NodeCommand implements Callable<Integer> {
     private boolean trustDisk;
 
     /**
-     * Off because a new cluster could not form. Give it to every seed once the cluster has: five empty seeds cannot
-     * tell their first day from a restart. It has no gain to measure. See journal/renewed-seeds-found-a-second-cluster.md.
+     * Guards against an init that is run by mistake while the seeds' disks are away. Off because a new cluster could not
+     * be founded. It may be given once the cluster has been. It has no gain to measure. See journal/founding-by-command.md.
      */
     @Option(
             names = "--join-only",
-            description = "The cluster exists: never found a new one, even with an empty folder.")
+            description = "The cluster exists: refuse ./tideline init, even with an empty folder.")
     private boolean joinOnly;
 
     @Override

@@ -100,6 +100,14 @@ final class UpCommand implements Callable<Integer> {
                 .filter(node -> cluster.process(node).isPresent())
                 .toList();
         if (!cluster.start(chosen, trustDisk) || found.equals(chosen) && !cluster.awaitServing()) {
+            if (cluster.hasLostItsCatalog()) {
+                System.out.printf(
+                        "Started, but waiting: %s has held a cluster, and the running nodes' folders are empty. Put"
+                                + " them back, or start the other nodes. Only to give up its data and found a new"
+                                + " one, run: ./tideline init --url %s%n",
+                        directory, Connections.withoutPassword(cluster.url(0)));
+                return 0;
+            }
             System.out.println(
                     "Started, but waiting for more of the voters before it answers. For which, see: ./tideline status --dir "
                             + directory);

@@ -1,5 +1,6 @@
 package dev.tideline.server;
 
+import dev.tideline.catalog.raft.Founding;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
@@ -59,6 +60,7 @@ public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final Channel DATAFLOW = Channel.dataflow(0);
     private static final Duration STOP_PATIENCE = Duration.ofMinutes(1);
+    private static final String NOT_A_SEED = "This node is waiting for a seed to let it join. " + Founding.ADVICE;
 
     private Node() {}
 
@@ -93,17 +95,25 @@ public final class Node {
 
         Path storageFolder = options.directory().resolve("storage");
         Provenance provenance = new Provenance(options.directory(), Storage.holdsSegments(storageFolder));
+        if (!options.seedTransportAddresses().contains(options.transportAddress())) {
+            listener.explainWait(() -> NOT_A_SEED);
+            listener.foundWith(() -> {
+                throw new SqlException(SqlState.WRONG_STATE, "This node is not a seed. Give init the URL of one.");
+            });
+        }
         ReplicatedCatalog catalog = ReplicatedCatalog.start(
                 new CatalogSettings(
                         options.directory().resolve("catalog"),
                         options.transportAddress(),
                         options.seedTransportAddresses(),
-                        provenance.holdsSegments() || options.joinOnly(),
+                        options.joinOnly(),
+                        provenance.holdsSegments(),
                         provenance.hasServed(),
                         provenance.catalog(),
                         options.trustDisk()),
                 keys.credentials());
         listener.explainWait(catalog::whyNotReady);
+        listener.foundWith(catalog::found);
         catalog.onFork(() -> Runtime.getRuntime().halt(1));
         Transport transport = catalog.transport();
         ChunkCache cache = new ChunkCache(options.cacheBytes());

@@ -15,7 +15,7 @@ import java.util.List;
  * @param cacheBytes the most that the cache of chunks may hold, while queries leave it the room
  * @param queryBytes the pool that queries and the cache share
  * @param trustDisk the operator's override: vote without first hearing from other voters
- * @param joinOnly the cluster exists, so this node helps to found none
+ * @param joinOnly the cluster exists, so this node refuses init
  * @param rack what this node may fail together with; empty if that has no name
  */
 public record NodeOptions(

@@ -1,5 +1,6 @@
 package dev.tideline.cli.client;
 
+import dev.tideline.server.wire.Founder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.client.ScramClient;
@@ -97,6 +98,15 @@ public final class StreamingClient implements AutoCloseable {
 
     /** @param patience with each step of the login. A frozen node's kernel still takes connections. */
     public StreamingClient(String url, Duration patience) throws SQLException {
+        this(url, patience, Map.of());
+    }
+
+    /** Has a seed found its cluster. The node gives up by itself before this client would. */
+    public static void foundCluster(String url) throws SQLException {
+        new StreamingClient(url, PATIENTLY.multipliedBy(3), Map.of(Founder.PARAMETER, "on")).close();
+    }
+
+    private StreamingClient(String url, Duration patience, Map<String, String> parameters) throws SQLException {
         URI uri = Connections.parse(url);
         Connections.checkKeys(url);
         try {
@@ -107,7 +117,7 @@ public final class StreamingClient implements AutoCloseable {
             Socket speaking = ClientSockets.negotiate(socket, uri);
             in = new MessageReader(speaking);
             out = new MessageWriter(speaking.getOutputStream());
-            logIn(uri, speaking);
+            logIn(uri, speaking, parameters);
             socket.setSoTimeout(0);
         } catch (IOException | UncheckedIOException | ScramException e) {
             close();
@@ -204,10 +214,11 @@ public final class StreamingClient implements AutoCloseable {
         return new SQLException("The connection to the node was lost.", CONNECTION_FAILURE, cause);
     }
 
-    private void logIn(URI uri, Socket speaking) throws IOException, SQLException, ScramException {
+    private void logIn(URI uri, Socket speaking, Map<String, String> parameters) throws IOException, SQLException, ScramException {
         out.beginUntyped().int32(VERSION_3).string("user").string(Connections.user(uri));
         Connections.option(uri, "options")
                 .ifPresent(options -> out.string("options").string(options));
+        parameters.forEach((name, value) -> out.string(name).string(value));
         out.int8(0).end().flush();
         boolean proved = false;
         for (WireMessage message = expect(); message.type() != 'Z'; message = expect()) {

@@ -11,8 +11,8 @@ import java.util.List;
  * @param directory the catalog's own folder
  * @param address this node's transport address; its index among the seeds is its number, and if it is not there it joins
  * @param seeds the same list on every node; the first five are the first voters
- * @param holdsData whether this node has files that some catalog lists, or is told that others do, so that founding a new
- *     one would orphan them
+ * @param joinOnly the operator says that the cluster exists, so this node refuses to found one
+ * @param holdsData whether this node has files that some catalog lists, so that founding a new one would orphan them
  * @param hasServed whether this node has ever served from this disk
  * @param catalog the identity of the catalog that lists this node's files, or 0 if it has none or does not know
  * @param trustDisk the operator's override: vote without hearing from enough other voters first (docs/operate/restarts.md)
@@ -23,6 +23,7 @@ public record CatalogSettings(
         Path directory,
         Address address,
         List<Address> seeds,
+        boolean joinOnly,
         boolean holdsData,
         boolean hasServed,
         long catalog,
@@ -41,15 +42,16 @@ public record CatalogSettings(
             Path directory,
             Address address,
             List<Address> seeds,
+            boolean joinOnly,
             boolean holdsData,
             boolean hasServed,
             long catalog,
             boolean trustDisk) {
-        this(directory, address, seeds, holdsData, hasServed, catalog, trustDisk, Duration.ofSeconds(30), 8192);
+        this(directory, address, seeds, joinOnly, holdsData, hasServed, catalog, trustDisk, Duration.ofSeconds(30), 8192);
     }
 
     public CatalogSettings(Path directory, Address address, List<Address> seeds) {
-        this(directory, address, seeds, false, false, 0, false);
+        this(directory, address, seeds, false, false, false, 0, false);
     }
 
     List<Address> founders() {

@@ -1,5 +1,6 @@
 package dev.tideline.catalog;
 
+import dev.tideline.catalog.raft.Founding;
 import dev.tideline.catalog.copy.CatchUp;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
@@ -54,6 +55,8 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private static final Duration WRITE_PATIENCE_AMONG_MANY = Duration.ofSeconds(45);
     private static final Duration FORK_LINGER = Duration.ofSeconds(3);
     private static final long UPKEEP_MILLIS = 400;
+    private static final long FIRST_ENTRY_POLL_MILLIS = 20;
+    private static final String NO_CATALOG = "This node has been given no catalog yet. " + Founding.ADVICE;
     private static final String OF_ANOTHER_OVERRIDE =
             "This node is catching up with its cluster. If that lasts, it has seen"
                     + " another override than the voters have. To keep their history, stop it and move its catalog/ aside.";
@@ -111,6 +114,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 settings.address(),
                 settings.founders(),
                 seeds,
+                settings.joinOnly(),
                 settings.holdsData(),
                 settings.hasServed(),
                 settings.catalog(),
@@ -187,6 +191,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     /** For an operator, while {@link #awaitReady} blocks: for whom this node is waiting, and what can be done. */
     public String whyNotReady() {
         return voter.waiting()
+                .or(() -> voter.signOfCluster().isEmpty() ? Optional.of(NO_CATALOG) : Optional.empty())
                 .or(() -> copy.hasSeenALaterEra() ? Optional.of(OF_ANOTHER_OVERRIDE) : Optional.empty())
                 .orElseGet(() ->
                         "This node is catching up with its cluster. If that lasts, %s; those that are running say whom they are waiting for."
@@ -341,15 +346,13 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         }
     }
 
-    /** A voter commits an entry of its own before it answers readers. A new cluster's first such entry founds it. */
+    /** A voter commits an entry of its own before it answers readers. */
     private void earnTheRightToVouch() throws InterruptedException {
         while (!reads.vouches() && copy.fork() == null && isOrWillBeListed()) {
-            Command command = copy.version() == 0 ? founding() : new Command.Nothing();
-            Fate fate = Fate.APPLIED;
-            for (Entry entry : Entry.of(command, Entry.REPEATABLE)) {
-                fate = fate == Fate.APPLIED ? proposals.commit(entry, WRITE_PATIENCE) : fate;
-            }
-            if (fate == Fate.APPLIED) {
+            Entry entry = Entry.of(new Command.Nothing(), Entry.REPEATABLE).getFirst();
+            if (copy.version() == 0) {
+                Thread.sleep(FIRST_ENTRY_POLL_MILLIS); // Only init may write a catalog's first entry.
+            } else if (proposals.commit(entry, WRITE_PATIENCE) == Fate.APPLIED) {
                 reads.vouch();
             }
         }
@@ -362,7 +365,13 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 : copy.state().voters().contains(self()) || voter.hasCaughtUp();
     }
 
-    private Command founding() {
+    /** Founds the cluster, or throws a {@link dev.tideline.columns.SqlException} that says why not. Blocks. */
+    public void found() throws InterruptedException {
+        new Founding(voter, proposals, copy).commit(founding());
+        LOG.info("Node {} has founded the cluster", self());
+    }
+
+    private Command.Found founding() {
         List<Address> seeds = settings.seeds();
         return new Command.Found(
                 new SecureRandom().nextLong(),

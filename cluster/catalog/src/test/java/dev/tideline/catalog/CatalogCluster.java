@@ -31,6 +31,8 @@ final class CatalogCluster implements AutoCloseable {
     private final List<Address> addresses = new ArrayList<>();
     private final Map<Integer, ReplicatedCatalog> running = new ConcurrentHashMap<>();
     private final Set<List<Integer>> cuts = ConcurrentHashMap.newKeySet();
+    boolean founded;
+    final Set<Integer> joinOnly = new HashSet<>();
     final Set<Integer> holdingData = new HashSet<>();
     final Set<Integer> haveServed = new HashSet<>();
     Duration replaceVoterAfter = Duration.ofHours(1);
@@ -45,8 +47,17 @@ final class CatalogCluster implements AutoCloseable {
     CatalogCluster startAll() throws InterruptedException {
         int[] all = IntStream.range(0, seeds).toArray();
         start(all);
+        if (!founded) {
+            found();
+        }
         awaitReady(all);
         return this;
+    }
+
+    /** As an operator does, once. */
+    void found() throws InterruptedException {
+        node(0).found();
+        founded = true;
     }
 
     void start(int... nodes) {
@@ -59,6 +70,7 @@ final class CatalogCluster implements AutoCloseable {
                     disk(node),
                     addresses.get(node),
                     addresses.subList(0, seeds),
+                    joinOnly.contains(node),
                     holdingData.contains(node),
                     haveServed.contains(node),
                     0,

@@ -1,5 +1,6 @@
 package dev.tideline.catalog;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.tideline.catalog.CatalogCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,9 +32,7 @@ class EmptySeedsTest {
             await(() -> channels.contains(GOSSIP));
             cluster.start(0, 2, 3, 4);
 
-            await(() -> cluster.node(0).local().version() > 0
-                    || IntStream.of(0, 2, 3, 4)
-                            .anyMatch(seed -> cluster.node(seed).whyNotReady().contains("will not found")));
+            assertThatThrownBy(cluster::found).hasMessageContaining("has heard from a node that joined it");
             assertThat(cluster.node(0).local().version()).isZero();
         }
     }

@@ -24,6 +24,7 @@ class ManyMembersTest {
         try (var cluster = new CatalogCluster(directory, NODES)) {
             List<Integer> all = IntStream.range(0, NODES).boxed().toList();
             all.forEach(cluster::start);
+            cluster.node(NODES - 1).found();
             atOnce(all, node -> awaitReady(cluster, node));
             await(() -> all.stream().allMatch(node -> all.stream().allMatch(cluster.node(node)::isUp)));
 

@@ -39,6 +39,7 @@ class StrayDiskTest {
                 cluster.wipe(voter);
             }
             cluster.snapshotEvery = 8192;
+            cluster.founded = false;
             cluster.startAll();
             cluster.create(0, "ours");
             cluster.stopAll();
@@ -86,6 +87,7 @@ class StrayDiskTest {
     void aVoterThatStartsBesideSuchANodeDoesNotTakeItsCatalog(boolean emptyDisk) throws Exception {
         try (var cluster = new CatalogCluster(directory, 6)) {
             IntStream.range(0, 6).forEach(node -> cluster.start(node, true));
+            cluster.found();
             cluster.awaitReady(0, 1, 2, 3, 4, 5);
             cluster.create(5, "theirs");
             foundAgainWithout(5, cluster);
@@ -156,6 +158,7 @@ class StrayDiskTest {
             cluster.wipe(voter);
         }
         cluster.start(VOTERS);
+        cluster.found();
         cluster.awaitReady(VOTERS);
     }
 

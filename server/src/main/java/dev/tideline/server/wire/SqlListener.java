@@ -1,5 +1,7 @@
 package dev.tideline.server.wire;
 
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
@@ -60,6 +62,7 @@ public final class SqlListener implements AutoCloseable {
     private final SecureRandom random = new SecureRandom();
     private final Map<Long, Session> sessionsByKey = new ConcurrentHashMap<>();
     private final CompletableFuture<Database> served = new CompletableFuture<>();
+    private final CompletableFuture<Founder> founder = new CompletableFuture<>();
 
     private volatile Supplier<String> whyNotReady = () -> "This node is starting.";
 
@@ -99,6 +102,10 @@ public final class SqlListener implements AutoCloseable {
     /** What to tell clients that come before {@link #serve}. */
     public void explainWait(Supplier<String> whyNotReady) {
         this.whyNotReady = whyNotReady;
+    }
+
+    public void foundWith(Founder latest) {
+        founder.obtrudeValue(latest);
     }
 
     public void serve(Database database) {
@@ -165,6 +172,13 @@ public final class SqlListener implements AutoCloseable {
                     case StartUp.Cancel(long key) ->
                         Optional.ofNullable(sessionsByKey.get(key))
                                 .ifPresent(session -> session.interruption().cancel());
+                    case StartUp.Start(Map<String, String> startup) when startup.containsKey(Founder.PARAMETER) -> {
+                        // Until there is a cluster, only the built-in administrator can log in.
+                        authentication.admit(startup.get("user"), socket.getInetAddress(), startUp.in(), startUp.out());
+                        eviction.cancel(false);
+                        found();
+                        startUp.out().begin('Z').int8('I').end().flush();
+                    }
                     case StartUp.Start(Map<String, String> startup) -> {
                         Database database = awaitDatabase();
                         Account account = authentication.admit(
@@ -211,6 +225,17 @@ public final class SqlListener implements AutoCloseable {
             socket.close();
         } catch (IOException e) {
             LOG.debug("Could not close a socket: {}", e.toString());
+        }
+    }
+
+    private void found() {
+        try {
+            founder.get(HANDSHAKE_MILLIS, TimeUnit.MILLISECONDS).found();
+        } catch (TimeoutException | ExecutionException e) {
+            throw new SqlException(SqlState.STARTING_UP, whyNotReady.get());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new SqlException(SqlState.CANCELLED, "The founding was interrupted. It is safe to run init again.");
         }
     }
 

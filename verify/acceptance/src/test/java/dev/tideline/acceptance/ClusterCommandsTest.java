@@ -166,7 +166,7 @@ class ClusterCommandsTest {
     }
 
     @Test
-    void theSameNodeCommandOnEveryHostFormsACluster() throws Exception {
+    void theSameNodeCommandOnEveryHostAndOneInitFormACluster() throws Exception {
         List<Process> nodes = new ArrayList<>();
         try (TestCluster place = TestCluster.create(5, "768m")) {
             int port = place.local().sqlPort(0);
@@ -193,6 +193,11 @@ class ClusterCommandsTest {
                             .redirectOutput(Path.of(folder + ".log").toFile())
                             .start());
                 }
+                while (!Files.readString(place.directory().resolve("127.0.0.1.log")).contains("nor has any other")) {
+                    assertThat(nodes).allMatch(Process::isAlive);
+                    Thread.sleep(100);
+                }
+                succeeds(tideline("init", "--url", place.url(0)));
                 while (!upHosts(place).equals(hosts)) {
                     assertThat(nodes).allMatch(Process::isAlive);
                     Thread.sleep(100);

@@ -1,5 +1,6 @@
 package dev.tideline.fuzz;
 
+import dev.tideline.columns.SqlState;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.cli.LocalCluster;
 import dev.tideline.cli.client.StreamingClient;
@@ -60,7 +61,9 @@ final class LiveCluster {
                         _ -> {}))
                 .toList();
         try (var threads = Executors.newCachedThreadPool()) {
-            for (Future<ReplicatedCatalog> started : threads.invokeAll(starts)) {
+            List<Future<ReplicatedCatalog>> starting = starts.stream().map(threads::submit).toList();
+            found(starting.getFirst());
+            for (Future<ReplicatedCatalog> started : starting) {
                 transports.add(started.get().transport());
             }
         }
@@ -68,6 +71,24 @@ final class LiveCluster {
                 CREATE TABLE %s PARTITION BY HASH (x) PARTITIONS 10 AS
                 WITH RECURSIVE n(x) AS (SELECT 1 UNION ALL SELECT x + 1 FROM n WHERE x < %d) SELECT x FROM n""".formatted(WITNESS, WITNESS_ROWS));
         audit();
+    }
+
+    private void found(Future<?> firstNode) throws SQLException, InterruptedException {
+        while (!firstNode.isDone()) {
+            try {
+                StreamingClient.foundCluster(url(0));
+                return;
+            } catch (SQLException stillStarting) {
+                if (SqlState.WRONG_STATE.code().equals(stillStarting.getSQLState())) {
+                    throw stillStarting;
+                }
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    private String url(int node) {
+        return "postgresql://tideline@127.0.0.1:" + sqlPort(node) + "/tideline";
     }
 
     /** An input that names the witness could drop it or add to it, and be within its rights. */
@@ -87,7 +108,7 @@ final class LiveCluster {
 
     List<String> run(int node, String sql) throws SQLException {
         try (StreamingClient client =
-                new StreamingClient("postgresql://tideline@127.0.0.1:" + sqlPort(node) + "/tideline")) {
+                new StreamingClient(url(node))) {
             List<String> rows = new ArrayList<>();
             client.run(sql, row -> rows.add(String.join("|", row)));
             return rows;

@@ -86,7 +86,7 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
             return Evidence.THREE_CURRENT;
         }
         boolean enoughWhole = heard.stream().filter(Standing::looksWhole).count() >= MAJORITY;
-        return heard.size() == group.size() && (enoughWhole || isFounding())
+        return heard.size() == group.size() && (enoughWhole || showNoCluster())
                 ? Evidence.EVERY_VOTER
                 : Evidence.TOO_LITTLE;
     }
@@ -148,9 +148,14 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
         return !rivals.isEmpty() && (evidence() != Evidence.THREE_CURRENT || rivals.contains(self) && !ownGroupServes);
     }
 
-    /** Whether no log has more in it than the entry with which a first leader begins. */
+    /** Whether no log has more in it than the entries with which leaders begin. */
     public boolean logsAreEmpty() {
-        return freshest().last().index() <= 0;
+        return all().noneMatch(VoterReport::holdsCommands);
+    }
+
+    /** Whether all these disks are as on a cluster's first day, or as when none of them is mounted. */
+    public boolean showNoCluster() {
+        return all().noneMatch(VoterReport::showsACluster);
     }
 
     /** Whether someone knows of a commit that none of these logs holds. */
@@ -175,7 +180,7 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
 
     /** Whether two voters' disks are known to be bad, so that the evidence would not survive one old disk more. */
     public boolean hasNoDiskToSpare() {
-        return !isFounding()
+        return !showNoCluster()
                 && freshest().groups().stream()
                         .anyMatch(group -> standings(group.keySet()).stream()
                                         .filter(Standing::looksWhole)
@@ -214,10 +219,6 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
 
     private Committed committed() {
         return all().map(VoterReport::committed).reduce(Committed::orLater).orElseThrow();
-    }
-
-    private boolean isFounding() {
-        return logsAreEmpty() && all().noneMatch(report -> report.standing() == Standing.LOST);
     }
 
     private List<Standing> standings(Set<Integer> group) {

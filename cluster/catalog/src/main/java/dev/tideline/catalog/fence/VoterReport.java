@@ -1,6 +1,5 @@
 package dev.tideline.catalog.fence;
 
-import dev.tideline.columns.wire.Ignorable;
 import dev.tideline.transport.Address;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +10,8 @@ import java.util.Map;
  * @param groups the voters according to its log: one group, or two during a change
  * @param start differs each time that the reporter's Raft server starts
  * @param catalog the identity of the catalog that its files belong to, or 0 if it knows of none
- * @param leaderships those that wrote its log, oldest first. Empty before any override, and from earlier builds.
+ * @param holdsCommands whether its log or snapshot has more than the entries that Raft writes for itself
+ * @param leaderships those that wrote its log, oldest first. Empty before any override.
  */
 public record VoterReport(
         Standing standing,
@@ -21,10 +21,20 @@ public record VoterReport(
         long start,
         Committed committed,
         long catalog,
-        @Ignorable List<Long> leaderships) {
+        boolean holdsCommands,
+        List<Long> leaderships) {
     /** The same voter, as one whose disk holds nothing that counts. */
     public VoterReport asLost(List<Map<Integer, Address>> groups) {
-        return new VoterReport(Standing.LOST, 0, Position.EMPTY, groups, start, Committed.NOTHING, catalog, List.of());
+        return new VoterReport(Standing.LOST, 0, Position.EMPTY, groups, start, Committed.NOTHING, catalog, false, List.of());
+    }
+
+    /** Whether anything shows that a cluster was founded. An init that stopped short of its commit leaves no such sign. */
+    public boolean showsACluster() {
+        return holdsCommands
+                || catalog != 0
+                || !committed.position().equals(Position.EMPTY)
+                || standing == Standing.LOST
+                || standing == Standing.SERVED_WITHOUT_LOG;
     }
 
     /** Whether this log has been through an override that one of a later era never saw. Either may have come last. */

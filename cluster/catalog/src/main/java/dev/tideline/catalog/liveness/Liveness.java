@@ -40,7 +40,6 @@ public final class Liveness {
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
 
     private static final Duration PATIENT_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration JOINER_REMEMBERED = Duration.ofSeconds(30);
     private static final int WITNESSES = 2;
 
     /** In a large cluster, how far a node looks for its next live neighbour. */
@@ -70,7 +69,7 @@ public final class Liveness {
     private final List<IntConsumer> restartListeners = new CopyOnWriteArrayList<>();
     private final Set<Integer> suspects = new HashSet<>();
     private volatile LivenessView view = LivenessView.EMPTY;
-    private volatile long joinerHeardNanos = System.nanoTime() - JOINER_REMEMBERED.toNanos();
+    private volatile boolean joinerHeard;
     private long digest;
     private boolean serving;
     private boolean spreading;
@@ -95,9 +94,9 @@ public final class Liveness {
         return view.isUp(node);
     }
 
-    /** Whether a node that is no seed has been heard lately. Only a cluster that exists can have given it its number. */
-    public boolean hearsAJoiner() {
-        return System.nanoTime() - joinerHeardNanos < JOINER_REMEMBERED.toNanos();
+    /** Whether a node that is no seed has been heard. Only a cluster that exists can have given it its number. */
+    public boolean hasHeardAJoiner() {
+        return joinerHeard;
     }
 
     /** The last leader heard of, up or not; -1 if none. */
@@ -247,7 +246,7 @@ public final class Liveness {
     private Gossip hear(int from, byte[] bytes) {
         Gossip gossip = Checksummed.decode(GOSSIP, bytes);
         if (from >= seeds) {
-            joinerHeardNanos = System.nanoTime();
+            joinerHeard = true;
         }
         if (copy.isStray(from, gossip.catalog())) {
             return gossip;

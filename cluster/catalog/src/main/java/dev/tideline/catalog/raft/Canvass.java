@@ -45,7 +45,6 @@ final class Canvass {
     private final RaftRun run;
     private final Transport transport;
     private final LocalCatalog copy;
-    private final OldClusters oldClusters;
     private final OtherSeeds otherSeeds;
     private final Address address;
     private final Duration patienceForSeeds;
@@ -66,6 +65,7 @@ final class Canvass {
     private long beganNanos = System.nanoTime();
     private long insufficientNanos = beganNanos;
     private long nagNanos = beganNanos + FIRST_NAG.toNanos();
+    private volatile boolean mayFound;
     private volatile String waiting;
     private volatile Map<Integer, Address> asked = Map.of();
 
@@ -73,7 +73,6 @@ final class Canvass {
         this.run = run;
         this.transport = transport;
         this.copy = copy;
-        this.oldClusters = new OldClusters(calls, settings);
         this.otherSeeds = new OtherSeeds(calls, settings.seeds());
         this.address = settings.address();
         this.patienceForSeeds = settings.replaceVoterAfter();
@@ -82,6 +81,11 @@ final class Canvass {
     /** For whom this voter waits, and what an operator can do about it. Null if it does not wait. */
     String waiting() {
         return run.fence.hasCaughtUp() ? null : waiting;
+    }
+
+    /** The leave is not kept on disk, so every new start with empty logs needs another init. */
+    void allowFounding() {
+        mayFound = true;
     }
 
     boolean hasHeardRivals() {
@@ -140,15 +144,18 @@ final class Canvass {
             choiceNeeded = run.isSuperseded() ? SUPERSEDED : RIVALS.formatted(heard.rivals(), heard.inLatestEra());
             return waitBecause(choiceNeeded);
         }
-        if (evidence == Reports.Evidence.TOO_LITTLE && !overriding) {
+        if (heard.showNoCluster() && !mayFound) {
+            return waitBecause(noCatalog(heard));
+        }
+        if (evidence == Reports.Evidence.TOO_LITTLE && !overriding && !hasLostEveryLog(heard)) {
             insufficientNanos = System.nanoTime();
             return waitBecause(
                     run.isSuperseded() ? SUPERSEDED : choiceNeeded != null ? choiceNeeded : shortfall(heard));
         }
-        if (heard.logsAreEmpty() && oldClusters.anySeedKnowsOne()) {
-            return waitBecause("will not found a new catalog: no voter has a log, but a cluster is known to exist, or"
-                    + " its segments do. Start its other nodes. Only to give up all its data and start afresh, stop"
-                    + " them all, empty every node's folder, drained ones too, and leave out --join-only.");
+        if (heard.logsAreEmpty() && !heard.showNoCluster()) {
+            return waitBecause("will not found a new catalog: no voter has a log, but a cluster is known to exist."
+                    + " Put back the voters' disks, and start its other nodes. Only to give up all its data, stop them"
+                    + " all, empty every node's folder, drained ones too, and install afresh.");
         }
         if (evidence == Reports.Evidence.THREE_CURRENT) {
             return heard.floor();
@@ -195,6 +202,18 @@ final class Canvass {
         Floor floor = heard.floorInNextEra(started);
         run.raiseTerm(floor.term());
         return floor;
+    }
+
+    private static boolean hasLostEveryLog(Reports heard) {
+        return heard.logsAreEmpty() && heard.silentVoters().isEmpty();
+    }
+
+    private static String noCatalog(Reports heard) {
+        Set<Integer> silent = heard.silentVoters().keySet();
+        return (silent.isEmpty()
+                        ? "has no catalog, and nor has any other of the first five seeds. "
+                        : "has no catalog, and is waiting for voters %s. ".formatted(silent))
+                + Founding.ADVICE;
     }
 
     private static String shortfall(Reports heard) {

@@ -72,6 +72,12 @@ final class Inbox implements AutoCloseable {
         });
     }
 
+    /** Off the caller's thread, since it reads the log. */
+    CompletableFuture<VoterReport> ownReport() {
+        return on(voteThread, () -> RaftMessage.REPORTS.encode(run.reportToOthers()))
+                .thenApply(reply -> RaftMessage.REPORTS.decode(reply.body()));
+    }
+
     CompletableFuture<Reply> ping() {
         return on(voteThread, () -> NO_BODY).thenCompose(_ -> on(logThread, () -> NO_BODY));
     }

@@ -36,8 +36,11 @@ sealed interface RaftMessage {
      */
     record AskReport(long start, Address address) implements RaftMessage {}
 
-    /** Before founding a cluster: does this node know of one? */
+    /** Before founding a cluster: does this node know of one? The reply says how, in UTF-8, or is empty. */
     record AskForCluster() implements RaftMessage {}
+
+    /** An operator has run init, so this run of Raft may vote though no log holds a catalog. The reply is empty until it can. */
+    record AllowFounding() implements RaftMessage {}
 
     /** To a node that does not vote: how far does it know the catalog to have got? */
     record AskCommitted() implements RaftMessage {}

@@ -213,6 +213,8 @@ final class RaftRun implements AutoCloseable {
                 start,
                 committed,
                 catalog,
+                machine.history().version() > 0
+                        || machine.lineage(division.getRaftLog()).tip().version() > 0,
                 last.era() == 0
                         ? List.of()
                         : List.copyOf(

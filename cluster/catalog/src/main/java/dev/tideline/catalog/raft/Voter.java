@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import java.nio.charset.StandardCharsets;
 import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
@@ -41,8 +42,8 @@ public final class Voter implements AutoCloseable {
     private final LocalCatalog copy;
     private final Liveness liveness;
     private final RaftDisk disk;
-    private final Calls calls;
-    private final OldClusters oldClusters;
+    final Calls calls;
+    final SeedSurvey survey;
 
     private final CountDownLatch closing = new CountDownLatch(1);
     private final Thread supervisor =
@@ -72,7 +73,7 @@ public final class Voter implements AutoCloseable {
                 CHANNEL,
                 (from, bytes) -> serve(from, Checksummed.decode(RaftMessage.CODEC, bytes))
                         .thenApply(reply -> Checksummed.encode(RaftMessage.REPLIES, reply)));
-        this.oldClusters = new OldClusters(calls, settings);
+        this.survey = new SeedSurvey(calls, settings);
         supervisor.start();
     }
 
@@ -138,9 +139,15 @@ public final class Voter implements AutoCloseable {
                 yield inbox().report(from, start);
             }
             case RaftMessage.AskForCluster _ ->
-                oldClusters
-                        .oneIsKnownBelow(transport.self())
-                        .thenCompose(below -> aside(new byte[below || knowsACluster() ? 1 : 0]));
+                objectionToFounding()
+                        .thenCombine(survey.askBelow(transport.self()), (own, below) -> own.or(() -> below))
+                        .thenCompose(objection -> aside(objection.orElse("").getBytes(StandardCharsets.UTF_8)));
+            case RaftMessage.AllowFounding _ -> {
+                if (canvass instanceof Canvass own) {
+                    own.allowFounding();
+                }
+                yield aside(new byte[hasCaughtUp() ? 1 : 0]);
+            }
             case RaftMessage.AskCommitted _ -> aside(RaftMessage.BOOKMARKS.encode(copy.bookmark()));
             case RaftMessage.Complain _ -> {
                 if (run instanceof RaftRun running) {
@@ -151,11 +158,29 @@ public final class Voter implements AutoCloseable {
         };
     }
 
-    private boolean knowsACluster() {
-        return settings.holdsData()
-                || liveness.hearsAJoiner()
-                || copy.version() > 0
-                || (run instanceof RaftRun running && running.last().index() > 0);
+    /** Throws, and so passes for silent, while a founder has yet to read its log. */
+    private CompletableFuture<Optional<String>> objectionToFounding() {
+        Optional<String> sign = signOfCluster();
+        CompletableFuture<Optional<String>> known =
+                sign.isPresent() || transport.self() >= settings.founders().size()
+                        ? CompletableFuture.completedFuture(sign)
+                        : running().inbox.ownReport().thenApply(report ->
+                                report.showsACluster() ? Optional.of("has files of its catalog") : Optional.empty());
+        return known.thenApply(how -> how.map(text -> "node " + transport.self() + " " + text));
+    }
+
+    /** How this node knows, without its log, that a cluster has been founded. */
+    public Optional<String> signOfCluster() {
+        if (copy.version() > 0) {
+            return Optional.of("belongs to it");
+        }
+        if (settings.joinOnly()) {
+            return Optional.of("was started with --join-only");
+        }
+        if (settings.holdsData() || settings.hasServed() || copy.bookmark().catalog() != 0) {
+            return Optional.of("has its folder");
+        }
+        return liveness.hasHeardAJoiner() ? Optional.of("has heard from a node that joined it") : Optional.empty();
     }
 
     private CompletableFuture<Reply> aside(byte[] body) {

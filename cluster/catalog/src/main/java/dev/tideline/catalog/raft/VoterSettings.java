@@ -23,6 +23,7 @@ public record VoterSettings(
         Address address,
         List<Address> founders,
         int seeds,
+        boolean joinOnly,
         boolean holdsData,
         boolean hasServed,
         long catalog,

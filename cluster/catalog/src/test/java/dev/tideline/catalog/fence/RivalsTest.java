@@ -45,6 +45,7 @@ class RivalsTest {
                     0,
                     Committed.NOTHING,
                     7,
+                    true,
                     era == 0 ? List.of() : leaderships);
         }
     }

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import java.lang.reflect.Field;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
@@ -25,6 +26,15 @@ public final class Requests {
 
     public Requests(Object catalog) throws ReflectiveOperationException {
         run = RatisLock.runOf(catalog);
+    }
+
+    /** The first half of an init. */
+    public static void allowFounding(Object catalog) throws ReflectiveOperationException {
+        Field voter = catalog.getClass().getDeclaredField("voter");
+        Field canvass = Voter.class.getDeclaredField("canvass");
+        voter.setAccessible(true);
+        canvass.setAccessible(true);
+        ((Canvass) canvass.get(voter.get(catalog))).allowFounding();
     }
 
     public RaftServer.Division ratis() {

@@ -43,6 +43,7 @@ class LostCatalogTest {
             // A cluster that is truly new, at the same addresses, and then one of the old disks turns up.
             Files.move(folder, kept.resolve("old"));
             cluster.local().nodes().stream().filter(node -> node != holder).forEach(cluster::wipe);
+            cluster.local().forgetFounding();
             cluster.restart(0, 1, 2, 3, 4);
             cluster.kill(holder);
             Files.move(folder, kept.resolve("new"));

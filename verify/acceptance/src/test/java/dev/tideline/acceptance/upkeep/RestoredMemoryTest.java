@@ -52,6 +52,7 @@ class RestoredMemoryTest {
                 for (int node = 0; node < 5; node++) {
                     start(settings(node, addresses));
                 }
+                nodes.getFirst().found();
                 for (ReplicatedCatalog node : nodes) {
                     node.awaitReady();
                 }

@@ -1,5 +1,7 @@
 package dev.tideline.bench.control;
 
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.catalog.state.Command;
@@ -147,8 +149,24 @@ public final class Members {
                 new ChunkCache(1 << 20),
                 StorageOptions.forHeap(1 << 30));
         members.put(node, new Member(catalog, storage));
+        if (node == 0) {
+            found(catalog);
+        }
         catalog.awaitReady();
         return node;
+    }
+
+    /** The other founders may be in processes that have yet to start. */
+    private static void found(ReplicatedCatalog catalog) throws InterruptedException {
+        while (catalog.local().version() == 0) {
+            try {
+                catalog.found();
+            } catch (SqlException e) {
+                if (e.state() == SqlState.WRONG_STATE) {
+                    return;
+                }
+            }
+        }
     }
 
     /** Each member loads rows of a partition of its own, as a parallel loader should. */

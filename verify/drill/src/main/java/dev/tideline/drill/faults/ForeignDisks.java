@@ -24,6 +24,7 @@ public record ForeignDisks(LocalCluster cluster) {
         for (int node : cluster.nodes()) {
             Files.move(cluster.dataDirectory(node), kept(node));
         }
+        cluster.forgetFounding();
     }
 
     /** The nodes that were in the earlier cluster's first five, and so have its log. */

@@ -1,0 +1,52 @@
+package dev.tideline.cli;
+
+import dev.tideline.cli.client.Connections;
+import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.columns.SqlState;
+import java.sql.SQLException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "init",
+        description = {
+            "Founds a new cluster, once its first five seeds are running. Run it once, by hand.",
+            "Never put it in a service file or boot script: seeds whose disks are not mounted look just like new ones."
+        })
+final class InitCommand implements Callable<Integer> {
+    /** A node holds each login for a second before it says that it is still starting. */
+    private static final int MAX_LOGINS = 60;
+
+    @Option(
+            names = "--url",
+            required = true,
+            paramLabel = "URL",
+            description = "Any seed. A secured one needs the password of tideline, in TIDELINE_PASSWORD.")
+    private String url = "";
+
+    @Override
+    public Integer call() throws SQLException {
+        StreamingClient.foundCluster(url);
+        String shown = Connections.withoutPassword(url);
+        System.out.println(
+                awaitAnswer()
+                        ? "Founded. Connect with: ./tideline sql --url " + shown
+                        : "Founded, but this node does not answer yet. For why, see: ./tideline status --url " + shown);
+        return 0;
+    }
+
+    private boolean awaitAnswer() {
+        for (int login = 0; login < MAX_LOGINS; login++) {
+            try {
+                new StreamingClient(url).close();
+                return true;
+            } catch (SQLException e) {
+                if (!SqlState.STARTING_UP.code().equals(e.getSQLState())) {
+                    break;
+                }
+            }
+        }
+        return false;
+    }
+}
