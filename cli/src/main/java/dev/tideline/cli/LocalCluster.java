@@ -1,12 +1,12 @@
 package dev.tideline.cli;
 
-import dev.tideline.columns.SqlState;
-import dev.tideline.catalog.raft.Founding;
 import static java.util.function.Predicate.not;
 import static java.util.stream.Collectors.toSet;
 
 import dev.tideline.catalog.fence.Committed;
+import dev.tideline.catalog.raft.Founding;
 import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.columns.SqlState;
 import dev.tideline.server.NodeOptions;
 import dev.tideline.server.system.Ports;
 import java.io.IOException;
@@ -333,7 +333,8 @@ public final class LocalCluster {
 
     private void foundIfNew() {
         LocalFounding founding = founding();
-        if (!founding.isDue() || IntStream.range(0, VOTERS).anyMatch(node -> process(node).isEmpty())) {
+        if (!founding.isDue()
+                || IntStream.range(0, VOTERS).anyMatch(node -> process(node).isEmpty())) {
             return;
         }
         try {
@@ -349,18 +350,21 @@ public final class LocalCluster {
 
     /** Whether this folder has held a cluster, and yet every running node has an empty disk. */
     boolean hasLostItsCatalog() {
-        List<Integer> running = nodes().stream().filter(node -> process(node).isPresent()).toList();
+        List<Integer> running =
+                nodes().stream().filter(node -> process(node).isPresent()).toList();
         if (founding().isDue() || running.stream().anyMatch(node -> answers(node, "ready"))) {
             return false;
         }
         SortedMap<Integer, String> waits = waits();
         return waits.headMap(VOTERS).size() == VOTERS
-                && running.stream().allMatch(node -> waits.getOrDefault(node, "").contains(Founding.ADVICE));
+                && running.stream()
+                        .allMatch(node -> waits.getOrDefault(node, "").contains(Founding.ADVICE));
     }
 
     private LocalFounding founding() {
         return new LocalFounding(
-                directory, IntStream.range(0, VOTERS).mapToObj(this::dataDirectory).toList());
+                directory,
+                IntStream.range(0, VOTERS).mapToObj(this::dataDirectory).toList());
     }
 
     /** Whether the running nodes are held up by one that is not running, rather than just slow to start. */

@@ -42,7 +42,10 @@ record LocalFounding(Path directory, List<Path> founders) {
 
     /** Any three of the five include one that holds a founding, if there was one. */
     boolean isDue() {
-        return founders.stream().filter(founder -> Files.exists(founder.resolve(MARK))).count() > founders.size() / 2;
+        return founders.stream()
+                        .filter(founder -> Files.exists(founder.resolve(MARK)))
+                        .count()
+                > founders.size() / 2;
     }
 
     void markAsFounded() {

@@ -1,9 +1,9 @@
 package dev.tideline.server;
 
-import dev.tideline.catalog.raft.Founding;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
+import dev.tideline.catalog.raft.Founding;
 import dev.tideline.catalog.state.BareIds;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.User.Role;
@@ -11,6 +11,7 @@ import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.table.Snapshot;

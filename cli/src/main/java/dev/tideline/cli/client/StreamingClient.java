@@ -1,6 +1,5 @@
 package dev.tideline.cli.client;
 
-import dev.tideline.server.wire.Founder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.client.ScramClient;
@@ -10,6 +9,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.Client;
 import dev.tideline.server.wire.ClientTls;
+import dev.tideline.server.wire.Founder;
 import dev.tideline.server.wire.MessageReader;
 import dev.tideline.server.wire.MessageWriter;
 import dev.tideline.server.wire.WireMessage;
@@ -214,7 +214,8 @@ public final class StreamingClient implements AutoCloseable {
         return new SQLException("The connection to the node was lost.", CONNECTION_FAILURE, cause);
     }
 
-    private void logIn(URI uri, Socket speaking, Map<String, String> parameters) throws IOException, SQLException, ScramException {
+    private void logIn(URI uri, Socket speaking, Map<String, String> parameters)
+            throws IOException, SQLException, ScramException {
         out.beginUntyped().int32(VERSION_3).string("user").string(Connections.user(uri));
         Connections.option(uri, "options")
                 .ifPresent(options -> out.string("options").string(options));

@@ -47,7 +47,17 @@ public record CatalogSettings(
             boolean hasServed,
             long catalog,
             boolean trustDisk) {
-        this(directory, address, seeds, joinOnly, holdsData, hasServed, catalog, trustDisk, Duration.ofSeconds(30), 8192);
+        this(
+                directory,
+                address,
+                seeds,
+                joinOnly,
+                holdsData,
+                hasServed,
+                catalog,
+                trustDisk,
+                Duration.ofSeconds(30),
+                8192);
     }
 
     public CatalogSettings(Path directory, Address address, List<Address> seeds) {

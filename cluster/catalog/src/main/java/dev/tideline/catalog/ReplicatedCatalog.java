@@ -1,6 +1,5 @@
 package dev.tideline.catalog;
 
-import dev.tideline.catalog.raft.Founding;
 import dev.tideline.catalog.copy.CatchUp;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
@@ -9,6 +8,7 @@ import dev.tideline.catalog.copy.Spread;
 import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.liveness.Liveness;
 import dev.tideline.catalog.raft.BookmarkFile;
+import dev.tideline.catalog.raft.Founding;
 import dev.tideline.catalog.raft.Proposals;
 import dev.tideline.catalog.raft.Proposals.Fate;
 import dev.tideline.catalog.raft.SlowLeaders;

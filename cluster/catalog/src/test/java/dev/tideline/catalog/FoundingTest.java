@@ -33,7 +33,8 @@ class FoundingTest {
         try (var cluster = new CatalogCluster(directory, 6)) {
             IntStream.range(0, 6).forEach(node -> cluster.start(node, trustDisk));
 
-            assertThatThrownBy(() -> cluster.node(0).read(Duration.ofSeconds(5))).isInstanceOf(SqlException.class);
+            assertThatThrownBy(() -> cluster.node(0).read(Duration.ofSeconds(5)))
+                    .isInstanceOf(SqlException.class);
             for (int node = 0; node < 6; node++) {
                 assertThat(cluster.node(node).canVote()).isFalse();
                 assertThat(cluster.node(node).whyNotReady()).contains("./tideline init --url");
@@ -157,7 +158,8 @@ class FoundingTest {
 
     private static void assertRefused(CatalogCluster cluster, int node, SqlState state, String why) {
         assertThatThrownBy(cluster.node(node)::found)
-                .isInstanceOfSatisfying(SqlException.class, e -> assertThat(e.state()).isEqualTo(state))
+                .isInstanceOfSatisfying(
+                        SqlException.class, e -> assertThat(e.state()).isEqualTo(state))
                 .hasMessageContaining(why);
     }
 }

@@ -1,7 +1,5 @@
 package dev.tideline.catalog;
 
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.lang.reflect.Field;
 import static dev.tideline.catalog.CatalogCluster.await;
 import static dev.tideline.catalog.CatalogCluster.votersBut;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,10 +9,12 @@ import dev.tideline.catalog.raft.Proposals;
 import dev.tideline.catalog.raft.Requests;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -55,7 +55,8 @@ class RatisRacesTest {
 
             follower.duringAnAppend(() -> follower.requests()
                     .takeOver(follower.leader(), follower.last())
-                    .whenComplete((_, _) -> assertThat(follower.requests().last()).isGreaterThan(follower.last())));
+                    .whenComplete(
+                            (_, _) -> assertThat(follower.requests().last()).isGreaterThan(follower.last())));
         }
     }
 
@@ -94,7 +95,10 @@ class RatisRacesTest {
             synchronized (Internals.get(log, "fileLogWorker", "writeTasks")) {
                 for (int entry = 0; entry < 4; entry++) {
                     ((Proposals) Internals.get(cluster.node(stalled), "proposals"))
-                            .commit(Entry.of(new Command.Nothing(), Entry.REPEATABLE).getFirst(), Duration.ofMillis(25));
+                            .commit(
+                                    Entry.of(new Command.Nothing(), Entry.REPEATABLE)
+                                            .getFirst(),
+                                    Duration.ofMillis(25));
                 }
                 long queued = log.getNextIndex() - 1;
                 purgeBeyond(queued, cluster, others);

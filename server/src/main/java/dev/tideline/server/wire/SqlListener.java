@@ -1,7 +1,5 @@
 package dev.tideline.server.wire;
 
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
@@ -26,10 +24,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import jdk.net.ExtendedSocketOptions;
@@ -172,7 +172,8 @@ public final class SqlListener implements AutoCloseable {
                     case StartUp.Cancel(long key) ->
                         Optional.ofNullable(sessionsByKey.get(key))
                                 .ifPresent(session -> session.interruption().cancel());
-                    case StartUp.Start(Map<String, String> startup) when startup.containsKey(Founder.PARAMETER) -> {
+                    case StartUp.Start(Map<String, String> startup)
+                    when startup.containsKey(Founder.PARAMETER) -> {
                         // Until there is a cluster, only the built-in administrator can log in.
                         authentication.admit(startup.get("user"), socket.getInetAddress(), startUp.in(), startUp.out());
                         eviction.cancel(false);

@@ -193,7 +193,8 @@ class ClusterCommandsTest {
                             .redirectOutput(Path.of(folder + ".log").toFile())
                             .start());
                 }
-                while (!Files.readString(place.directory().resolve("127.0.0.1.log")).contains("nor has any other")) {
+                while (!Files.readString(place.directory().resolve("127.0.0.1.log"))
+                        .contains("nor has any other")) {
                     assertThat(nodes).allMatch(Process::isAlive);
                     Thread.sleep(100);
                 }

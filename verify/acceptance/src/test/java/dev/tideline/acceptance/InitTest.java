@@ -63,7 +63,8 @@ class InitTest {
             assertFails("57P03", () -> cluster.query(2, "SELECT 1"));
 
             Finished init = tideline("init", "--url", cluster.url(2));
-            assertThat(init.output()).isEqualTo("Founded. Connect with: ./tideline sql --url postgresql://tideline" + address + "\n");
+            assertThat(init.output())
+                    .isEqualTo("Founded. Connect with: ./tideline sql --url postgresql://tideline" + address + "\n");
             assertThat(init.exitCode()).isZero();
             assertThat(cluster.query(2, "SELECT 1")).containsExactly("1");
 

@@ -1,9 +1,9 @@
 package dev.tideline.fuzz;
 
-import dev.tideline.columns.SqlState;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.cli.LocalCluster;
 import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.columns.SqlState;
 import dev.tideline.server.Node;
 import dev.tideline.server.NodeOptions;
 import dev.tideline.server.access.Protection;
@@ -61,7 +61,8 @@ final class LiveCluster {
                         _ -> {}))
                 .toList();
         try (var threads = Executors.newCachedThreadPool()) {
-            List<Future<ReplicatedCatalog>> starting = starts.stream().map(threads::submit).toList();
+            List<Future<ReplicatedCatalog>> starting =
+                    starts.stream().map(threads::submit).toList();
             found(starting.getFirst());
             for (Future<ReplicatedCatalog> started : starting) {
                 transports.add(started.get().transport());
@@ -107,8 +108,7 @@ final class LiveCluster {
     }
 
     List<String> run(int node, String sql) throws SQLException {
-        try (StreamingClient client =
-                new StreamingClient(url(node))) {
+        try (StreamingClient client = new StreamingClient(url(node))) {
             List<String> rows = new ArrayList<>();
             client.run(sql, row -> rows.add(String.join("|", row)));
             return rows;

@@ -25,7 +25,8 @@ public record VoterReport(
         List<Long> leaderships) {
     /** The same voter, as one whose disk holds nothing that counts. */
     public VoterReport asLost(List<Map<Integer, Address>> groups) {
-        return new VoterReport(Standing.LOST, 0, Position.EMPTY, groups, start, Committed.NOTHING, catalog, false, List.of());
+        return new VoterReport(
+                Standing.LOST, 0, Position.EMPTY, groups, start, Committed.NOTHING, catalog, false, List.of());
     }
 
     /** Whether anything shows that a cluster was founded. An init that stopped short of its commit leaves no such sign. */

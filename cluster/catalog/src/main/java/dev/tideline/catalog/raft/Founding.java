@@ -82,10 +82,13 @@ public final class Founding {
     private List<Integer> allowAll() {
         List<CompletableFuture<Boolean>> ready = survey.founders().stream()
                 .map(node -> calls.call(node, ALLOW, CALL_TIMEOUT)
-                        .thenApply(reply -> Checksummed.decode(RaftMessage.REPLIES, reply).body().length > 0)
+                        .thenApply(reply ->
+                                Checksummed.decode(RaftMessage.REPLIES, reply).body().length > 0)
                         .exceptionally(_ -> false))
                 .toList();
-        return survey.founders().stream().filter(node -> !ready.get(node).join()).toList();
+        return survey.founders().stream()
+                .filter(node -> !ready.get(node).join())
+                .toList();
     }
 
     private static void pauseOrGiveUp(long deadline, String because) throws InterruptedException {
@@ -101,6 +104,7 @@ public final class Founding {
     private static SqlException refusal(String because) {
         return new SqlException(
                 SqlState.WRONG_STATE,
-                "There is a cluster already: %s. Nothing was changed. See docs/operate/restarts.md.".formatted(because));
+                "There is a cluster already: %s. Nothing was changed. See docs/operate/restarts.md."
+                        .formatted(because));
     }
 }

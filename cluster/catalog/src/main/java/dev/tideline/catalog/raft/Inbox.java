@@ -1,8 +1,5 @@
 package dev.tideline.catalog.raft;
 
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
-import org.apache.ratis.server.RaftServer;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport;
@@ -18,11 +15,14 @@ import java.util.concurrent.Executors;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
@@ -142,7 +142,8 @@ final class Inbox implements AutoCloseable {
 
     private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws Exception {
         checkSameHistory(request);
-        AppendEntriesReplyProto reply = run.inTurn(server -> server.appendEntriesAsync(request)).get();
+        AppendEntriesReplyProto reply =
+                run.inTurn(server -> server.appendEntriesAsync(request)).get();
         if (reply.getResult() == AppendResult.SUCCESS) {
             long before = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
             long matched = before + request.getEntriesCount();

@@ -1,6 +1,5 @@
 package dev.tideline.catalog.raft;
 
-import org.apache.ratis.util.function.CheckedFunction;
 import dev.tideline.catalog.copy.Bookmark;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.fence.Committed;
@@ -35,6 +34,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.function.CheckedFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -51,7 +51,8 @@ final class SeedSurvey {
         return nodes.stream()
                 .map(node -> calls.call(node, QUESTION, seeds.patience(node, TIMEOUT))
                         .thenApply(reply -> Checksummed.decode(RaftMessage.REPLIES, reply))
-                        .thenApply(reply -> Optional.of(new String(reply.body(), UTF_8)).filter(text -> !text.isEmpty()))
+                        .thenApply(reply ->
+                                Optional.of(new String(reply.body(), UTF_8)).filter(text -> !text.isEmpty()))
                         .exceptionallyCompose(_ -> {
                             onSilence.accept(node);
                             return askBelow(node);

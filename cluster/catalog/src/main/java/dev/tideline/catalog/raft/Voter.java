@@ -1,6 +1,5 @@
 package dev.tideline.catalog.raft;
 
-import java.nio.charset.StandardCharsets;
 import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
@@ -13,6 +12,7 @@ import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -161,10 +161,13 @@ public final class Voter implements AutoCloseable {
     /** Throws, and so passes for silent, while a founder has yet to read its log. */
     private CompletableFuture<Optional<String>> objectionToFounding() {
         Optional<String> sign = signOfCluster();
-        CompletableFuture<Optional<String>> known =
-                sign.isPresent() || transport.self() >= settings.founders().size()
-                        ? CompletableFuture.completedFuture(sign)
-                        : running().inbox.ownReport().thenApply(report ->
+        CompletableFuture<Optional<String>> known = sign.isPresent()
+                        || transport.self() >= settings.founders().size()
+                ? CompletableFuture.completedFuture(sign)
+                : running()
+                        .inbox
+                        .ownReport()
+                        .thenApply(report ->
                                 report.showsACluster() ? Optional.of("has files of its catalog") : Optional.empty());
         return known.thenApply(how -> how.map(text -> "node " + transport.self() + " " + text));
     }

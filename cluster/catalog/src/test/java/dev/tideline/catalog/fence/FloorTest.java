@@ -35,7 +35,16 @@ class FloorTest {
 
     private static VoterReport report(Standing standing, long start, Committed committed) {
         Position last = standing.looksWhole() ? new Position(1, 9) : Position.EMPTY;
-        return new VoterReport(standing, 1, last, List.of(FOUNDERS), start, committed, standing == NEW ? 0 : OURS, standing.looksWhole(), List.of());
+        return new VoterReport(
+                standing,
+                1,
+                last,
+                List.of(FOUNDERS),
+                start,
+                committed,
+                standing == NEW ? 0 : OURS,
+                standing.looksWhole(),
+                List.of());
     }
 
     /** The first report is node 0's own. */
@@ -112,7 +121,8 @@ class FloorTest {
         var far = new Position(50, 9000);
         var foreign = new VoterReport(
                 RESTARTED, 50, far, List.of(FOUNDERS), 0, new Committed(far, FOUNDERS), OURS + 1, true, List.of());
-        var empty = new VoterReport(NEW, 0, Position.EMPTY, List.of(FOUNDERS), 0, Committed.NOTHING, 0, false, List.of());
+        var empty =
+                new VoterReport(NEW, 0, Position.EMPTY, List.of(FOUNDERS), 0, Committed.NOTHING, 0, false, List.of());
         VoterReport whole = report(RESTARTED);
         for (Reports heard :
                 List.of(reports(whole, foreign, whole, foreign, whole), reports(empty, foreign, whole, whole, whole))) {

@@ -1,9 +1,9 @@
 package dev.tideline.catalog.raft;
 
-import java.lang.reflect.Field;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Entry;
+import java.lang.reflect.Field;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -92,7 +92,10 @@ public final class Requests {
     /** The first chunk of a snapshot, from a leader that is its only voter. */
     public CompletableFuture<byte[]> install(int leader, long term) {
         var voters = RaftConfigurationProto.newBuilder()
-                .addPeers(run.division().getRaftConf().getPeer(RaftPeers.id(leader)).getRaftPeerProto());
+                .addPeers(run.division()
+                        .getRaftConf()
+                        .getPeer(RaftPeers.id(leader))
+                        .getRaftPeerProto());
         var request = InstallSnapshotRequestProto.newBuilder()
                 .setServerRequest(from(leader))
                 .setLeaderTerm(term)
