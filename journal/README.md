@@ -86,6 +86,8 @@ machine, so trust their ratios. [The architecture](../docs/internals/architectur
 
 ## Keeping data
 - [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
+- [Races inside Ratis](races-inside-ratis.md): a vote in the middle of an append, and snapshots that overtake writes.
+- [Founding by command](founding-by-command.md): why only `init` founds a cluster, and why it can always be repeated.
 - [Formats that can grow](formats-that-can-grow.md): tags as bits and names as hashes, old folders read in place, and what an earlier build refuses.
 - [Any two bad disks](any-two-bad-disks.md): why a restart waits for all five voters, and what a former voter must remember.
 - [Chaining versions by hash](chaining-versions.md): telling a fork from a lag, and stopping.
@@ -161,7 +163,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [`restart` stopped a third node while two were frozen](restart-stops-a-third-node.md)
 - [A file that could not be read for a moment restarted its voter](scrubber-restarts-its-voter.md): with two others down, that stopped the cluster.
 - [A node whose joining an override gave up was refused for good](node-whose-joining-was-lost-is-refused.md): it remembered its number.
-- [Renewed seeds founded a second cluster](renewed-seeds-found-a-second-cluster.md): they asked only each other. Partly open.
+- [Renewed seeds founded a second cluster](renewed-seeds-found-a-second-cluster.md): they asked only each other.
 - [An override from a backup lost to an earlier override](override-from-a-backup-loses-to-an-earlier-one.md): both began from what their own disks knew. Partly open.
 
 ### The catalog's rules, and rights

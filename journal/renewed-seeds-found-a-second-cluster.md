@@ -1,6 +1,8 @@
 # Renewed seeds founded a second cluster
 
-2027-01-06. **Partly open.**
+Replaced by [founding by command](founding-by-command.md), which closes what is open here.
+
+2027-01-06.
 
 **How it showed.** Found by an independent tester of operations. A cluster of five seeds grew to ten. Four seeds were drained and wiped, and the fifth was given a new disk, as the instructions say. After a full stop all ten were started.
 The seeds founded an empty catalog beside the real one. Both halves acknowledged writes, and `status` said `HEALTHY`.
