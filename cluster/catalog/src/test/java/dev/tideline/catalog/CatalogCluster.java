@@ -1,5 +1,7 @@
 package dev.tideline.catalog;
 
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.catalog.state.Command;
@@ -54,9 +56,20 @@ final class CatalogCluster implements AutoCloseable {
         return this;
     }
 
-    /** As an operator does, once. */
+    /** As an operator does, who runs init again if it says that the seeds are still starting. */
     void found() throws InterruptedException {
-        node(0).found();
+        foundThrough(0);
+    }
+
+    void foundThrough(int seed) throws InterruptedException {
+        try {
+            node(seed).found();
+        } catch (SqlException e) {
+            if (e.state() != SqlState.UNREACHABLE) {
+                throw e;
+            }
+            foundThrough(seed);
+        }
         founded = true;
     }
 

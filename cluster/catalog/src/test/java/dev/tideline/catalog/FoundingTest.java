@@ -46,10 +46,11 @@ class FoundingTest {
     void initNeedsTheFirstFiveSeedsAndWorksOnce() throws Exception {
         try (var cluster = new CatalogCluster(directory, 7)) {
             cluster.start(0, 1, 2, 3, 5);
+            await(() -> cluster.node(0).whyNotReady().contains("waiting for voters [4]"));
             assertRefused(cluster, 5, SqlState.UNREACHABLE, "seeds [4] do not answer");
 
             cluster.start(4);
-            cluster.node(5).found();
+            cluster.foundThrough(5);
             cluster.awaitReady(0, 1, 2, 3, 4, 5);
             cluster.create(5, "kept");
 
@@ -87,6 +88,7 @@ class FoundingTest {
     void ofFiveInitsAtOnceExactlyOneFounds() throws Exception {
         try (var cluster = new CatalogCluster(directory, 5)) {
             cluster.start(FOUNDERS);
+            await(() -> cluster.node(0).whyNotReady().contains("nor has any other"));
             List<CompletableFuture<Throwable>> inits = IntStream.of(FOUNDERS)
                     .mapToObj(node -> CompletableFuture.supplyAsync(
                             () -> catchThrowable(cluster.node(node)::found), Thread::startVirtualThread))
@@ -121,7 +123,7 @@ class FoundingTest {
                 cluster.start(FOUNDERS);
             }
 
-            cluster.node(2).found();
+            cluster.foundThrough(2);
             assertServes(cluster);
         }
     }

@@ -24,7 +24,7 @@ class ManyMembersTest {
         try (var cluster = new CatalogCluster(directory, NODES)) {
             List<Integer> all = IntStream.range(0, NODES).boxed().toList();
             all.forEach(cluster::start);
-            cluster.node(NODES - 1).found();
+            cluster.foundThrough(NODES - 1);
             atOnce(all, node -> awaitReady(cluster, node));
             await(() -> all.stream().allMatch(node -> all.stream().allMatch(cluster.node(node)::isUp)));
 

@@ -22,7 +22,7 @@ public final class Founding {
             + " running. Only if it is new, run this once, with the URL of any seed: ./tideline init --url URL.";
 
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration PATIENCE_FOR_SEEDS = Duration.ofSeconds(10);
+    private static final Duration PATIENCE_FOR_SEEDS = Duration.ofSeconds(20);
     private static final Duration PATIENCE_FOR_RAFT = Duration.ofSeconds(45);
     private static final Duration POLL = Duration.ofMillis(25);
     private static final byte[] ALLOW = Checksummed.encode(RaftMessage.CODEC, new RaftMessage.AllowFounding());
@@ -65,7 +65,7 @@ public final class Founding {
             if (heard.silentFounders().isEmpty()) {
                 return;
             }
-            pauseOrGiveUp(deadline, "seeds %s do not answer".formatted(heard.silentFounders()));
+            pauseOrGiveUp(deadline, "seeds %s do not answer, or are still starting".formatted(heard.silentFounders()));
         }
     }
 
