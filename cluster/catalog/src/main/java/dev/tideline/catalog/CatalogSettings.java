@@ -18,6 +18,7 @@ import java.util.List;
  * @param trustDisk the operator's override: vote without hearing from enough other voters first (docs/operate/restarts.md)
  * @param replaceVoterAfter how long a voter may be useless before another node takes its place
  * @param snapshotEvery log entries between snapshots
+ * @param cutLogEvery the longest time between them, while anything is logged
  */
 public record CatalogSettings(
         Path directory,
@@ -29,7 +30,8 @@ public record CatalogSettings(
         long catalog,
         boolean trustDisk,
         Duration replaceVoterAfter,
-        int snapshotEvery) {
+        int snapshotEvery,
+        Duration cutLogEvery) {
     public static final int VOTERS = 5;
 
     public CatalogSettings {
@@ -57,7 +59,7 @@ public record CatalogSettings(
                 catalog,
                 trustDisk,
                 Duration.ofSeconds(30),
-                8192);
+                8192, Duration.ofMinutes(5));
     }
 
     public CatalogSettings(Path directory, Address address, List<Address> seeds) {

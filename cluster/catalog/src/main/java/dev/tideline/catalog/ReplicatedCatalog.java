@@ -120,7 +120,8 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 settings.catalog(),
                 settings.trustDisk(),
                 settings.replaceVoterAfter(),
-                settings.snapshotEvery());
+                settings.snapshotEvery(),
+ settings.cutLogEvery());
         voter = new Voter(forVoter, transport, copy, liveness);
         reads = new QuorumReads(transport, copy, catchUp, FOUNDERS);
         var sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isUp);

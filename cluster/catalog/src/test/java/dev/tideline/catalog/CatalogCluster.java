@@ -39,6 +39,7 @@ final class CatalogCluster implements AutoCloseable {
     final Set<Integer> haveServed = new HashSet<>();
     Duration replaceVoterAfter = Duration.ofHours(1);
     int snapshotEvery = 8192;
+    Duration cutLogEvery = Duration.ofHours(1);
 
     CatalogCluster(Path directory, int seeds) {
         this.directory = directory;
@@ -89,7 +90,7 @@ final class CatalogCluster implements AutoCloseable {
                     0,
                     trustDisk,
                     replaceVoterAfter,
-                    snapshotEvery));
+                    snapshotEvery, cutLogEvery));
             catalog.transport().ignore(from -> cuts.contains(List.of(from, node)));
             running.put(node, catalog);
         } catch (IOException e) {

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import java.util.stream.Stream;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport.Standing;
 import java.io.BufferedOutputStream;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class RaftDisk {
     private static final Logger LOG = LoggerFactory.getLogger(RaftDisk.class);
     private static final Pattern VOTES = Pattern.compile("(?:#[ -~]*\\R)*term=(\\d{1,18})\\RvotedFor=\\d*\\R");
+    private static final String ONLY_DAMAGED = "is-only-damaged";
     private static final int PROBE_BYTES = 4 << 20;
 
     private final Path directory;
@@ -160,12 +162,41 @@ final class RaftDisk {
         return directory.toFile().getUsableSpace() >= PROBE_BYTES;
     }
 
-    /** Keeps damaged files for an operator, and starts again with none. Gives where they went. */
-    Path setAside() throws IOException {
+    /**
+     * Keeps the files for an operator, and starts again with none. Gives where they went.
+     *
+     * @param onlyDamaged false if they hold another history, of which they may be the last copy
+     */
+    Path setAside(boolean onlyDamaged) throws IOException {
         Path target = nextIn(damaged());
         Files.move(storage(), target);
+        if (onlyDamaged) {
+            Files.writeString(target.resolve(ONLY_DAMAGED), "");
+        }
         sync(directory);
         return target;
+    }
+
+    /** What a voter that has caught up has no use for: torn and damaged files, and snapshots that arrived only in part. */
+    List<Path> leftovers() {
+        return Stream.of(directory.resolve("raft-torn"), damaged(), incoming())
+                .flatMap(folder -> Stream.ofNullable(folder.toFile().list()).flatMap(Stream::of).map(folder::resolve))
+                .filter(kept -> Files.notExists(kept.resolve(group().getFileName())) || Files.exists(kept.resolve(ONLY_DAMAGED)))
+                .toList();
+    }
+
+    /** For a former voter. The log goes in one step, since a part of it would pass for an old disk. */
+    void discard() throws IOException {
+        Path discarded = directory.resolve("raft-discarded");
+        FileUtils.deleteFully(discarded);
+        if (exists()) {
+            Files.move(storage(), discarded);
+            sync(directory);
+            FileUtils.deleteFully(discarded);
+        }
+        for (Path leftover : leftovers()) {
+            FileUtils.deleteFully(leftover);
+        }
     }
 
     private static Path nextIn(Path folder) throws IOException {

@@ -139,6 +139,10 @@ final class SnapshotFiles implements StateMachineStorage {
 
     @Override
     public void cleanupOldSnapshots(SnapshotRetentionPolicy ignored) throws IOException {
+        deleteOld();
+    }
+
+    void deleteOld() throws IOException {
         for (Path file : files()) {
             if (index(file) < latest.getIndex()) {
                 Files.deleteIfExists(file);

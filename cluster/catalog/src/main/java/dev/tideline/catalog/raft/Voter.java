@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import org.jspecify.annotations.Nullable;
 import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
@@ -56,6 +57,7 @@ public final class Voter implements AutoCloseable {
     private volatile long accepted;
     private boolean override;
     private boolean knownDamaged;
+    private @Nullable RetiredLog retired;
 
     public Voter(VoterSettings settings, Transport transport, LocalCatalog copy, Liveness liveness) {
         this.settings = settings;
@@ -219,6 +221,8 @@ public final class Voter implements AutoCloseable {
             try {
                 if (isWanted()) {
                     live();
+                } else {
+                    discardRetiredLog();
                 }
                 if (copy.fork() instanceof Fork fork && !fork.oursWasGivenUp() && !disk.hasMetFork()) {
                     disk.markForked();
@@ -245,12 +249,25 @@ public final class Voter implements AutoCloseable {
         }
     }
 
+    /** Nothing would ever cut it, so it would keep the values of dropped tables. */
+    private void discardRetiredLog() throws IOException {
+        if (retired != null
+                && copy.fork() == null
+                && retired.isOlderThan(settings.cutLogEvery())
+                && retired.isReplacedBy(new BookmarkFile(settings.directory()).load(), copy.history(), transport.self())) {
+            disk.discard();
+            retired = null;
+        }
+    }
+
     private void live() throws IOException {
+        retired = null;
         RaftRun started = start();
         try {
             run = started;
             canvass = new Canvass(started, transport, calls, copy, settings);
             var scrubber = new LogScrubber(started, disk);
+            var cutter = new LogCutter(started, disk, settings.cutLogEvery());
             while (started.failure() == null && isWanted()) {
                 if (VoterReport.areOthers(started.catalogOfLog(), accepted)) {
                     started.fail(new DamagedException("this voter's log is that of another catalog"));
@@ -258,7 +275,9 @@ public final class Voter implements AutoCloseable {
                 }
                 scrubber.stepIfDue();
                 started.electionTimeout.step();
-                if (!started.fence.hasCaughtUp()) {
+                if (started.fence.hasCaughtUp()) {
+                    cutter.stepIfDue();
+                } else {
                     canvass.step(override);
                     started.checkCaughtUp();
                     // That rivals fall silent is no choice between them.
@@ -272,6 +291,7 @@ public final class Voter implements AutoCloseable {
                 knownDamaged = failure instanceof DamagedException;
                 throw new IOException(failure);
             }
+            retired = RetiredLog.of(started);
         } finally {
             close(started);
         }
@@ -294,7 +314,7 @@ public final class Voter implements AutoCloseable {
                 LOG.error(
                         "The catalog's files on node {} cannot be used; they are now in {}",
                         transport.self(),
-                        disk.setAside());
+                        disk.setAside(attempt > 0));
                 knownDamaged = false;
             }
             var starting = new RaftRun(transport, calls, disk, copy, liveness);

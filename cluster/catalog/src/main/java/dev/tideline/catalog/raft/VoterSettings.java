@@ -29,7 +29,8 @@ public record VoterSettings(
         long catalog,
         boolean trustDisk,
         Duration replaceVoterAfter,
-        int snapshotEvery) {
+        int snapshotEvery,
+        Duration cutLogEvery) {
 
     RaftProperties ratis(Path storage) {
         var properties = new RaftProperties();

@@ -1,0 +1,192 @@
+package dev.tideline.catalog;
+
+import static dev.tideline.catalog.CatalogCluster.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Upload;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.Segment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A dropped table's values leave every node's catalog folder. */
+class ErasureTest {
+    private static final int[] VOTERS = {0, 1, 2, 3, 4};
+    private static final Duration PERIOD = Duration.ofSeconds(1);
+    private static final String ERASED = "erased@example.com";
+    private static final String KEPT = "kept@example.com";
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void theyLeaveTheLogAndTheSnapshotsOfAnIdleCluster() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6)) {
+            cluster.cutLogEvery = PERIOD;
+            cluster.startAll();
+            load(cluster, "kept", KEPT);
+            load(cluster, "dropped", ERASED);
+            await(() -> holders(ERASED).stream().filter(file -> file.contains("snapshot-")).count() >= 5);
+
+            drop(cluster, 0);
+            await(() -> CatalogCluster.files(directory).noneMatch(file -> file.toString().contains("/log_")));
+
+            cluster.stopAll();
+            assertThat(holders(ERASED)).isEmpty();
+            assertThat(holders(KEPT)).hasSize(5);
+            cluster.startAll();
+            cluster.create(5, "later");
+            assertThat(cluster.tables(3)).containsExactlyInAnyOrder("kept", "later");
+        }
+    }
+
+    @Test
+    void theyLeaveANodeThatNoLongerVotes() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6)) {
+            cluster.cutLogEvery = PERIOD;
+            cluster.replaceVoterAfter = Duration.ofSeconds(5);
+            cluster.startAll();
+            load(cluster, "dropped", ERASED);
+            await(() -> holders(ERASED).stream().anyMatch(file -> file.startsWith("node-4")));
+            cluster.stopUntilReplaced(4);
+            cluster.start(4);
+            cluster.awaitReady(4);
+
+            drop(cluster, 4);
+
+            cluster.stopAll();
+            assertThat(holders(ERASED)).isEmpty();
+            cluster.startAll();
+            cluster.create(4, "later");
+        }
+    }
+
+    @Test
+    void theyLeaveWithDamagedFilesThatWereSetAside() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            load(cluster, "dropped", ERASED);
+            load(cluster, "kept", KEPT);
+            await(() -> holders(KEPT).size() == 5);
+            cluster.stopAll();
+            Path log = directory.resolve(holders(ERASED).getFirst());
+            Files.writeString(log, Files.readString(log, ISO_8859_1).replaceFirst("dropped", "flipped"), ISO_8859_1);
+            Path otherLog = directory.resolve(holders(ERASED).getLast());
+            Files.writeString(otherLog.resolveSibling("../sm/snapshot-1"), "damaged");
+            cluster.startAll();
+            cluster.stopAll();
+            assertThat(holders(ERASED)).filteredOn(file -> file.contains("raft-damaged")).hasSize(2);
+
+            cluster.cutLogEvery = PERIOD;
+            cluster.startAll();
+            drop(cluster, 0);
+
+            cluster.stopAll();
+            assertThat(holders(ERASED)).isEmpty();
+        }
+    }
+
+    @Test
+    void aLogWhoseCommitsAnOverrideGaveUpIsLeftToTheOperator() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 5).startAll()) {
+            load(cluster, "dropped", ERASED);
+            await(() -> holders(ERASED).size() == 5);
+            cluster.stopAll();
+            for (int voter = 0; voter < 4; voter++) {
+                cluster.backUp(voter);
+            }
+            cluster.cutLogEvery = PERIOD;
+            cluster.startAll();
+            load(cluster, "given up", KEPT);
+            drop(cluster, 0);
+            cluster.stopAll();
+
+            for (int voter = 0; voter < 4; voter++) {
+                cluster.restore(voter);
+                cluster.start(voter, true);
+            }
+            cluster.awaitReady(0, 1, 2, 3);
+            cluster.start(4);
+            cluster.awaitReady(4);
+            drop(cluster, 4);
+
+            assertThat(holders(KEPT)).isNotEmpty().allMatch(file -> file.startsWith("node-4/raft-damaged"));
+        }
+    }
+
+    @Test
+    void cutsAmongWritesAndRestartsLoseNothing() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6)) {
+            cluster.cutLogEvery = Duration.ZERO;
+            cluster.startAll();
+            Set<String> saved = new HashSet<>();
+            for (int voter : VOTERS) {
+                cluster.stop(voter);
+                for (int table = 0; table < 40; table++) {
+                    String name = voter + "-" + table;
+                    if (cluster.node(5).submit(CatalogCluster.table(name)) instanceof Outcome.Saved) {
+                        saved.add(name);
+                    }
+                    if (table == 30) {
+                        cluster.start(voter);
+                    }
+                    Thread.sleep(40);
+                }
+                cluster.awaitReady(voter);
+            }
+            cluster.stopAll();
+            cluster.startAll();
+
+            assertThat(saved).isNotEmpty();
+            IntStream.range(0, 6).forEach(node -> assertThat(cluster.tables(node)).containsAll(saved));
+        }
+    }
+
+    private void drop(CatalogCluster cluster, int node) {
+        cluster.node(node).submit(new Command.DropTable("dropped")).orThrow();
+        // A look can miss a value that moves from a log to a snapshot just then.
+        await(() -> holders(ERASED).isEmpty() && holders(ERASED).isEmpty());
+    }
+
+    /** The value reaches the catalog only as its segment's least and greatest. */
+    private static void load(CatalogCluster cluster, String table, String value) {
+        ReplicatedCatalog node = cluster.node(0);
+        long upload = node.submit(new Command.BeginUpload(0)).orThrow().id();
+        var file = SegmentWriter.encode(
+                List.of(Type.TEXT), List.of(new Batch(1, List.of(Vector.of(Type.TEXT, List.<Object>of(value))))));
+        var segment = new Segment(
+                Upload.segmentId(upload, 0), file.checksum(), 0, 1, file.bytes().length, file.statistics(), List.of(0, 1, 2));
+        var create = new Command.CreateTable(table, List.of(new Column("mail", Type.TEXT, true)), List.of(), 1);
+        node.submit(new Command.CreateAndLoad(upload, create, List.of(segment), null)).orThrow();
+    }
+
+    private List<String> holders(String value) {
+        return CatalogCluster.files(directory)
+                .filter(file -> holds(file, value))
+                .map(file -> directory.relativize(file).toString())
+                .sorted()
+                .toList();
+    }
+
+    private static boolean holds(Path file, String value) {
+        try {
+            return Files.readString(file, ISO_8859_1).contains(value);
+        } catch (IOException deletedJustNow) {
+            return false;
+        }
+    }
+}
