@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
             InitCommand.class,
             LoadCommand.class,
             ExportCommand.class,
+            SalvageCommand.class,
             SqlCommand.class
         })
 public final class Main {

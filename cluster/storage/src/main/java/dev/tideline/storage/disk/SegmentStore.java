@@ -262,7 +262,8 @@ public final class SegmentStore implements SegmentSource {
         named(file).ifPresent(copy -> copies.put(copy.segment(), copy));
     }
 
-    private static Optional<ReplicaFile> named(Path file) {
+    /** Empty unless the name is a segment's. */
+    public static Optional<ReplicaFile> named(Path file) {
         Matcher name = FILE_NAME.matcher(file.getFileName().toString());
         return name.matches()
                 ? Optional.of(new ReplicaFile(

@@ -1,5 +1,7 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.columns.RowHash;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
@@ -33,7 +35,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
-import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -237,37 +238,41 @@ class RemakeTest {
     }
 
     @Test
-    void thePartsOfAFileThatAnEarlierBuildTiledComeBackThoughNoColumnRose() throws Exception {
+    void thePartsOfAFileThatAnEarlierBuildTiledAreLeftToTheOperatorIfNoColumnRose() throws Exception {
         File part = write(rows(0, 900, DAYS));
-        MergedRows merged =
-                asOfAnEarlierBuild(tile(8, part, write(rows(900, 2000, DAYS)))).rows();
 
-        knownIssue(comesBack(part, merged.after(TABLE, 0, part.listed()))
-                || comesBack(part, merged.byRisingColumns(part.listed())));
+        assertOnlyItsRowsAreKept(part, asOfAnEarlierBuild(tile(8, part, write(rows(900, 2000, DAYS)))));
     }
 
     @Test
-    void aPartOfAnEarlierBuildComesBackThoughATextOfItsOwnStoodBehindItsNulls() throws Exception {
+    void soIsAPartOfAnEarlierBuildIfATextOfItsOwnStoodBehindItsNulls() throws Exception {
         Batch rows = rows(0, 900, DAYS);
         File part = asWrittenWithWhateverIsBehindNulls(rows);
         assertThat(compact(part).bytes()).isEqualTo(write(rows).bytes());
 
-        knownIssue(comesBack(part, compact(part).rows().after(TABLE, 0, part.listed())));
+        assertOnlyItsRowsAreKept(part, compact(part));
     }
 
     /** Such a build left the rows in the order of its parts' tiles, as sorting them into one tile does. */
     @Test
-    void aPartThatAnEarlierBuildMergedFromTilesWithoutAnyComesBackThoughItWasTiledLater() throws Exception {
+    void soIsAPartThatAnEarlierBuildMergedFromTilesWithoutAnyIfItWasTiledLater() throws Exception {
         int rows = Segment.MOST_UNTILED_ROWS + 1;
         File part = tile(1, tile(8, write(rows(0, rows, DAYS))));
 
-        knownIssue(comesBack(part, tile(TilingPolicy.tiles(rows), part).rows().after(TABLE, 0, part.listed())));
+        assertOnlyItsRowsAreKept(part, tile(TilingPolicy.tiles(rows), part));
     }
 
-    /** As the acceptance tests' mark: skipped while the promise is broken, and failing once it is kept. */
-    private static void knownIssue(boolean cameBack) {
-        Assumptions.assumeTrue(cameBack, "Known issue override-deletes-rows-that-it-lists: the part did not come back");
-        throw new AssertionError("This no longer shows. Make it an ordinary test, and remove its line in the README.");
+    /** No guess passes for the part, but the merged file has every row of it, for {@code ./tideline salvage} to read. */
+    private void assertOnlyItsRowsAreKept(File part, File merged) throws IOException {
+        assertThat(comesBack(part, merged.rows().after(TABLE, 0, part.listed()))).isFalse();
+        assertThat(comesBack(part, merged.rows().byRisingColumns(part.listed()))).isFalse();
+        long[] kept = rowHashes(merged).sorted().toArray();
+        assertThat(rowHashes(part).allMatch(hash -> Arrays.binarySearch(kept, hash) >= 0)).isTrue();
+    }
+
+    private static LongStream rowHashes(File file) {
+        return file.open().readAll().stream()
+                .flatMapToLong(batch -> LongStream.of(RowHash.of(batch.columns(), batch.size())));
     }
 
     private static Object firstValue(SegmentReader reader, int column) {

@@ -1,0 +1,107 @@
+package dev.tideline.cli;
+
+import dev.tideline.cli.client.Connections;
+import dev.tideline.cli.salvage.Inventory;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "salvage",
+        sortOptions = false,
+        description = {
+            "Finds the rows of a table that cannot be read since the catalog was put back.",
+            "It changes neither that table nor the files. See docs/operate/restarts.md."
+        })
+final class SalvageCommand implements Callable<Integer> {
+    @Option(names = "--url", paramLabel = "URL", description = "Any node.")
+    private String url = Connections.DEFAULT_URL;
+
+    @Option(
+            names = "--into",
+            paramLabel = "NEW",
+            description = "Loads the rows into this empty table, of the same types. Without it, the files are only listed.")
+    private String into = "";
+
+    @Parameters(index = "0", paramLabel = "TABLE")
+    private String table = "";
+
+    @Parameters(
+            index = "1..*",
+            arity = "1..*",
+            paramLabel = "PATH",
+            description = "Nodes' storage folders, copies of them, or single files in them.")
+    private List<Path> paths = List.of();
+
+    @Override
+    public Integer call() throws IOException, SQLException {
+        Loader loader = new Loader(url);
+        List<Type> types = types(loader, table);
+        if (!into.isEmpty() && !(types(loader, into).equals(types) && rowsBySegment(into).isEmpty())) {
+            throw new IllegalArgumentException(
+                    "\"%s\" must be empty, and have the types of \"%s\": %s.".formatted(into, table, types));
+        }
+        Map<Long, Long> listed = rowsBySegment(table);
+        Inventory inventory = new Inventory(paths, types, listed.keySet());
+        show(inventory, listed.values().stream().mapToLong(Long::longValue).sum());
+        if (!into.isEmpty()) {
+            long rows = loader.load(
+                    into, out -> inventory.distinct().forEach(item -> item.file().batches().forEach(out)));
+            System.out.printf("Saved %d rows in %s. Check them before you rely on them.%n", rows, into);
+        }
+        return 0;
+    }
+
+    private void show(Inventory inventory, long listedRows) {
+        for (Inventory.Item item : inventory.items()) {
+            System.out.printf(
+                    "%-9s %10d rows  %s%s%n",
+                    item.listed() ? "listed" : "set aside",
+                    item.rows(),
+                    item.file().path(),
+                    inventory
+                            .containerOf(item)
+                            .map(whole -> "  left out: its rows are in " + whole.file().path().getFileName())
+                            .orElse(""));
+        }
+        inventory.damaged().forEach(path -> System.out.println("damaged, and left out:     " + path));
+        long rows = inventory.distinct().stream().mapToLong(Inventory.Item::rows).sum();
+        System.out.printf("These files have %d rows. The catalog lists %d for %s.%n", rows, listedRows, table);
+        if (rows < listedRows) {
+            System.out.println("Some are missing. Give the storage folders of more nodes.");
+        } else if (rows > listedRows) {
+            System.out.println("The others are of writes that were given up, or of another table with such columns.");
+        }
+    }
+
+    private static List<Type> types(Loader loader, String name) throws IOException, SQLException {
+        return loader.columns(name).stream().map(Column::type).toList();
+    }
+
+    private Map<Long, Long> rowsBySegment(String name) throws SQLException {
+        try (Connection connection = Connections.open(url);
+                PreparedStatement query = connection.prepareStatement(
+                        "SELECT segment, row_count FROM system.replicas WHERE table_name = ?")) {
+            query.setString(1, name);
+            Map<Long, Long> rows = new HashMap<>();
+            try (ResultSet replicas = query.executeQuery()) {
+                while (replicas.next()) {
+                    rows.put(replicas.getLong(1), replicas.getLong(2));
+                }
+            }
+            return rows;
+        }
+    }
+}

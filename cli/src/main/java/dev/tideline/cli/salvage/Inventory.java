@@ -1,0 +1,129 @@
+package dev.tideline.cli.salvage;
+
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.RowHash;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.segment.SegmentReader;
+import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The files that may hold a table's rows, each once, and which of them only repeat another's. A file that was set aside names
+ * neither its table nor the files that were merged into it, so this is evidence for an operator, and no proof.
+ */
+public final class Inventory {
+    /** @param listed whether the catalog lists it for the table. If not, it was set aside and has columns that fit. */
+    public record Item(SegmentFile file, boolean listed, int rows, long firstRowHash) {}
+
+    private final List<Item> items = new ArrayList<>();
+    private final List<Path> damaged = new ArrayList<>();
+    private final Map<Item, Item> containers = new HashMap<>();
+
+    /** @param paths files, or folders to search */
+    public Inventory(List<Path> paths, List<Type> types, Set<Long> listedIds) throws IOException {
+        Set<Path> names = new HashSet<>();
+        for (SegmentFile file : filesIn(paths)) {
+            boolean listed = !file.isSetAside() && listedIds.contains(file.id());
+            if (names.contains(file.path().getFileName()) || !(listed || file.isSetAside())) {
+                continue;
+            }
+            if (SegmentReader.verify(file.path(), file.checksum())) {
+                names.add(file.path().getFileName());
+                addIfItFits(file, listed, types);
+            } else {
+                damaged.add(file.path());
+            }
+        }
+        damaged.removeIf(path -> names.contains(path.getFileName()));
+        items.sort(Comparator.comparingInt(Item::rows).thenComparing(Item::listed).reversed());
+        for (int place = 0; place < items.size(); place++) {
+            findParts(items.get(place), items.subList(place + 1, items.size()));
+        }
+    }
+
+    /** The largest first. */
+    public List<Item> items() {
+        return List.copyOf(items);
+    }
+
+    /** Those whose rows are in no other. */
+    public List<Item> distinct() {
+        return items.stream().filter(item -> !containers.containsKey(item)).toList();
+    }
+
+    public Optional<Item> containerOf(Item item) {
+        return Optional.ofNullable(containers.get(item));
+    }
+
+    /** Files of which no good copy was found. */
+    public List<Path> damaged() {
+        return List.copyOf(damaged);
+    }
+
+    private static List<SegmentFile> filesIn(List<Path> paths) throws IOException {
+        List<SegmentFile> files = new ArrayList<>();
+        for (Path path : paths) {
+            try (Stream<Path> beneath = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
+                beneath.sorted().flatMap(file -> SegmentFile.at(file).stream()).forEach(files::add);
+            }
+        }
+        files.sort(Comparator.comparing(SegmentFile::isSetAside));
+        return files;
+    }
+
+    private void addIfItFits(SegmentFile file, boolean listed, List<Type> types) {
+        Batch first = file.batches().findFirst().orElseThrow();
+        List<Type.Layout> layouts = first.columns().stream().map(Vector::layout).toList();
+        if (layouts.equals(types.stream().map(Type::layout).toList())) {
+            items.add(new Item(file, listed, file.rows(), RowHash.of(first.columns(), first.size())[0]));
+        }
+    }
+
+    /** A row of the whole stands for one row of one part, so equal loads are all kept. Two listed files share no rows. */
+    private void findParts(Item whole, List<Item> smaller) {
+        List<Item> candidates = smaller.stream()
+                .filter(part -> !containers.containsKey(part) && !(whole.listed() && part.listed()))
+                .toList();
+        long[] unclaimed = candidates.isEmpty() ? new long[0] : whole.file().sortedRowHashes();
+        for (Item part : candidates) {
+            if (Arrays.binarySearch(unclaimed, part.firstRowHash()) >= 0) {
+                long[] rest = without(unclaimed, part.file().sortedRowHashes());
+                if (rest.length == unclaimed.length - part.rows()) {
+                    containers.put(part, whole);
+                    unclaimed = rest;
+                }
+            }
+        }
+    }
+
+    /** The difference of two sorted bags. */
+    private static long[] without(long[] all, long[] some) {
+        long[] rest = new long[all.length];
+        int size = 0;
+        int next = 0;
+        for (long hash : all) {
+            while (next < some.length && some[next] < hash) {
+                next++;
+            }
+            if (next < some.length && some[next] == hash) {
+                next++;
+            } else {
+                rest[size++] = hash;
+            }
+        }
+        return Arrays.copyOf(rest, size);
+    }
+}

@@ -1,0 +1,102 @@
+package dev.tideline.acceptance.upkeep;
+
+import static dev.tideline.acceptance.Finished.tideline;
+import static dev.tideline.acceptance.TestCluster.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.TestCluster;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.segment.TileIndex;
+import dev.tideline.storage.disk.SegmentStore;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The way to rows that are only in a tiled file without row numbers, from which no node can make its parts again. */
+class SalvageCommandTest {
+    private static final List<Type> TYPES = List.of(Type.BIGINT, Type.TEXT);
+    private static final String COLUMNS = " (k BIGINT, note TEXT) PARTITION BY HASH (k) PARTITIONS 3";
+
+    @Test
+    void everyRowOfAnUnreadableTableComesBackOnce() throws Exception {
+        try (TestCluster cluster = TestCluster.start(5, "512m")) {
+            cluster.execute(
+                    0,
+                    "CREATE TABLE t" + COLUMNS,
+                    "INSERT INTO t SELECT i % 100, NULLIF('note ' || (i % 4), 'note 0') FROM generate_series(1, 900) g(i)");
+            List<String> rows = cluster.query(0, "SELECT * FROM t ORDER BY k, note");
+            cluster.kill(0, 1, 2, 3, 4);
+            List<List<Path>> copies = copiesOfEachSegment(cluster);
+            assertThat(copies).hasSize(3);
+
+            // Two segments were merged, and only one of them deleted. One copy of the merged file is damaged.
+            List<Path> parts = List.of(copies.get(0).getFirst(), copies.get(1).getFirst());
+            Files.writeString(setAsideMerged(parts, cluster, 0), "damaged");
+            setAsideMerged(parts, cluster, 1);
+            setAsideMerged(parts, cluster, 2);
+            for (Path copy : copies.getFirst()) {
+                Files.delete(copy);
+            }
+            cluster.restart(0, 1, 2, 3, 4);
+            assertFails("58000", () -> cluster.execute(0, "SET tideline.partition_deadline = '1s'", "SELECT * FROM t"));
+            cluster.execute(0, "CREATE TABLE saved" + COLUMNS, "CREATE TABLE other (k DATE, note TEXT)");
+
+            assertThat(salvage(cluster).output())
+                    .contains("set aside", "left out: its rows are in", "have 900 rows. The catalog lists 900 for t.");
+            assertThat(salvage(cluster, "--into", "other").errors()).contains("have the types of");
+            assertThat(salvage(cluster, "--into", "saved").output()).contains("Saved 900 rows in saved.");
+            assertThat(salvage(cluster, "--into", "saved").errors()).contains("must be empty");
+            assertThat(cluster.query(0, "SELECT * FROM saved ORDER BY k, note")).isEqualTo(rows);
+        }
+    }
+
+    private static Finished salvage(TestCluster cluster, String... options) {
+        List<String> words = new ArrayList<>(List.of("salvage", "--url", cluster.url(0), "t"));
+        cluster.local().nodes().forEach(node -> words.add(cluster.local().dataDirectory(node) + "/storage"));
+        words.addAll(List.of(options));
+        return tideline(words.toArray(String[]::new));
+    }
+
+    private static List<List<Path>> copiesOfEachSegment(TestCluster cluster) throws IOException {
+        try (Stream<Path> files = Files.walk(cluster.directory())) {
+            return List.copyOf(files.filter(file -> file.toString().endsWith(".segment"))
+                    .collect(Collectors.groupingBy(Path::getFileName, TreeMap::new, Collectors.toList()))
+                    .values());
+        }
+    }
+
+    /** In two tiles, and in an order that says nothing of the parts'. */
+    private static Path setAsideMerged(List<Path> parts, TestCluster cluster, int node) throws IOException {
+        List<Batch> batches = new ArrayList<>();
+        for (Path part : parts) {
+            long checksum = SegmentStore.named(part).orElseThrow().checksum();
+            for (Batch batch : SegmentReader.open(part, checksum, new ChunkCache(0), () -> {}).readAll()) {
+                int[] backwards = IntStream.range(0, batch.size()).map(row -> batch.size() - 1 - row).toArray();
+                batches.add(batch.gather(backwards, batch.size()));
+            }
+        }
+        int rows = batches.stream().mapToInt(Batch::size).sum();
+        var chunks = new ByteArrayOutputStream();
+        var writer = new SegmentWriter(TYPES, new TileIndex(rows / 2, rows - rows / 2), chunks::writeBytes);
+        batches.forEach(writer::add);
+        SegmentWriter.Head head = writer.finish();
+        Path file = Files.createDirectories(cluster.local().dataDirectory(node).resolve("storage/set-aside"))
+                .resolve("%016x-%016x.segment".formatted(1L << 40, head.checksum()));
+        Files.write(file, head.directory());
+        return Files.write(file, chunks.toByteArray(), StandardOpenOption.APPEND);
+    }
+}
