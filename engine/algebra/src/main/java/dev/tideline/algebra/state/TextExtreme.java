@@ -2,6 +2,7 @@ package dev.tideline.algebra.state;
 
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Dictionary;
+import dev.tideline.columns.LongVector;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * MIN, MAX, ARG_MIN or ARG_MAX where some argument is text, which no fixed number of words can hold.
+ * MIN, MAX, ARG_MIN or ARG_MAX over a text or with tie-breakers, which no fixed number of words can hold.
  * The state is the best row so far, with its last argument compared first.
  */
 public final class TextExtreme implements Accumulator {
@@ -43,7 +44,7 @@ public final class TextExtreme implements Accumulator {
         this.best = new Object[types.size()][0];
     }
 
-    /** The name under which the laws of choosing between two rows were proved. */
+    /** The name under which the laws of choosing between two rows were proved. Tie-breakers rank as part of the value. */
     public static String model(boolean greatest, int arguments) {
         return (arguments > 1 ? "arg_" : "") + (greatest ? "max" : "min") + "(text)";
     }
@@ -60,7 +61,11 @@ public final class TextExtreme implements Accumulator {
     public void add(int[] groups, int count, List<Vector> arguments) {
         Vector[] columns = arguments.toArray(Vector[]::new);
         Map<Entry, byte[]> copies = new HashMap<>();
-        for (int row = 0; row < count; row++) {
+        Vector keys = columns[columns.length - 1];
+        Object[] bestKeys = best[columns.length - 1];
+        for (int row = nextContender(keys, bestKeys, groups, 0, count);
+                row < count;
+                row = nextContender(keys, bestKeys, groups, row + 1, count)) {
             if (wins(columns, row, groups[row])) {
                 for (int argument = 0; argument < columns.length; argument++) {
                     keep(argument, groups[row], copy(columns, argument, row, copies));
@@ -98,18 +103,34 @@ public final class TextExtreme implements Accumulator {
         return heldBytes + 8L * best.length * best[0].length;
     }
 
-    private boolean wins(Vector[] columns, int row, int group) {
-        for (Vector column : columns) {
-            if (column.isNull(row)) {
-                return false;
+    /** Most rows lose by their key alone, and most keys are times or integers, which a tight loop can pass over. */
+    private int nextContender(Vector keys, Object[] bestKeys, int[] groups, int from, int count) {
+        int row = from;
+        if (keys instanceof LongVector longs) {
+            long[] values = longs.values();
+            while (row < count
+                    && bestKeys[groups[row]] instanceof Long held
+                    && (greatest ? values[row] < held : values[row] > held)) {
+                row++;
             }
+        }
+        return row;
+    }
+
+    private boolean wins(Vector[] columns, int row, int group) {
+        if (columns[0].isNull(row) || columns[columns.length - 1].isNull(row)) {
+            return false;
         }
         if (best[0][group] == null) {
             return true;
         }
         int order = 0;
         for (int argument = columns.length - 1; order == 0 && argument >= 0; argument--) {
-            order = compare(columns[argument], row, best[argument][group]);
+            Object held = best[argument][group];
+            if (columns[argument].isNull(row) != (held == null)) {
+                return held == null;
+            }
+            order = held == null ? 0 : compare(columns[argument], row, held);
         }
         return greatest ? order > 0 : order < 0;
     }
@@ -129,7 +150,7 @@ public final class TextExtreme implements Accumulator {
     }
 
     private static Object copy(Vector[] columns, int argument, int row, Map<Entry, byte[]> copies) {
-        if (!(columns[argument] instanceof TextVector text)) {
+        if (!(columns[argument] instanceof TextVector text) || text.isNull(row)) {
             return columns[argument].get(row);
         }
         int code = text.codes()[row];
