@@ -32,7 +32,8 @@ final class SalvageCommand implements Callable<Integer> {
     @Option(
             names = "--into",
             paramLabel = "NEW",
-            description = "Loads the rows into this empty table, of the same types. Without it, the files are only listed.")
+            description =
+                    "Loads the rows into this empty table, of the same types. Without it, the files are only listed.")
     private String into = "";
 
     @Parameters(index = "0", paramLabel = "TABLE")
@@ -49,7 +50,8 @@ final class SalvageCommand implements Callable<Integer> {
     public Integer call() throws IOException, SQLException {
         Loader loader = new Loader(url);
         List<Type> types = types(loader, table);
-        if (!into.isEmpty() && !(types(loader, into).equals(types) && rowsBySegment(into).isEmpty())) {
+        if (!into.isEmpty()
+                && !(types(loader, into).equals(types) && rowsBySegment(into).isEmpty())) {
             throw new IllegalArgumentException(
                     "\"%s\" must be empty, and have the types of \"%s\": %s.".formatted(into, table, types));
         }
@@ -58,7 +60,10 @@ final class SalvageCommand implements Callable<Integer> {
         show(inventory, listed.values().stream().mapToLong(Long::longValue).sum());
         if (!into.isEmpty()) {
             long rows = loader.load(
-                    into, out -> inventory.distinct().forEach(item -> item.file().batches().forEach(out)));
+                    into,
+                    out -> inventory
+                            .distinct()
+                            .forEach(item -> item.file().batches().forEach(out)));
             System.out.printf("Saved %d rows in %s. Check them before you rely on them.%n", rows, into);
         }
         return 0;
@@ -73,11 +78,13 @@ final class SalvageCommand implements Callable<Integer> {
                     item.file().path(),
                     inventory
                             .containerOf(item)
-                            .map(whole -> "  left out: its rows are in " + whole.file().path().getFileName())
+                            .map(whole -> "  left out: its rows are in "
+                                    + whole.file().path().getFileName())
                             .orElse(""));
         }
         inventory.damaged().forEach(path -> System.out.println("damaged, and left out:     " + path));
-        long rows = inventory.distinct().stream().mapToLong(Inventory.Item::rows).sum();
+        long rows =
+                inventory.distinct().stream().mapToLong(Inventory.Item::rows).sum();
         System.out.printf("These files have %d rows. The catalog lists %d for %s.%n", rows, listedRows, table);
         if (rows < listedRows) {
             System.out.println("Some are missing. Give the storage folders of more nodes.");

@@ -48,7 +48,8 @@ public final class Inventory {
             }
         }
         damaged.removeIf(path -> names.contains(path.getFileName()));
-        items.sort(Comparator.comparingInt(Item::rows).thenComparing(Item::listed).reversed());
+        items.sort(
+                Comparator.comparingInt(Item::rows).thenComparing(Item::listed).reversed());
         for (int place = 0; place < items.size(); place++) {
             findParts(items.get(place), items.subList(place + 1, items.size()));
         }

@@ -59,7 +59,8 @@ public record CatalogSettings(
                 catalog,
                 trustDisk,
                 Duration.ofSeconds(30),
-                8192, Duration.ofMinutes(5));
+                8192,
+                Duration.ofMinutes(5));
     }
 
     public CatalogSettings(Path directory, Address address, List<Address> seeds) {

@@ -121,7 +121,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
                 settings.trustDisk(),
                 settings.replaceVoterAfter(),
                 settings.snapshotEvery(),
- settings.cutLogEvery());
+                settings.cutLogEvery());
         voter = new Voter(forVoter, transport, copy, liveness);
         reads = new QuorumReads(transport, copy, catchUp, FOUNDERS);
         var sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isUp);

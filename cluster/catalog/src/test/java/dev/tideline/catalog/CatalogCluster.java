@@ -1,12 +1,12 @@
 package dev.tideline.catalog;
 
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.transport.Address;
 import java.io.IOException;
@@ -90,7 +90,8 @@ final class CatalogCluster implements AutoCloseable {
                     0,
                     trustDisk,
                     replaceVoterAfter,
-                    snapshotEvery, cutLogEvery));
+                    snapshotEvery,
+                    cutLogEvery));
             catalog.transport().ignore(from -> cuts.contains(List.of(from, node)));
             running.put(node, catalog);
         } catch (IOException e) {

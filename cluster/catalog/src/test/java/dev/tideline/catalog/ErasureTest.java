@@ -41,10 +41,14 @@ class ErasureTest {
             cluster.startAll();
             load(cluster, "kept", KEPT);
             load(cluster, "dropped", ERASED);
-            await(() -> holders(ERASED).stream().filter(file -> file.contains("snapshot-")).count() >= 5);
+            await(() -> holders(ERASED).stream()
+                            .filter(file -> file.contains("snapshot-"))
+                            .count()
+                    >= 5);
 
             drop(cluster, 0);
-            await(() -> CatalogCluster.files(directory).noneMatch(file -> file.toString().contains("/log_")));
+            await(() -> CatalogCluster.files(directory)
+                    .noneMatch(file -> file.toString().contains("/log_")));
 
             cluster.stopAll();
             assertThat(holders(ERASED)).isEmpty();
@@ -89,7 +93,9 @@ class ErasureTest {
             Files.writeString(otherLog.resolveSibling("../sm/snapshot-1"), "damaged");
             cluster.startAll();
             cluster.stopAll();
-            assertThat(holders(ERASED)).filteredOn(file -> file.contains("raft-damaged")).hasSize(2);
+            assertThat(holders(ERASED))
+                    .filteredOn(file -> file.contains("raft-damaged"))
+                    .hasSize(2);
 
             cluster.cutLogEvery = PERIOD;
             cluster.startAll();
@@ -152,7 +158,8 @@ class ErasureTest {
             cluster.startAll();
 
             assertThat(saved).isNotEmpty();
-            IntStream.range(0, 6).forEach(node -> assertThat(cluster.tables(node)).containsAll(saved));
+            IntStream.range(0, 6)
+                    .forEach(node -> assertThat(cluster.tables(node)).containsAll(saved));
         }
     }
 
@@ -169,9 +176,16 @@ class ErasureTest {
         var file = SegmentWriter.encode(
                 List.of(Type.TEXT), List.of(new Batch(1, List.of(Vector.of(Type.TEXT, List.<Object>of(value))))));
         var segment = new Segment(
-                Upload.segmentId(upload, 0), file.checksum(), 0, 1, file.bytes().length, file.statistics(), List.of(0, 1, 2));
+                Upload.segmentId(upload, 0),
+                file.checksum(),
+                0,
+                1,
+                file.bytes().length,
+                file.statistics(),
+                List.of(0, 1, 2));
         var create = new Command.CreateTable(table, List.of(new Column("mail", Type.TEXT, true)), List.of(), 1);
-        node.submit(new Command.CreateAndLoad(upload, create, List.of(segment), null)).orThrow();
+        node.submit(new Command.CreateAndLoad(upload, create, List.of(segment), null))
+                .orThrow();
     }
 
     private List<String> holders(String value) {

@@ -1,6 +1,5 @@
 package dev.tideline.catalog.raft;
 
-import java.util.stream.Stream;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport.Standing;
 import java.io.BufferedOutputStream;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -180,8 +180,11 @@ final class RaftDisk {
     /** What a voter that has caught up has no use for: torn and damaged files, and snapshots that arrived only in part. */
     List<Path> leftovers() {
         return Stream.of(directory.resolve("raft-torn"), damaged(), incoming())
-                .flatMap(folder -> Stream.ofNullable(folder.toFile().list()).flatMap(Stream::of).map(folder::resolve))
-                .filter(kept -> Files.notExists(kept.resolve(group().getFileName())) || Files.exists(kept.resolve(ONLY_DAMAGED)))
+                .flatMap(folder -> Stream.ofNullable(folder.toFile().list())
+                        .flatMap(Stream::of)
+                        .map(folder::resolve))
+                .filter(kept -> Files.notExists(kept.resolve(group().getFileName()))
+                        || Files.exists(kept.resolve(ONLY_DAMAGED)))
                 .toList();
     }
 

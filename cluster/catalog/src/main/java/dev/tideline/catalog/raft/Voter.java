@@ -1,6 +1,5 @@
 package dev.tideline.catalog.raft;
 
-import org.jspecify.annotations.Nullable;
 import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
@@ -21,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -254,7 +254,8 @@ public final class Voter implements AutoCloseable {
         if (retired != null
                 && copy.fork() == null
                 && retired.isOlderThan(settings.cutLogEvery())
-                && retired.isReplacedBy(new BookmarkFile(settings.directory()).load(), copy.history(), transport.self())) {
+                && retired.isReplacedBy(
+                        new BookmarkFile(settings.directory()).load(), copy.history(), transport.self())) {
             disk.discard();
             retired = null;
         }

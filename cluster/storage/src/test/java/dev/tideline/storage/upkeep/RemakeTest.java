@@ -1,7 +1,5 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.columns.RowHash;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
@@ -9,6 +7,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LittleEndian;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.RowHash;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
@@ -26,6 +25,7 @@ import dev.tideline.storage.ingest.LoadMemory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -264,10 +264,13 @@ class RemakeTest {
 
     /** No guess passes for the part, but the merged file has every row of it, for {@code ./tideline salvage} to read. */
     private void assertOnlyItsRowsAreKept(File part, File merged) throws IOException {
-        assertThat(comesBack(part, merged.rows().after(TABLE, 0, part.listed()))).isFalse();
-        assertThat(comesBack(part, merged.rows().byRisingColumns(part.listed()))).isFalse();
+        assertThat(comesBack(part, merged.rows().after(TABLE, 0, part.listed())))
+                .isFalse();
+        assertThat(comesBack(part, merged.rows().byRisingColumns(part.listed())))
+                .isFalse();
         long[] kept = rowHashes(merged).sorted().toArray();
-        assertThat(rowHashes(part).allMatch(hash -> Arrays.binarySearch(kept, hash) >= 0)).isTrue();
+        assertThat(rowHashes(part).allMatch(hash -> Arrays.binarySearch(kept, hash) >= 0))
+                .isTrue();
     }
 
     private static LongStream rowHashes(File file) {

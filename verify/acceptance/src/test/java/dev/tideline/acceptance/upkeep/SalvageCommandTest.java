@@ -84,8 +84,11 @@ class SalvageCommandTest {
         List<Batch> batches = new ArrayList<>();
         for (Path part : parts) {
             long checksum = SegmentStore.named(part).orElseThrow().checksum();
-            for (Batch batch : SegmentReader.open(part, checksum, new ChunkCache(0), () -> {}).readAll()) {
-                int[] backwards = IntStream.range(0, batch.size()).map(row -> batch.size() - 1 - row).toArray();
+            for (Batch batch : SegmentReader.open(part, checksum, new ChunkCache(0), () -> {})
+                    .readAll()) {
+                int[] backwards = IntStream.range(0, batch.size())
+                        .map(row -> batch.size() - 1 - row)
+                        .toArray();
                 batches.add(batch.gather(backwards, batch.size()));
             }
         }
