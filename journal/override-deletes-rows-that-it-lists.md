@@ -1,5 +1,7 @@
 # The override deleted rows that its catalog listed
 
+What is open here is now [left to an operator, with a command](salvaging-rows-by-hand.md).
+
 2027-01-05
 
 **How it showed.** Found by an independent review of 82c65289. The voters' `catalog/` folders were put back from a copy that held every acknowledged write, and started with `--trust-disk`. Compaction had

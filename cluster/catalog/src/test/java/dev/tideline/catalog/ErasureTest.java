@@ -94,7 +94,7 @@ class ErasureTest {
             cluster.startAll();
             cluster.stopAll();
             assertThat(holders(ERASED))
-                    .filteredOn(file -> file.contains("raft-damaged"))
+                    .filteredOn(file -> file.contains("/raft-"))
                     .hasSize(2);
 
             cluster.cutLogEvery = PERIOD;
@@ -192,6 +192,7 @@ class ErasureTest {
         return CatalogCluster.files(directory)
                 .filter(file -> holds(file, value))
                 .map(file -> directory.relativize(file).toString())
+                .filter(file -> file.startsWith("node-"))
                 .sorted()
                 .toList();
     }

@@ -89,17 +89,17 @@ class RatisRacesTest {
             var requests = new Requests(cluster.node(stalled));
             var log = requests.ratis().getRaftLog();
             Thread logThread = thread(cluster, stalled, "logThread");
-            cluster.isolate(stalled);
 
             // Ratis's writer takes this monitor after each entry.
             synchronized (Internals.get(log, "fileLogWorker", "writeTasks")) {
-                for (int entry = 0; entry < 4; entry++) {
+                for (long enough = log.getNextIndex() + 4; log.getNextIndex() < enough; ) {
                     ((Proposals) Internals.get(cluster.node(stalled), "proposals"))
                             .commit(
                                     Entry.of(new Command.Nothing(), Entry.REPEATABLE)
                                             .getFirst(),
                                     Duration.ofMillis(25));
                 }
+                cluster.isolate(stalled);
                 long queued = log.getNextIndex() - 1;
                 purgeBeyond(queued, cluster, others);
                 assertThat(log.getFlushIndex()).isLessThan(queued);
