@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  * neither its table nor the files that were merged into it, so this is evidence for an operator, and no proof.
  */
 public final class Inventory {
-    /** @param listed whether the catalog lists it for the table. If not, it was set aside and has columns that fit. */
+    /** A file that the catalog lists for the table, or else one that was set aside and has columns that fit. */
     public record Item(SegmentFile file, boolean listed, int rows, long firstRowHash) {}
 
     private final List<Item> items = new ArrayList<>();

@@ -166,7 +166,7 @@ class ErasureTest {
     private void drop(CatalogCluster cluster, int node) {
         cluster.node(node).submit(new Command.DropTable("dropped")).orThrow();
         // A look can miss a value that moves from a log to a snapshot just then.
-        await(() -> holders(ERASED).isEmpty() && holders(ERASED).isEmpty());
+        await(() -> IntStream.range(0, 3).allMatch(_ -> holders(ERASED).isEmpty()));
     }
 
     /** The value reaches the catalog only as its segment's least and greatest. */

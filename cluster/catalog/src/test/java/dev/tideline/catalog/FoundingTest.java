@@ -136,9 +136,11 @@ class FoundingTest {
             ReplicatedCatalog seed = cluster.node(0);
             await(() -> seed.whyNotReady().contains("nor has any other"));
             var log = new Requests(seed);
-            Thread init = Thread.startVirtualThread(() -> catchThrowable(seed::found));
+            Thread init = Thread.startVirtualThread(() -> {
+ var _ = catchThrowable(seed::found);
+});
             while (log.last().index() < 1) {
-                Thread.yield();
+                Thread.onSpinWait();
             }
             init.interrupt();
             cluster.stopAll();
@@ -159,7 +161,7 @@ class FoundingTest {
     }
 
     private static void assertRefused(CatalogCluster cluster, int node, SqlState state, String why) {
-        assertThatThrownBy(cluster.node(node)::found)
+        assertThatThrownBy(state == SqlState.UNREACHABLE ? cluster.node(node)::found : () -> cluster.foundThrough(node))
                 .isInstanceOfSatisfying(
                         SqlException.class, e -> assertThat(e.state()).isEqualTo(state))
                 .hasMessageContaining(why);
