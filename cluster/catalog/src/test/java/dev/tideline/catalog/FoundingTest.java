@@ -137,8 +137,8 @@ class FoundingTest {
             await(() -> seed.whyNotReady().contains("nor has any other"));
             var log = new Requests(seed);
             Thread init = Thread.startVirtualThread(() -> {
- var _ = catchThrowable(seed::found);
-});
+                var _ = catchThrowable(seed::found);
+            });
             while (log.last().index() < 1) {
                 Thread.onSpinWait();
             }
