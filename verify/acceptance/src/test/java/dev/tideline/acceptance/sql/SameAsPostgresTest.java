@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -33,6 +34,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SameAsPostgresTest {
     private static final int COUNT = Integer.getInteger("fuzz.count", 1500);
     private static final long FIRST_SEED = Long.getLong("fuzz.firstSeed", 0);
+
+    static final List<String> CASE_FILES = List.of(
+            "expressions",
+            "queries",
+            "windows",
+            "corners",
+            "intervals",
+            "functions",
+            "traps",
+            "fuzzed",
+            "grouping-sets",
+            "guards",
+            "rare-forms",
+            "sums",
+            "unasked");
+    static final List<String> SCRIPT_FILES = List.of("views", "columns", "orders");
 
     private static Postgres postgres;
     private static TestCluster cluster;
@@ -56,28 +73,17 @@ class SameAsPostgresTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "expressions",
-                "queries",
-                "windows",
-                "corners",
-                "intervals",
-                "functions",
-                "traps",
-                "fuzzed",
-                "grouping-sets",
-                "guards",
-                "rare-forms",
-                "sums",
-                "unasked"
-            })
+    @FieldSource("CASE_FILES")
     void writtenCases(String file) throws IOException {
         assertThat(differences(twins, cases(file))).isEmpty();
     }
 
     @Test
     void validStatementsThatWeLackAreRefusedAsUnsupported() throws IOException, SQLException {
+        checkUnsupported(postgres, twins);
+    }
+
+    static void checkUnsupported(Postgres postgres, Twins twins) throws IOException, SQLException {
         List<String> statements = cases("unsupported").toList();
         try (Connection reference = postgres.connect()) {
             reference.setAutoCommit(false);
@@ -128,7 +134,7 @@ class SameAsPostgresTest {
 
     /** Each line may be any statement, and must succeed or fail as in PostgreSQL. */
     @ParameterizedTest
-    @ValueSource(strings = {"views", "columns", "orders"})
+    @FieldSource("SCRIPT_FILES")
     void writtenScripts(String file) throws IOException {
         assertThat(differences(twins, cases(file))).isEmpty();
     }
@@ -151,11 +157,15 @@ class SameAsPostgresTest {
     void rowsComeInTheOrderThatARecursionOrAUnionGivesThem() throws IOException, SQLException {
         try (Connection connection = cluster.connect(1)) {
             connection.createStatement().execute("SET statement_timeout = '60s'");
-            for (String query : cases("sequences").toList()) {
-                assertThat(Answer.of(twins.postgres(), query).difference(Answer.of(connection, query), true))
-                        .as(query)
-                        .isEmpty();
-            }
+            checkSequences(new Twins(twins.postgres(), connection));
+        }
+    }
+
+    static void checkSequences(Twins twins) throws IOException {
+        for (String query : cases("sequences").toList()) {
+            assertThat(Answer.of(twins.postgres(), query).difference(Answer.of(twins.tideline(), query), true))
+                    .as(query)
+                    .isEmpty();
         }
     }
 
@@ -501,6 +511,10 @@ class SameAsPostgresTest {
 
     @Test
     void aParameterHasOneTypeInAllItsUses() throws IOException, SQLException {
+        checkParameters(twins);
+    }
+
+    static void checkParameters(Twins twins) throws IOException, SQLException {
         List<String> differences = new ArrayList<>();
         for (String line : cases("parameters").toList()) {
             List<String> parts = List.of(line.split(" ; "));

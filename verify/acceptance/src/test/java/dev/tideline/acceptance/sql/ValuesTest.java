@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
@@ -28,6 +29,9 @@ import org.postgresql.PGConnection;
 class ValuesTest {
     private static final int COUNT = Integer.getInteger("fuzz.count", 1500);
     private static final long FIRST_SEED = Long.getLong("fuzz.firstSeed", 0);
+
+    static final List<String> CASE_FILES =
+            List.of("decimal-sums", "ratios", "powers", "tiny-and-huge-decimals", "rare-functions");
 
     private static Postgres postgres;
     private static TestCluster cluster;
@@ -38,6 +42,10 @@ class ValuesTest {
         postgres = new Postgres();
         cluster = TestCluster.start(5);
         twins = new Twins(postgres.connect(), cluster.connect(0));
+        createTables(twins);
+    }
+
+    static void createTables(Twins twins) throws SQLException {
         for (String statement : """
                 CREATE TABLE amounts (billed DECIMAL(38,18), paid DECIMAL(38,18), rate DECIMAL(30,25), n BIGINT)
                 INSERT INTO amounts VALUES (1.000000000000000004, 1.000000000000000001, 0.0000000000000000001234567, 1)
@@ -63,7 +71,7 @@ class ValuesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"decimal-sums", "ratios", "powers", "tiny-and-huge-decimals", "rare-functions"})
+    @FieldSource("CASE_FILES")
     void writtenCases(String file) throws IOException {
         assertThat(differences(SameAsPostgresTest.cases(file))).isEmpty();
     }
