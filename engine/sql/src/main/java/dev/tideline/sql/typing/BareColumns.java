@@ -163,8 +163,9 @@ public final class BareColumns {
         if (to.layout() == Type.Layout.DOUBLE) {
             return from.equals(Type.SMALLINT) || from.equals(Type.INTEGER) && to.equals(Type.DOUBLE);
         }
-        boolean mixes = Types.isExact(from) || from.equals(Type.DATE);
-        return mixes && Types.common(from, to).equals(Optional.of(to));
+        boolean mixes = Types.isExact(from) || from.isTime();
+        return from.equals(Type.TIMESTAMPTZ) && to.equals(Type.TIMESTAMP)
+                || mixes && Types.common(from, to).equals(Optional.of(to));
     }
 
     private static Function mirror(Function function) {

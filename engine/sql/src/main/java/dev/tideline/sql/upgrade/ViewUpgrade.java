@@ -57,6 +57,8 @@ public final class ViewUpgrade {
     }
 
     /**
+     * Translates one view.
+     *
      * @param recorded the columns that the view was saved with
      * @param context must give other stored views as tables
      */

@@ -37,7 +37,7 @@ class OldFolderTest {
             FROM generate_series(1, 1000) AS numbers (n) ORDER BY n""";
 
     @ParameterizedTest
-    @CsvSource({"folder-2.tar.xz, 8750", "folder-3.tar.xz, 8850"})
+    @CsvSource({"folder-2.tar.xz, 8750", "folder-3.tar.xz, 8850", "folder-3-revision-4.tar.xz, 10850"})
     void itOpensWithAllThatWasInItThoughTheFirstStartCrashes(String archive, int portInArchive) throws Exception {
         try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {
             unpack(archive, cluster);
@@ -46,18 +46,16 @@ class OldFolderTest {
             for (String age : AGES) {
                 assertRows(cluster, age);
                 assertDefinitions(cluster, age);
-                assertViewKeepsItsTypes(cluster, age, archive.startsWith("folder-2"));
+                assertViewKeepsItsTypes(cluster, age, archive);
                 assertUser(cluster, age);
             }
             assertThat(cluster.query(1, "SELECT table_name FROM system.tables"))
                     .containsExactlyInAnyOrder("early", "early_copy", "late", "late_copy", "ticks");
             assertThat(cluster.query(1, "SELECT name FROM system.aggregates"))
                     .containsExactlyInAnyOrder("early_mean", "late_mean");
-            for (String loadId : List.of("early", "tick-1", "tick-4400", "late", "new")) {
-                cluster.execute(2, "SET tideline.load_id = '" + loadId + "'", "INSERT INTO ticks VALUES (-1)");
-            }
+            cluster.execute(2, "SET tideline.load_id = 'new'", "INSERT INTO ticks VALUES (-1)");
             assertTicks(cluster, 3);
-            assertOldIdsCoverNothingNew(cluster);
+            assertOldIdsAreRefusedToAnyUserButInANewTable(cluster);
 
             // Each log now has entries of both formats. An empty disk is sent them, and an old one replays them.
             cluster.kill(3, 4);
@@ -142,18 +140,21 @@ class OldFolderTest {
                 "22001", () -> cluster.execute(1, "INSERT INTO " + age + " (id, label) VALUES (1, repeat('x', 13))"));
     }
 
-    private static void assertViewKeepsItsTypes(TestCluster cluster, String age, boolean isOfFormat2)
-            throws SQLException {
+    private static void assertViewKeepsItsTypes(TestCluster cluster, String age, String archive) throws SQLException {
         String types =
                 "SELECT kind FROM system.columns WHERE table_name = '" + age + "_totals' ORDER BY ordinal_position";
+        boolean isOfFormat2 = archive.startsWith("folder-2");
         assertThat(cluster.query(0, types))
-                .isEqualTo(isOfFormat2 ? List.of("bigint", "double") : List.of("decimal", "decimal"));
+                .isEqualTo(
+                        isOfFormat2
+                                ? List.of("BIGINT", "DOUBLE")
+                                : List.of("DECIMAL", archive.contains("revision-4") ? "NUMERIC" : "DECIMAL"));
         assertThat(cluster.query(0, "SELECT total / 8 * 8 = total, average FROM " + age + "_totals"))
                 .containsExactly(isOfFormat2 ? "f|500" : "t|500.000000000000000000");
         cluster.execute(
                 0,
                 "CREATE OR REPLACE VIEW " + age + "_totals AS SELECT sum(id) AS total, avg(id) AS average FROM " + age);
-        assertThat(cluster.query(0, types)).containsExactly("decimal", "numeric");
+        assertThat(cluster.query(0, types)).containsExactly("DECIMAL", "NUMERIC");
     }
 
     private static void assertUser(TestCluster cluster, String age) throws SQLException {
@@ -170,7 +171,7 @@ class OldFolderTest {
                 .containsExactly("2");
     }
 
-    private static void assertOldIdsCoverNothingNew(TestCluster cluster) throws SQLException {
+    private static void assertOldIdsAreRefusedToAnyUserButInANewTable(TestCluster cluster) throws SQLException {
         cluster.execute(
                 0,
                 "CREATE TABLE fresh (n INTEGER)",
@@ -178,14 +179,16 @@ class OldFolderTest {
                 "CREATE USER newcomer PASSWORD 'p' IN ROLE writer");
         try (Connection newcomer = Connections.open("postgresql://newcomer:p@127.0.0.1:%d/tideline"
                 .formatted(cluster.local().sqlPort(2)))) {
-            for (String loadId : List.of("tick-1", "late", "tick-1", "late")) {
+            for (String loadId : List.of("early", "tick-1", "tick-4400", "late", "tick-1", "late")) {
                 String set = "SET tideline.load_id = '" + loadId + "'";
+                String again = set + "; INSERT INTO " + (AGES.contains(loadId) ? loadId : "ticks") + " VALUES (1)";
+                TestCluster.assertFails("23505", () -> cluster.execute(2, again));
+                TestCluster.assertFails(
+                        "23505", () -> newcomer.createStatement().execute(again));
                 cluster.execute(1, set, "INSERT INTO fresh VALUES (1)");
-                newcomer.createStatement().execute(set + "; INSERT INTO late_copy VALUES (-1, 'new')");
             }
         }
-        assertThat(cluster.query(3, "SELECT sum(n) FROM fresh UNION ALL SELECT count(*) FROM late_copy WHERE id < 0"))
-                .containsExactly("2", "2");
+        assertThat(cluster.query(3, "SELECT sum(n) FROM fresh")).containsExactly("4");
     }
 
     /** The old rows, and the one whose load id was new. */

@@ -6,6 +6,8 @@ import dev.tideline.catalog.state.Command;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.RowHash;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.table.Table;
@@ -147,8 +149,24 @@ public final class Members {
                 new ChunkCache(1 << 20),
                 StorageOptions.forHeap(1 << 30));
         members.put(node, new Member(catalog, storage));
+        if (node == 0) {
+            found(catalog);
+        }
         catalog.awaitReady();
         return node;
+    }
+
+    /** The other founders may be in processes that have yet to start. */
+    private static void found(ReplicatedCatalog catalog) throws InterruptedException {
+        while (catalog.local().version() == 0) {
+            try {
+                catalog.found();
+            } catch (SqlException e) {
+                if (e.state() == SqlState.WRONG_STATE) {
+                    return;
+                }
+            }
+        }
     }
 
     /** Each member loads rows of a partition of its own, as a parallel loader should. */
