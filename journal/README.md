@@ -393,3 +393,8 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [What we had admitted, and what became of it](what-was-admitted.md): every caveat in the documents, judged against the contract.
 - [A write is called complete before it is saved](write-is-complete-before-its-sync.md): if its Sync is still to come. A fix was tried, and undone.
 - [Tables that earlier builds made from a query still round](what-earlier-builds-defined.md)
+
+### Types and stored definitions
+- [A moment is a type](a-moment-is-a-type.md): `TIMESTAMPTZ`, and why a local day may leave early though it does not keep order.
+- [Views keep their dialect](views-keep-their-dialect.md): old text is translated by its tokens.
+- [Which old scales were declared](which-old-scales-were-declared.md): a write rounds only to those.
