@@ -24,6 +24,10 @@ written = pandas.DataFrame({"n": [1, 2], "Text": ["a", None], "at": pandas.to_da
 written.to_sql("from_pandas", engine, index=False)
 read = pandas.read_sql_table("from_pandas", engine).sort_values("n", ignore_index=True)
 pandas.testing.assert_frame_equal(read, written)
+moment = datetime.datetime(2026, 6, 1, 12, 0, 0, 1, datetime.timezone(datetime.timedelta(hours=5, minutes=30)))
+zoned = pandas.DataFrame({"at": pandas.to_datetime([moment], utc=True)})
+zoned.to_sql("zoned_from_pandas", engine, index=False)
+pandas.testing.assert_frame_equal(pandas.read_sql_table("zoned_from_pandas", engine), zoned)
 for attempt in range(2):
     with engine.begin() as connection:
         connection.exec_driver_sql("SET tideline.load_id = 'frame'")
@@ -37,14 +41,10 @@ with psycopg.connect(url) as connection:
     price = connection.execute("SELECT price FROM parcels WHERE id = %s", [1], binary=True).fetchone()
     assert price == (decimal.Decimal("3.500"),), price
 
-moment = datetime.datetime(2026, 6, 1, 12, 0, 0, 1, datetime.timezone(datetime.timedelta(hours=5, minutes=30)))
 with psycopg.connect(url, options="-c TimeZone=Europe/Berlin") as connection:
     for binary in False, True:
         row = connection.execute("SELECT %t, %b, %s::text", [moment] * 3, binary=binary).fetchone()
         assert row == (moment, moment, "2026-06-01 08:30:00.000001+02"), row
-zoned = pandas.DataFrame({"at": pandas.to_datetime([moment], utc=True)})
-zoned.to_sql("zoned_from_pandas", engine, index=False)
-pandas.testing.assert_frame_equal(pandas.read_sql_table("zoned_from_pandas", engine), zoned)
 
 # Rows come early, or these would fail.
 connection = psycopg.connect(url, autocommit=True)
