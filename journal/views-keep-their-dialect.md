@@ -34,7 +34,7 @@ The first idea was to try each cast, and keep it if the view still bound. That f
 So a view of that release that counts hours keeps its moments, and only its outputs are cast.
 
 ## Results
-Each release saved the 36 views of `old-views.sql` that it accepts, and its own answers in UTC and London. `OldDefinitionsTest` opens those folders and compares texts.
+Each release saved the 36 views of `old-views.sql` that it accepts, and its own answers in UTC and London. `OldDefinitionsTest` opens those folders and compares texts, decimals to 17 places.
 
 | release | saved | same answers | `55000` |
 |---|--:|--:|--:|
@@ -46,5 +46,5 @@ One wrong guess showed there. `sqrt` of a decimal was once a double, and casting
 
 ## What it does not keep
 - A view that an earlier upgrade already changed keeps its last meaning, since its origin is gone.
-- An old quotient is rounded to its old scale at the output, not where it is computed, so arithmetic on it may differ from about the 16th place.
+- An old quotient is rounded to its old scale at the output, not where it is computed, so it may differ in its last digits: 1.6666666666666666667 became 1.6666666666666666670.
 - `to_timestamp(text, pattern)` of a time that the session's zone skipped is an hour later. Only 43ed0e0 answered that outside UTC.

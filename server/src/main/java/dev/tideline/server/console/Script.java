@@ -147,7 +147,7 @@ final class Script {
             browser.send("plan", new RawValue(DeepStack.call(() -> explain.json(Optional.empty()))));
             browser.follow(
                     running.query()::progress,
-                    () -> BoundsReport.of(running.query().outlook(), rows.columns()));
+                    () -> BoundsReport.of(running.query().outlook(), rows.columns(), zone));
         });
         browser.send(
                 "columns",

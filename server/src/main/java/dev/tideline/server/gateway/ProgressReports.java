@@ -1,6 +1,7 @@
 package dev.tideline.server.gateway;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.protocol.Delay;
@@ -21,12 +22,14 @@ final class ProgressReports {
 
     private final Client client;
     private final long intervalNanos;
+    private final Zone zone;
     private long lookedNanos = System.nanoTime();
     private String reported = "";
     private BoundsReport bounds = BoundsReport.NOTHING;
 
     ProgressReports(Caller caller) {
         this.client = caller.client();
+        this.zone = caller.settings().timeZone();
         this.intervalNanos = caller.settings().progressInterval().toNanos();
     }
 
@@ -36,7 +39,7 @@ final class ProgressReports {
 
     void running(RunningQuery query, List<Column> columns) {
         if (sendIfDue(() -> sentence(query.progress()))) {
-            BoundsReport now = BoundsReport.of(query.outlook(), columns);
+            BoundsReport now = BoundsReport.of(query.outlook(), columns, zone);
             if (!now.equals(bounds)) {
                 bounds = now;
                 client.bounds(now);

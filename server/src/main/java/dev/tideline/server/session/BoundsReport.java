@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.dataflow.outlook.Outlook;
 import dev.tideline.plan.estimate.Range;
 import java.math.BigDecimal;
@@ -15,7 +16,7 @@ import java.util.stream.IntStream;
 
 /** An {@link Outlook} as text, for the shell, the console and any client that asks. */
 public record BoundsReport(List<Row> rows, long others, boolean moreMayAppear) {
-    public static final BoundsReport NOTHING = of(Outlook.NOTHING, List.of());
+    public static final BoundsReport NOTHING = of(Outlook.NOTHING, List.of(), Zone.UTC);
 
     private static final ObjectMapper JSON =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
@@ -29,13 +30,14 @@ public record BoundsReport(List<Row> rows, long others, boolean moreMayAppear) {
     /** If it is exact, both ends are the value, which may be NULL. Otherwise a null end is no bound. */
     public record Bound(String low, String high, boolean exact, boolean nullable) {}
 
-    public static BoundsReport of(Outlook outlook, List<Column> columns) {
+    public static BoundsReport of(Outlook outlook, List<Column> columns, Zone zone) {
         List<Row> rows = outlook.rows().stream()
                 .map(row -> new Row(
                         IntStream.range(0, columns.size())
                                 .mapToObj(index -> bound(
                                         row.values().get(index),
-                                        columns.get(index).type()))
+                                        columns.get(index).type(),
+                                        zone))
                                 .toList(),
                         row.certain(),
                         row.places().map(Outlook.Places::best).orElse(null),
@@ -59,20 +61,20 @@ public record BoundsReport(List<Row> rows, long others, boolean moreMayAppear) {
         return JSON.valueToTree(this).toString();
     }
 
-    private static Bound bound(Range range, Type type) {
+    private static Bound bound(Range range, Type type, Zone zone) {
         if (range.isExact()) {
-            String value = range.hasValues() ? shortened(ValueText.format(type, range.low())) : null;
+            String value = range.hasValues() ? shortened(ValueText.format(type, range.low(), zone)) : null;
             return new Bound(value, value, true, value == null);
         }
         return new Bound(
-                end(range.low(), type, RoundingMode.FLOOR),
-                end(range.high(), type, RoundingMode.CEILING),
+                end(range.low(), type, zone, RoundingMode.FLOOR),
+                end(range.high(), type, zone, RoundingMode.CEILING),
                 false,
                 range.nullable());
     }
 
-    private static String end(Object value, Type type, RoundingMode outwards) {
-        String text = ValueText.format(type, value);
+    private static String end(Object value, Type type, Zone zone, RoundingMode outwards) {
+        String text = ValueText.format(type, value, zone);
         if (text == null || text.length() > LONGEST_VALUE) {
             return null;
         }

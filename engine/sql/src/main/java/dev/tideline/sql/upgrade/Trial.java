@@ -119,8 +119,15 @@ final class Trial {
         }
     }
 
+    private static boolean isWholeMultiple(Call interval) {
+        return interval.function() == Function.INTERVAL_MULTIPLY
+                && interval.arguments().getLast() instanceof Call factor
+                && factor.function() == Function.CAST
+                && factor.arguments().getFirst().type().isInteger();
+    }
+
     private static boolean mayHaveHours(Expression interval) {
-        if (interval instanceof Call call && call.function() == Function.INTERVAL_NEGATE) {
+        if (interval instanceof Call call && (call.function() == Function.INTERVAL_NEGATE || isWholeMultiple(call))) {
             return mayHaveHours(call.arguments().getFirst());
         }
         return !(interval instanceof Literal(BigInteger packed, Type _))

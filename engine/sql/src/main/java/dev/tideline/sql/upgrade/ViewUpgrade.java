@@ -79,7 +79,7 @@ public final class ViewUpgrade {
             return translate(Set.copyOf(sums));
         }
         Outcome plain = translate(Set.of());
-        if (plain instanceof Kept || binds(Set.of())) {
+        if (plain instanceof Kept || binds(Set.of()) || !binds(Set.copyOf(sums))) {
             return plain;
         }
         // It has lost its origin in an earlier upgrade, after which a sum was a BIGINT only where nothing else would

@@ -50,6 +50,15 @@ class ViewUpgradeTest {
                 .isEqualTo(new Kept("SELECT CAST(sum(n) AS BIGINT) & 7, sum(n) / 4 FROM t"));
     }
 
+    @Test
+    void wholeDaysDidNotFollowTheZoneSoTheirTextIsKept() {
+        String query = "SELECT (date_trunc('week', DATE '2020-03-29') + n * INTERVAL '%s')::text FROM t";
+        assertThat(upgrade(query.formatted("1 day"), Dialects.IMITATED_ZONES, Type.TEXT))
+                .isInstanceOf(Kept.class);
+        assertThat(upgrade(query.formatted("1 hour"), Dialects.IMITATED_ZONES, Type.TEXT))
+                .isInstanceOf(Lost.class);
+    }
+
     /** It was saved as 2, and last answered 2.5. A cast would give 3. */
     @Test
     void aViewWhoseTypesContradictItsLastAnswersIsNotGuessedAt() {
