@@ -68,15 +68,15 @@ public final class Lexer {
     private Token next() {
         int start = at;
         if (at == text.length()) {
-            return new Token(Kind.END, "", start);
+            return new Token(Kind.END, "", start, at);
         }
         char first = peek(0);
         if (first == '\'' || (first == 'e' || first == 'E') && peek(1) == '\'') {
             at += first == '\'' ? 0 : 1;
-            return new Token(Kind.STRING, quoted('\'', first != '\''), start);
+            return new Token(Kind.STRING, quoted('\'', first != '\''), start, at);
         }
         if (first == '"') {
-            return new Token(Kind.QUOTED, quoted('"', false), start);
+            return new Token(Kind.QUOTED, quoted('"', false), start, at);
         }
         if (first == '$') {
             return dollar();
@@ -92,14 +92,14 @@ public final class Lexer {
             for (char next = first; isLetter(next) || isDigit(next) || next == '$'; at++, next = peek(0)) {
                 word.append(next < 128 ? Character.toLowerCase(next) : next);
             }
-            return new Token(Kind.WORD, word.toString(), start);
+            return new Token(Kind.WORD, word.toString(), start, at);
         }
         if (isOperator(first)) {
             skipOperator();
         } else {
-            at += text.startsWith("::", at) ? 2 : 1;
+            at += text.startsWith("::", at) || text.startsWith(":=", at) ? 2 : 1;
         }
-        return new Token(Kind.SYMBOL, text.substring(start, at), start);
+        return new Token(Kind.SYMBOL, text.substring(start, at), start, at);
     }
 
     /** The longest run of marks. Signs at its end belong to the operand, unless it has a mark that the standard lacks. */
@@ -114,7 +114,7 @@ public final class Lexer {
         at = end;
     }
 
-    static boolean isOperator(char mark) {
+    public static boolean isOperator(char mark) {
         return STANDARD_MARKS.indexOf(mark) >= 0 || OTHER_MARKS.indexOf(mark) >= 0;
     }
 
@@ -176,13 +176,13 @@ public final class Lexer {
         int start = at++;
         if (isDigit(peek(0))) {
             skipDigits();
-            return new Token(Kind.PARAMETER, text.substring(start + 1, at), start);
+            return new Token(Kind.PARAMETER, text.substring(start + 1, at), start, at);
         }
         while (isLetter(peek(0)) || isDigit(peek(0))) {
             at++;
         }
         if (peek(0) != '$') {
-            return new Token(Kind.SYMBOL, "$", start);
+            return new Token(Kind.SYMBOL, "$", start, at);
         }
         String tag = text.substring(start, ++at);
         int end = text.indexOf(tag, at);
@@ -191,7 +191,7 @@ public final class Lexer {
         }
         String value = text.substring(at, end);
         at = end + tag.length();
-        return new Token(Kind.STRING, value, start);
+        return new Token(Kind.STRING, value, start, at);
     }
 
     private Token number() {
@@ -207,9 +207,9 @@ public final class Lexer {
             skipDigits();
         }
         if (isLetter(peek(0))) {
-            throw new Token(Kind.NUMBER, text.substring(start, at + 1), start).syntaxError();
+            throw new Token(Kind.NUMBER, text.substring(start, at + 1), start, at).syntaxError();
         }
-        return new Token(Kind.NUMBER, text.substring(start, at), start);
+        return new Token(Kind.NUMBER, text.substring(start, at), start, at);
     }
 
     private void skipDigits() {

@@ -1,19 +1,31 @@
 package dev.tideline.sql.syntax;
 
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** A position in a statement's tokens. */
 public final class Tokens {
-    /** Looking ahead from every bracket can take the square of the length. A short statement is never interrupted. */
+    /** A short statement is never interrupted, so that however short the timeout, it can be reset. */
     private static final int LOOKS_PER_CHECK = 1 << 16;
+
+    /** A bracket may take two levels. The stack may run out first, which gives the same error. */
+    private static final int MAX_DEPTH = 20_000;
+
+    /** Each operator of a chain is one level deeper in the tree or the plan than the next, and no stack holds this many. */
+    private static final int MAX_CHAIN = 15_000;
 
     private final List<Token> tokens;
     private final boolean stored;
+    private final List<Integer> parameters = new ArrayList<>();
     private int at;
+    private int depth;
     private int looks;
 
     public Tokens(String text) {
@@ -69,6 +81,26 @@ public final class Tokens {
         return seen;
     }
 
+    /** Moves past the first of these whose name comes next. An underscore in a name divides two words. */
+    @SafeVarargs
+    public final <E extends Enum<E>> Optional<E> acceptOneOf(E... choices) {
+        for (E choice : choices) {
+            if (accept(choice.name().toLowerCase(Locale.ROOT).split("_"))) {
+                return Optional.of(choice);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Fails with 0A000 if one of these phrases comes next. The message is the form, with the phrase for its %s. */
+    public void refuse(String form, String... phrases) {
+        for (String phrase : phrases) {
+            if (sees(phrase.split(" "))) {
+                throw peek().notSupported(form.formatted(phrase.toUpperCase(Locale.ROOT)));
+            }
+        }
+    }
+
     public void expect(String... keywords) {
         for (String keyword : keywords) {
             if (!accept(keyword)) {
@@ -78,7 +110,7 @@ public final class Tokens {
     }
 
     public String name() {
-        if (peek().kind() != Kind.WORD && peek().kind() != Kind.QUOTED) {
+        if (!peek().isName()) {
             throw peek().syntaxError();
         }
         return next().text();
@@ -110,13 +142,52 @@ public final class Tokens {
 
     /** Items between parentheses, separated by commas. None if no parenthesis comes next. */
     public <T> List<T> list(Supplier<T> item) {
-        List<T> items = new ArrayList<>();
-        if (accept("(")) {
-            do {
-                items.add(item.get());
-            } while (accept(","));
-            expect(")");
+        if (!accept("(")) {
+            return List.of();
         }
+        List<T> items = separated(item);
+        expect(")");
         return items;
+    }
+
+    /** One or more items, separated by commas. */
+    public <T> List<T> separated(Supplier<T> item) {
+        List<T> items = new ArrayList<>();
+        do {
+            items.add(item.get());
+        } while (accept(","));
+        return List.copyOf(items);
+    }
+
+    /** Says that a rule which can hold itself has begun. It calls {@link #ascend} when it ends. */
+    public void descend() {
+        if (++depth > MAX_DEPTH) {
+            throw peek().place(new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply"));
+        }
+    }
+
+    public void ascend() {
+        depth--;
+    }
+
+    /** @param length how many operators stand side by side, counting the one that comes next */
+    public void checkChain(int length) {
+        if (length > MAX_CHAIN) {
+            throw peek().place(new SqlException(
+                    SqlState.RESOURCE_LIMIT,
+                    "The statement is nested too deeply: over %,d operators stand side by side. Use IN or VALUES."
+                            .formatted(MAX_CHAIN)));
+        }
+    }
+
+    /** Says that {@code $number} has been read. Returns how many parameters came before it. */
+    public int noteParameter(int number) {
+        parameters.add(number);
+        return parameters.size() - 1;
+    }
+
+    /** The number of each parameter that has been read, in order. */
+    public List<Integer> parameters() {
+        return List.copyOf(parameters);
     }
 }

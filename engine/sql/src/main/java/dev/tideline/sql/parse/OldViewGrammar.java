@@ -1,0 +1,58 @@
+package dev.tideline.sql.parse;
+
+import dev.tideline.sql.syntax.Token;
+import dev.tideline.sql.syntax.Tokens;
+import java.util.Set;
+
+/**
+ * What earlier releases took beyond PostgreSQL's grammar. A view is stored as its text, and must go on opening, so these
+ * forms are read in such a view and nowhere else.
+ */
+final class OldViewGrammar {
+    private static final Set<String> ONCE_NAMES = Keywords.words("""
+            analyse analyze asymmetric authorization binary both cast check collation column concurrently constraint create
+            current_role current_time deferrable do foreign freeze grant initially leading localtime only placing primary
+            references similar table to trailing unique user variadic verbose""");
+
+    private OldViewGrammar() {}
+
+    /** Whether a word comes next that is reserved now, but was a name. */
+    static boolean seesName(Tokens tokens) {
+        return tokens.areStored() && tokens.peek().isOneOf(ONCE_NAMES);
+    }
+
+    /** Moves past a keyword, unless it was a name. */
+    static boolean acceptKeyword(Tokens tokens, String keyword) {
+        return !seesName(tokens) && tokens.accept(keyword);
+    }
+
+    /** {@code SELECT 1 AS 'one'}, with or without the AS. */
+    static boolean seesOutputAlias(Tokens tokens) {
+        return seesName(tokens) || (tokens.areStored() && tokens.peek().kind() == Token.Kind.STRING);
+    }
+
+    /** {@code FROM t AS order}. */
+    static boolean takesAnyWordAfterAs(Tokens tokens) {
+        return tokens.areStored();
+    }
+
+    /** {@code a = b = c}, read from left to right. */
+    static boolean chainsComparisons(Tokens tokens) {
+        return tokens.areStored();
+    }
+
+    /** {@code VALUES 1, 2} and {@code VALUES ROW(1, 2)}. */
+    static boolean takesBareValues(Tokens tokens) {
+        return tokens.areStored();
+    }
+
+    /** {@code abs(SELECT 1)}. */
+    static boolean seesBareSubquery(Tokens tokens) {
+        return tokens.areStored() && QueryGrammar.seesQueryKeyword(tokens);
+    }
+
+    /** {@code CASE x WHEN 1, 2 THEN}. */
+    static boolean takesListAfterWhen(Tokens tokens) {
+        return tokens.areStored();
+    }
+}
