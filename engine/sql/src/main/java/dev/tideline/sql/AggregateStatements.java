@@ -4,11 +4,13 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.sql.bind.Definitions;
+import dev.tideline.sql.parse.ExpressionGrammar;
+import dev.tideline.sql.parse.TypeGrammar;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.syntax.TypeName;
+import dev.tideline.sql.tree.ExpressionNode;
 import java.util.List;
-import org.apache.calcite.sql.SqlNode;
 
 /** Parses CREATE AGGREGATE and DROP AGGREGATE. */
 final class AggregateStatements {
@@ -24,12 +26,12 @@ final class AggregateStatements {
         String name = tokens.name();
         List<Column> parameters = columns(tokens, name);
         tokens.expect("returns");
-        Type resultType = usable(TypeName.read(tokens).type());
+        Type resultType = usable(TypeGrammar.type(tokens).plain().type());
         tokens.expect("state");
         List<Column> state = columns(tokens, name);
-        List<SqlNode> lift = clause(tokens, "lift");
-        List<SqlNode> merge = clause(tokens, "merge");
-        List<SqlNode> finalizer = clause(tokens, "finalize");
+        List<ExpressionNode> lift = clause(tokens, "lift");
+        List<ExpressionNode> merge = clause(tokens, "merge");
+        List<ExpressionNode> finalizer = clause(tokens, "finalize");
         return new Statement.CreateAggregate(
                 Definitions.bind(name, parameters, state, lift, merge, finalizer, resultType));
     }
@@ -37,13 +39,13 @@ final class AggregateStatements {
     static Statement drop(Tokens tokens) {
         boolean ifExists = tokens.accept("if", "exists");
         String name = tokens.name();
-        tokens.list(() -> TypeName.read(tokens)); // PostgreSQL needs the types. Here the name is enough.
+        tokens.list(() -> TypeGrammar.type(tokens)); // PostgreSQL needs the types. Here the name is enough.
         return new Statement.DropAggregate(name, ifExists);
     }
 
-    private static List<SqlNode> clause(Tokens tokens, String keyword) {
+    private static List<ExpressionNode> clause(Tokens tokens, String keyword) {
         tokens.expect(keyword);
-        return QueryParser.expressions(tokens);
+        return ExpressionGrammar.list(tokens);
     }
 
     private static List<Column> columns(Tokens tokens, String aggregate) {
@@ -52,7 +54,7 @@ final class AggregateStatements {
         }
         List<Column> columns = tokens.list(() -> {
             String name = tokens.name();
-            TypeName type = TypeName.read(tokens);
+            TypeName type = TypeGrammar.type(tokens).plain();
             return new Column(
                     name, type.isOpenDecimal() ? Type.decimal(Type.MAX_PRECISION, 1) : usable(type.type()), true);
         });

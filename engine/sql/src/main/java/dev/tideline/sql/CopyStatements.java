@@ -19,7 +19,7 @@ final class CopyStatements {
 
     static Statement read(Tokens tokens) {
         if (tokens.accept("(")) {
-            Statement.Query query = QueryParser.parse(tokens);
+            Statement.Query query = Statement.Query.read(tokens);
             tokens.expect(")", "to");
             return new Statement.CopyTo(query, format(tokens, "stdout"));
         }
@@ -35,7 +35,7 @@ final class CopyStatements {
         String chosen = columns.isEmpty()
                 ? "*"
                 : columns.stream().map(CopyStatements::quote).collect(Collectors.joining(", "));
-        Statement.Query query = QueryParser.parse(new Tokens("SELECT " + chosen + " FROM " + quote(table)));
+        Statement.Query query = Statement.Query.read(new Tokens("SELECT " + chosen + " FROM " + quote(table)));
         return new Statement.CopyTo(query, format(tokens, "stdout"));
     }
 

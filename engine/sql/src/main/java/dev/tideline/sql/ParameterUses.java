@@ -1,29 +1,26 @@
 package dev.tideline.sql;
 
-import dev.tideline.columns.Cancellation;
+import dev.tideline.sql.tree.ExpressionNode.Between;
+import dev.tideline.sql.tree.ExpressionNode.Over;
+import dev.tideline.sql.tree.ExpressionNode.Placeholder;
+import dev.tideline.sql.tree.QueryNode.Ordered;
+import dev.tideline.sql.tree.QueryNode.Select;
+import dev.tideline.sql.tree.SortItem;
+import dev.tideline.sql.tree.SyntaxNode;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlDynamicParam;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.SqlOrderBy;
-import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.fun.SqlCase;
 
 /** The order in which PostgreSQL meets a statement's parameters, which is neither that of the text nor that of binding. */
 final class ParameterUses {
     private final Map<Integer, Integer> ranks = new HashMap<>();
     private final Set<Integer> comparedTwice = new HashSet<>();
-    private final List<SqlNode> windows = new ArrayList<>();
+    private final List<SyntaxNode> windows = new ArrayList<>();
 
-    ParameterUses(SqlNode query) {
+    ParameterUses(SyntaxNode query) {
         visit(query);
     }
 
@@ -37,52 +34,40 @@ final class ParameterUses {
         return comparedTwice.contains(occurrence);
     }
 
-    private void visit(SqlNode node) {
-        Cancellation.check();
+    private void visit(SyntaxNode node) {
         switch (node) {
             case null -> {}
-            case SqlDynamicParam parameter -> ranks.putIfAbsent(parameter.getIndex(), ranks.size());
-            case SqlSelect select -> visit(select, SqlNodeList.EMPTY);
-            case SqlOrderBy ordered
-            when ordered.query instanceof SqlSelect select -> {
-                visit(select, ordered.orderList);
-                visit(ordered.offset);
-                visit(ordered.fetch);
+            case Placeholder parameter -> ranks.putIfAbsent(parameter.occurrence(), ranks.size());
+            case Select select -> visit(select, List.of());
+            case Ordered ordered
+            when ordered.query() instanceof Select select -> {
+                visit(select, ordered.keys());
+                visit(ordered.offset());
+                visit(ordered.limit());
             }
-            case SqlCase choice -> {
-                for (int index = 0; index < choice.getWhenOperands().size(); index++) {
-                    visit(choice.getWhenOperands().get(index));
-                    visit(choice.getThenOperands().get(index));
+            case Over over -> {
+                visit(over.call());
+                windows.add(over.window());
+            }
+            default -> {
+                if (node instanceof Between between && between.value() instanceof Placeholder operand) {
+                    comparedTwice.add(operand.occurrence());
                 }
-                visit(choice.getElseOperand());
+                node.children().forEach(this::visit);
             }
-            case SqlCall over
-            when over.getKind() == SqlKind.OVER -> {
-                visit(over.operand(0));
-                windows.add(over.operand(1));
-            }
-            case SqlCall call -> {
-                if (call.getKind() == SqlKind.BETWEEN && call.operand(0) instanceof SqlDynamicParam operand) {
-                    comparedTwice.add(operand.getIndex());
-                }
-                call.getOperandList().forEach(this::visit);
-            }
-            case SqlNodeList list -> list.forEach(this::visit);
-            default -> {}
         }
     }
 
-    private void visit(SqlSelect select, SqlNodeList order) {
+    private void visit(Select select, List<SortItem> order) {
         int outerWindows = windows.size();
-        Arrays.asList(
-                        select.getFrom(),
-                        select.getSelectList(),
-                        select.getWhere(),
-                        select.getHaving(),
-                        order,
-                        select.getGroup(),
-                        select.getWindowList())
-                .forEach(this::visit);
+        select.from().forEach(this::visit);
+        select.distinctOn().forEach(this::visit);
+        select.items().forEach(this::visit);
+        visit(select.where());
+        visit(select.having());
+        order.forEach(this::visit);
+        select.groupBy().forEach(this::visit);
+        select.windows().forEach(named -> visit(named.window()));
         while (windows.size() > outerWindows) {
             visit(windows.remove(outerWindows));
         }

@@ -225,9 +225,7 @@ public final class Planner {
             countReads(plan, 0);
             return plan;
         } catch (LocatedError located) {
-            throw query.lines()
-                    .get(Math.min(located.line(), query.lines().size()) - 1)
-                    .place(located.error());
+            throw located.placed();
         }
     }
 

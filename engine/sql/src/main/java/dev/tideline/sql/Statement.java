@@ -2,11 +2,12 @@ package dev.tideline.sql;
 
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.columns.Column;
-import dev.tideline.sql.syntax.Token;
+import dev.tideline.sql.parse.QueryGrammar;
+import dev.tideline.sql.syntax.Tokens;
+import dev.tideline.sql.tree.QueryNode;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import org.apache.calcite.sql.SqlNode;
 
 /** One parsed statement. Names are folded to lower case unless quoted; nothing has been looked up yet. */
 public sealed interface Statement {
@@ -16,9 +17,12 @@ public sealed interface Statement {
      * SELECT, VALUES or WITH. Immutable, so it may be planned many times, by many threads.
      *
      * @param parameters the {@code n} of each {@code $n}, in order of appearance
-     * @param lines the token behind each line that the tree's positions count
      */
-    record Query(SqlNode tree, List<Integer> parameters, List<Token> lines) implements Statement {
+    record Query(QueryNode tree, List<Integer> parameters) implements Statement {
+        static Query read(Tokens tokens) {
+            return new Query(QueryGrammar.query(tokens), tokens.parameters());
+        }
+
         public int parameterCount() {
             return parameters.isEmpty() ? 0 : Collections.max(parameters);
         }

@@ -4,9 +4,8 @@ import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.Statement.AboutUsers;
+import dev.tideline.sql.parse.QueryGrammar;
 import dev.tideline.sql.syntax.Lexer;
-import dev.tideline.sql.syntax.RareForms;
-import dev.tideline.sql.syntax.Respelling;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
 import java.util.ArrayList;
@@ -16,11 +15,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Parses statements. Queries go to Calcite; the commands around them are simple enough to read here. */
+/** Parses statements. {@link QueryGrammar} reads the queries in them. */
 public final class Statements {
     private static final Set<String> OTHER_COMMANDS = Set.of("""
-            alter analyze call checkpoint cluster comment create delete do drop execute listen lock merge move \
-            notify prepare refresh reindex truncate unlisten update vacuum""".split(" "));
+            alter analyse analyze call checkpoint cluster comment create delete do drop execute import listen load lock \
+            merge move notify prepare reassign refresh reindex security truncate unlisten update vacuum""".split(" "));
 
     private final Tokens tokens;
 
@@ -81,18 +80,16 @@ public final class Statements {
             }
             return statement;
         } catch (SqlException failure) {
-            if (failure.state() == SqlState.NOT_SUPPORTED) {
+            if (failure.state() == SqlState.NOT_SUPPORTED && failure.position() == 0) {
                 throw (tokens.atEnd() ? tokens.peek(-1) : tokens.peek()).place(failure);
             }
-            throw failure.state() == SqlState.SYNTAX_ERROR
-                    ? RareForms.refusal(all).orElse(failure)
-                    : failure;
+            throw failure;
         }
     }
 
     private Statement statement() {
-        if (Respelling.startsQuery(tokens.peek())) {
-            return QueryParser.parse(tokens);
+        if (QueryGrammar.startsQuery(tokens.peek())) {
+            return Statement.Query.read(tokens);
         }
         if (UserStatements.read(tokens).orElse(null) instanceof AboutUsers statement) {
             return statement;
@@ -138,6 +135,7 @@ public final class Statements {
                 yield new Statement.Deallocate(nameOrAll());
             }
             case "discard" -> {
+                tokens.refuse("DISCARD %s", "plans", "sequences", "temp", "temporary");
                 tokens.expect("all");
                 yield new Statement.DiscardAll();
             }
@@ -167,7 +165,7 @@ public final class Statements {
         boolean json = false;
         boolean analyze = false;
         boolean witness = false;
-        if (tokens.sees("(") && !Respelling.startsQuery(tokens.peek(1))) {
+        if (tokens.sees("(") && !QueryGrammar.startsQuery(tokens.peek(1))) {
             for (Option option : tokens.list(() -> Option.read(tokens))) {
                 switch (option.name()) {
                     case "format" -> json = option.choose("json", "text");
@@ -200,6 +198,11 @@ public final class Statements {
 
     private Statement set() {
         boolean local = !tokens.accept("session") && tokens.accept("local");
+        if (!tokens.peek(1).is("=")
+                && !tokens.peek(1).is("to")
+                && !tokens.peek(1).is(".")) {
+            tokens.refuse("SET %s", "role", "authorization", "session authorization", "schema", "names", "constraints");
+        }
         String name = settingName();
         if (!tokens.accept("=") && !tokens.accept("to") && !name.equals("timezone")) {
             throw tokens.peek().syntaxError();
@@ -236,7 +239,7 @@ public final class Statements {
         if (!tokens.accept("cursor", "for") && !tokens.accept("cursor", "without", "hold", "for")) {
             throw SqlException.notSupported("A binary, scrolling or held cursor");
         }
-        return new Statement.Declare(cursor, QueryParser.parse(tokens));
+        return new Statement.Declare(cursor, Statement.Query.read(tokens));
     }
 
     private Statement fetch() {

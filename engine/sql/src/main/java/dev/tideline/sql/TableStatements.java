@@ -4,7 +4,8 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Table;
-import dev.tideline.sql.syntax.Respelling;
+import dev.tideline.sql.parse.QueryGrammar;
+import dev.tideline.sql.parse.TypeGrammar;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.syntax.TypeName;
@@ -24,7 +25,11 @@ final class TableStatements {
         if (name.contains(".")) {
             throw SqlException.notSupported("A table outside the schema public");
         }
+        if (tokens.sees("(", ")")) {
+            throw SqlException.notSupported("A table without columns");
+        }
         List<Column> columns = tokens.list(() -> column(tokens));
+        refuseTableOptions(tokens);
         List<String> key = List.of();
         int partitions = 0;
         if (tokens.accept("partition", "by")) {
@@ -33,6 +38,9 @@ final class TableStatements {
             }
             tokens.next();
             key = tokens.list(tokens::name);
+            if (tokens.atEnd()) {
+                throw SqlException.notSupported("PARTITION BY HASH without PARTITIONS n");
+            }
             tokens.expect("partitions");
             partitions = tokens.integer();
             if (partitions < 1 || partitions > Table.MOST_PARTITIONS) {
@@ -40,9 +48,12 @@ final class TableStatements {
                         SqlState.INVALID_PARAMETER, "PARTITIONS must be from 1 to " + Table.MOST_PARTITIONS);
             }
         }
+        refuseTableOptions(tokens);
         if (columns.isEmpty()) {
             tokens.expect("as");
-            return new Statement.CreateTableAs(name, ifNotExists, key, partitions, QueryParser.parse(tokens));
+            Statement.Query query = Statement.Query.read(tokens);
+            tokens.refuse("CREATE TABLE AS ... %s", "with data", "with no data");
+            return new Statement.CreateTableAs(name, ifNotExists, key, partitions, query);
         }
         ColumnLists.checkWidth(columns);
         ColumnLists.positions(columns.stream().map(Column::name).toList(), columns, name);
@@ -50,16 +61,24 @@ final class TableStatements {
                 name, ifNotExists, columns, ColumnLists.positions(key, columns, name), partitions);
     }
 
+    private static void refuseTableOptions(Tokens tokens) {
+        tokens.refuse("CREATE TABLE ... %s", "with", "inherits", "using", "tablespace", "partition of", "of");
+    }
+
     private static Column column(Tokens tokens) {
         refuseConstraint(tokens);
         String name = tokens.name();
-        TypeName type = TypeName.read(tokens);
+        if (tokens.sees(",") || tokens.sees(")")) {
+            throw SqlException.notSupported("A column's name without its type");
+        }
+        TypeName type = TypeGrammar.type(tokens).plain();
         boolean nullable = tokens.accept("null") || !tokens.accept("not", "null");
         refuseConstraint(tokens);
         return new Column(name, type.type(), nullable, type.longest());
     }
 
     private static void refuseConstraint(Tokens tokens) {
+        tokens.refuse("%s in CREATE TABLE", "collate", "like");
         if (CONSTRAINTS.stream().anyMatch(tokens::sees)) {
             throw SqlException.notSupported("A default, or a constraint other than NOT NULL,");
         }
@@ -73,7 +92,8 @@ final class TableStatements {
         }
         tokens.expect("as");
         int start = tokens.peek().offset();
-        Statement.Query query = QueryParser.parse(tokens);
+        Statement.Query query = Statement.Query.read(tokens);
+        tokens.refuse("%s", "with check option", "with local check option", "with cascaded check option");
         if (query.parameterCount() > 0) {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, "a view cannot have parameters");
         }
@@ -98,9 +118,11 @@ final class TableStatements {
     static Statement insert(Tokens tokens) {
         tokens.expect("into");
         String table = TableNames.of(tokens.dottedName());
-        List<String> columns = Respelling.startsQuery(tokens.peek(1)) && !tokens.sees("values")
-                ? List.of()
-                : tokens.list(tokens::name);
-        return new Statement.Insert(table, columns, QueryParser.parse(tokens));
+        tokens.refuse("An alias in INSERT", "as");
+        List<String> columns = QueryGrammar.startsQuery(tokens.peek(1)) ? List.of() : tokens.list(tokens::name);
+        tokens.refuse("INSERT ... %s", "overriding", "default values");
+        Statement.Query source = Statement.Query.read(tokens);
+        tokens.refuse("INSERT ... %s", "on conflict", "returning");
+        return new Statement.Insert(table, columns, source);
     }
 }

@@ -24,6 +24,7 @@ final class TransactionStatements {
         if (tokens.accept("start", "transaction")) {
             return Optional.of(new Statement.Begin("START TRANSACTION", optionalModes(tokens)));
         }
+        tokens.refuse("%s", "commit prepared", "rollback prepared");
         if (tokens.accept("commit") || tokens.accept("end")) {
             skipNoiseWord(tokens);
             return Optional.of(new Statement.Commit(chains(tokens)));

@@ -79,7 +79,6 @@ class ModuleOrderTest {
 
     @Test
     void bigLibrariesStayInTheirModules() {
-        confine("org.apache.calcite..", "sql");
         confine("org.apache.ratis..", "catalog");
         confine("io.netty..", "transport");
         confine("org.eclipse.jetty..", "server");
@@ -88,21 +87,12 @@ class ModuleOrderTest {
     }
 
     @Test
-    void nothingIsDeserialisedAndCalciteRunsNothing() {
+    void nothingIsDeserialisedAndQueriesReachNoFiles() {
         noClasses()
                 .should()
                 .dependOnClassesThat()
                 .belongToAnyOf(ObjectInputStream.class)
                 .check(CLASSES);
-        // These would compile Java, open connections or call functions of Calcite's own.
-        forbid(
-                "sql",
-                "org.apache.calcite.jdbc..",
-                "org.apache.calcite.adapter..",
-                "org.apache.calcite.rex..",
-                "org.apache.calcite.tools..",
-                "org.apache.calcite.interpreter..",
-                "org.codehaus..");
         for (String name : List.of("algebra", "plan", "sql", "operators")) {
             forbid(name, "java.nio.file..", "java.net..");
         }

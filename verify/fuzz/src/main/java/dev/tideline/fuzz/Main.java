@@ -102,7 +102,7 @@ public final class Main implements Callable<Integer> {
                 "--target_class=" + Harness.class.getName(),
                 "--target_args=" + target.name() + " " + folder,
                 "--instrumentation_includes=dev.tideline.**:dev.hardwood.**",
-                "--custom_hook_includes=dev.tideline.**:dev.hardwood.**:org.apache.calcite.**",
+                "--custom_hook_includes=dev.tideline.**:dev.hardwood.**",
                 // The nodes rightly connect to one another.
                 "--disabled_hooks=com.code_intelligence.jazzer.sanitizers.ServerSideRequestForgery",
                 "--keep_going=40",

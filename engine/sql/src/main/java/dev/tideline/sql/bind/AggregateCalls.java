@@ -10,6 +10,11 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
+import dev.tideline.sql.tree.ExpressionNode.Over;
+import dev.tideline.sql.tree.ExpressionNode.Star;
+import dev.tideline.sql.tree.SortItem;
+import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Intervals;
@@ -22,13 +27,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlLiteral;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.SqlSelectKeyword;
 
 /** Reads calls of aggregate functions. */
 final class AggregateCalls {
@@ -65,11 +63,12 @@ final class AggregateCalls {
     private AggregateCalls() {}
 
     /** GROUPING counts too: it also has a value only for groups. */
-    static boolean isAggregate(SqlNode node, Binding binding) {
-        return node.getKind() == SqlKind.FILTER
-                || isPercentile(node)
-                || isGrouping(node)
-                || function(node, binding).isPresent();
+    static boolean isAggregate(SyntaxNode node, Binding binding) {
+        return node instanceof FunctionCall call
+                && (call.hasAggregateClause()
+                        || isPercentile(call)
+                        || isGrouping(call)
+                        || function(call, binding).isPresent());
     }
 
     static boolean isBuiltIn(String name) {
@@ -80,50 +79,43 @@ final class AggregateCalls {
     }
 
     /** Only a name that is not built in is looked up, since that needs the catalog. */
-    private static Optional<? extends AggregateFunction> function(SqlNode node, Binding binding) {
-        String name = Syntax.functionName(node);
-        return name.isEmpty() || isBuiltIn(name)
+    private static Optional<? extends AggregateFunction> function(FunctionCall call, Binding binding) {
+        String name = call.name();
+        return isBuiltIn(name)
                 ? Optional.ofNullable(BY_NAME.get(name))
                 : binding.lookups().aggregate(name);
     }
 
     /** The aggregate calls in a clause. One that runs over a window is not among them, but those inside it are. */
-    static List<SqlNode> find(SqlNode clause, Binding binding) {
-        List<SqlNode> found = new ArrayList<>();
-        for (SqlNode call : Syntax.find(clause, node -> node.getKind() == SqlKind.OVER || isAggregate(node, binding))) {
-            if (call.getKind() != SqlKind.OVER) {
-                found.add(call);
-                continue;
+    static List<FunctionCall> find(SyntaxNode clause, Binding binding) {
+        List<FunctionCall> found = new ArrayList<>();
+        for (SyntaxNode call : Syntax.find(clause, node -> node instanceof Over || isAggregate(node, binding))) {
+            if (call instanceof Over over) {
+                found.addAll(find(over.window(), binding));
+                over.call().children().forEach(part -> found.addAll(find(part, binding)));
+            } else {
+                found.add((FunctionCall) call);
             }
-            List<SqlNode> parts = new ArrayList<>(Syntax.children(call));
-            while (parts.getFirst().getKind() == SqlKind.FILTER) {
-                parts.addAll(0, Syntax.children(parts.removeFirst()));
-            }
-            parts.addAll(Syntax.children(parts.removeFirst()));
-            parts.forEach(part -> found.addAll(find(part, binding)));
         }
         return found;
     }
 
-    private static boolean isPercentile(SqlNode node) {
-        return node.getKind() == SqlKind.WITHIN_GROUP
-                || Syntax.functionName(node).equals("median");
+    private static boolean isPercentile(FunctionCall call) {
+        return !call.withinGroup().isEmpty() || call.name().equals("median");
     }
 
-    static boolean isGrouping(SqlNode node) {
-        return Syntax.functionName(node).equals("grouping");
-    }
-
-    static boolean isStar(SqlNode node) {
-        return node instanceof SqlIdentifier identifier && identifier.isStar();
+    static boolean isGrouping(FunctionCall call) {
+        return Syntax.calls(call, "grouping");
     }
 
     /** A FILTER makes the arguments NULL in the rows that fail it, and every aggregate skips those. */
-    static Compound read(SqlCall node, Scope scope, List<WindowStep.Key> windowOrder) {
-        boolean filtered = node.getKind() == SqlKind.FILTER;
-        SqlCall call = filtered ? node.operand(0) : node;
+    static Compound read(FunctionCall call, Scope scope, List<WindowStep.Key> windowOrder) {
+        if (!call.order().isEmpty() && !call.name().equals("string_agg")) {
+            throw Syntax.unsupported(call.span(), "ORDER BY inside a call of " + call.name());
+        }
+        boolean filtered = call.filter() != null;
         Expression condition =
-                filtered ? new ExpressionBinder(scope).condition(node.operand(1), "FILTER") : Expression.TRUE;
+                filtered ? new ExpressionBinder(scope).condition(call.filter(), "FILTER") : Expression.TRUE;
         SubqueryGuard guard = filtered ? SubqueryGuard.NONE.ifTrue(condition) : SubqueryGuard.NONE;
         Measure measure = isPercentile(call) ? percentile(call, scope) : ordinary(call, scope, guard, windowOrder);
         List<Expression> arguments = new ArrayList<>(measure.arguments());
@@ -141,29 +133,27 @@ final class AggregateCalls {
         return function instanceof Defined || COUNTING.contains(function);
     }
 
-    private static Measure ordinary(SqlCall call, Scope scope, SubqueryGuard guard, List<WindowStep.Key> windowOrder) {
+    private static Measure ordinary(
+            FunctionCall call, Scope scope, SubqueryGuard guard, List<WindowStep.Key> windowOrder) {
         AggregateFunction function = function(call, scope.binding())
-                .orElseThrow(() -> SqlException.notSupported("The aggregate function " + Syntax.functionName(call)));
-        SqlLiteral quantifier = call.getFunctionQuantifier();
-        boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
+                .orElseThrow(() -> Syntax.unsupported(call.span(), "The aggregate function " + call.name()));
+        boolean distinct = call.distinct();
         if (function == BuiltIn.STRING_AGG) {
-            return new Measure(
-                    function, StringAggregate.arguments(call.getOperandList(), distinct, scope, windowOrder), distinct);
+            return new Measure(function, StringAggregate.arguments(call, scope, windowOrder), distinct);
         }
         int expected = function instanceof Defined defined
                 ? defined.definition().parameters().size()
                 : function == BuiltIn.ARG_MIN || function == BuiltIn.ARG_MAX ? 2 : 1;
-        if (call.operandCount() != expected) {
+        if (call.arguments().size() != expected) {
             throw new SqlException(
-                    SqlState.UNDEFINED_FUNCTION,
-                    "%s takes %d argument(s)".formatted(Syntax.functionName(call), expected));
+                    SqlState.UNDEFINED_FUNCTION, "%s takes %d argument(s)".formatted(call.name(), expected));
         }
         if (function == BuiltIn.COUNT
-                && isStar(call.operand(0))
-                && ((SqlIdentifier) call.operand(0)).names.size() == 1) {
+                && call.arguments().getFirst() instanceof Star star
+                && star.table().isEmpty()) {
             return Measure.ROW_COUNT;
         }
-        List<Expression> arguments = call.getOperandList().stream()
+        List<Expression> arguments = call.arguments().stream()
                 .map(operand -> new ExpressionBinder(scope, guard).term(operand))
                 .map(argument -> OldViews.argument(scope.binding(), function, argument))
                 .toList();
@@ -172,26 +162,27 @@ final class AggregateCalls {
     }
 
     /** {@code median(x)}, or {@code percentile_cont} or {@code percentile_disc} WITHIN GROUP. */
-    private static Measure percentile(SqlCall call, Scope scope) {
-        boolean isMedian = call.getKind() != SqlKind.WITHIN_GROUP;
-        SqlCall function = isMedian ? call : call.operand(0);
-        List<SqlNode> order = isMedian ? call.getOperandList() : (SqlNodeList) call.operand(1);
-        String name = Syntax.functionName(function);
+    private static Measure percentile(FunctionCall call, Scope scope) {
+        boolean isMedian = call.withinGroup().isEmpty();
+        String name = call.name();
         if (!isMedian && !name.matches("percentile_(cont|disc)")
-                || function.operandCount() != 1
-                || order.size() != 1
-                || function.getFunctionQuantifier() != null) {
-            throw SqlException.notSupported("This use of " + name);
+                || call.arguments().size() != 1
+                || call.withinGroup().size() > 1
+                || call.distinct()) {
+            throw Syntax.unsupported(call.span(), "This use of " + name);
         }
         ExpressionBinder binder = new ExpressionBinder(scope);
-        TypedExpression sorted = TypedExpression.of(
-                binder.term(Ordering.withoutDirection(order.getFirst())).value());
-        WindowStep.Key key = Ordering.key(order.getFirst(), sorted);
+        SortItem order = isMedian
+                ? SortItem.ascending(call.arguments().getFirst())
+                : call.withinGroup().getFirst();
+        TypedExpression sorted = TypedExpression.of(binder.term(order.value()).value());
+        WindowStep.Key key = Ordering.key(order, sorted);
         boolean continuous = !name.equals("percentile_disc");
         Column number = new Column(name, Type.DOUBLE, true);
         double fraction = 0.5;
         if (!isMedian) {
-            Expression given = scope.binding().fold(Coercions.assign(binder.term(function.operand(0)), number));
+            Expression given = scope.binding()
+                    .fold(Coercions.assign(binder.term(call.arguments().getFirst()), number));
             if (given instanceof Literal(Double value, Type _)) {
                 fraction = value;
             } else if (!scope.binding().isDescribing()) {

@@ -11,6 +11,7 @@ import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
@@ -20,8 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.util.Litmus;
 
 /** One SELECT while it is being bound: its rows so far, which grow as subqueries are joined in. */
 final class Block {
@@ -40,8 +39,8 @@ final class Block {
 
     private Relation ungrouped;
     private Map<Expression, Expression> groupKeys = Map.of();
-    private final Map<SqlNode, Expression> alreadyBound = new IdentityHashMap<>();
-    private final List<Map.Entry<SqlNode, Expression>> boundByText = new ArrayList<>();
+    private final Map<ExpressionNode, Expression> alreadyBound = new IdentityHashMap<>();
+    private final List<Map.Entry<ExpressionNode, Expression>> boundByText = new ArrayList<>();
     private boolean hasGroupingSets;
     private final List<TypedExpression> reads = new ArrayList<>();
 
@@ -185,7 +184,11 @@ final class Block {
      * @param keys the value in a group of each grouping expression
      * @param bound the value in a group of each aggregate call, by identity
      */
-    void group(Relation groups, Map<Expression, Expression> keys, Map<SqlNode, Expression> bound, boolean manySets) {
+    void group(
+            Relation groups,
+            Map<Expression, Expression> keys,
+            Map<ExpressionNode, Expression> bound,
+            boolean manySets) {
         hasGroupingSets = manySets;
         ungrouped = relation;
         beforeSubqueries = null;
@@ -219,29 +222,29 @@ final class Block {
     }
 
     /** Says what some aggregate calls, window calls or subqueries stand for, by identity. */
-    void remember(Map<SqlNode, Expression> bound) {
+    void remember(Map<ExpressionNode, Expression> bound) {
         alreadyBound.putAll(bound);
     }
 
     /** A key that holds a subquery is one value, wherever its text is repeated. */
-    void rememberKey(SqlNode key, Expression value) {
+    void rememberKey(ExpressionNode key, Expression value) {
         if (Syntax.hasSubquery(key)) {
             boundByText.add(Map.entry(key, value));
         }
     }
 
     /** Gives a key that changes nothing, such as {@code +x}, a column apart from its operand's. */
-    Expression copyAsKey(SqlNode key, Expression column) {
+    Expression copyAsKey(ExpressionNode key, Expression column) {
         Relation.With copied = relation.withoutRepeats(List.of(column, column));
         relation = copied.relation();
         boundByText.add(Map.entry(key, copied.values().getLast()));
         return copied.values().getLast();
     }
 
-    Optional<Expression> alreadyBound(SqlNode node) {
+    Optional<Expression> alreadyBound(ExpressionNode node) {
         return Optional.ofNullable(alreadyBound.get(node))
                 .or(() -> boundByText.stream()
-                        .filter(key -> key.getKey().equalsDeep(node, Litmus.IGNORE))
+                        .filter(key -> key.getKey().equals(node))
                         .map(Map.Entry::getValue)
                         .findFirst());
     }

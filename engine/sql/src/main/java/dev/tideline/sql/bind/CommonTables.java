@@ -8,7 +8,13 @@ import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certify.Improvement;
-import dev.tideline.sql.syntax.Respelling;
+import dev.tideline.sql.tree.CommonTable;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
+import dev.tideline.sql.tree.FromNode.TableName;
+import dev.tideline.sql.tree.QueryNode.SetOperation;
+import dev.tideline.sql.tree.QueryNode.With;
+import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
@@ -16,14 +22,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlSetOperator;
-import org.apache.calcite.sql.SqlWith;
-import org.apache.calcite.sql.SqlWithItem;
 
 /** WITH. A common table is bound afresh at each use, so each use can be optimised for its place. */
 final class CommonTables {
@@ -32,31 +30,29 @@ final class CommonTables {
 
     private CommonTables() {}
 
-    static Scope declare(Scope outer, SqlWith with) {
+    static Scope declare(Scope outer, With with) {
         Scope scope = outer;
-        for (SqlNode node : with.withList) {
-            SqlWithItem item = (SqlWithItem) node;
-            if (item.recursive.booleanValue()) {
+        for (CommonTable item : with.tables()) {
+            if (with.recursive()) {
                 // Under RECURSIVE, a later name hides a table from the very start.
-                scope = scope.withTable(item.name.getSimple(), () -> {
+                scope = scope.withTable(item.name(), () -> {
                     throw SqlException.notSupported("Using a WITH query before its definition");
                 });
             }
         }
         Set<String> declared = new HashSet<>();
-        for (SqlNode node : with.withList) {
-            SqlWithItem item = (SqlWithItem) node;
-            String name = item.name.getSimple();
+        for (CommonTable item : with.tables()) {
+            String name = item.name();
             if (!declared.add(name)) {
                 throw new SqlException(
                         SqlState.DUPLICATE_ALIAS, "WITH query name \"" + name + "\" specified more than once");
             }
             Scope before = scope;
-            // One mention declares it. Another table that is used twice settles the copy inside itself.
-            boolean usedTwice = Syntax.mentions(with, name) - Syntax.mentions(item.query, name) > 2;
+            // Another table that is used twice settles the copy inside itself.
+            boolean usedTwice = uses(with, name) - uses(item, name) > 1;
             scope = scope.withTable(name, () -> {
                 RandomDraws draws = before.binding().draws();
-                Result result = draws.once(() -> draws.unlessCorrelated(() -> bind(before, item)))
+                Result result = draws.once(() -> draws.unlessCorrelated(() -> bind(before, item, with.recursive())))
                         .computed();
                 return usedTwice ? new Result(result.relation().repeatable(), result.fields()) : result;
             });
@@ -64,52 +60,65 @@ final class CommonTables {
         return scope;
     }
 
-    private static Result bind(Scope scope, SqlWithItem item) {
-        List<String> aliases = Syntax.simpleNames(item.columnList);
-        String name = item.name.getSimple();
-        SqlNode first =
-                item.query instanceof SqlSelect select ? select.getSelectList().getFirst() : item.query;
-        boolean keyed = Syntax.functionName(first).equals(Respelling.USING_KEY);
-        SqlNode query = keyed ? ((SqlSelect) item.query).getFrom() : item.query;
-        if (keyed && (!item.recursive.booleanValue() || query.getKind() != SqlKind.UNION)) {
+    private static int uses(SyntaxNode tree, String name) {
+        return Syntax.count(
+                tree, node -> node instanceof TableName table && table.path().equals(List.of(name)));
+    }
+
+    private static Result bind(Scope scope, CommonTable item, boolean recursive) {
+        if (item.search() != null) {
+            throw Syntax.unsupported(item.search().span(), "SEARCH");
+        }
+        if (item.cycle() != null) {
+            throw Syntax.unsupported(item.cycle().span(), "CYCLE");
+        }
+        List<String> aliases = item.columns();
+        String name = item.name();
+        boolean keyed = !item.key().isEmpty();
+        SetOperation union =
+                item.query() instanceof SetOperation operation && operation.kind() == SetOperation.Kind.UNION
+                        ? operation
+                        : null;
+        if (keyed && (!recursive || union == null)) {
             throw Syntax.syntaxError("USING KEY needs WITH RECURSIVE and a UNION");
         }
-        if (!item.recursive.booleanValue()) {
-            return QueryBinder.bind(scope, item.query).renamed(aliases);
+        if (!recursive) {
+            return QueryBinder.bind(scope, item.query()).renamed(aliases);
         }
         Scope withoutItself = scope.withTable(name, () -> {
             throw Linearity.invalid(
                     name, "must follow a UNION that has a non-recursive term on its left, and no ORDER BY or LIMIT");
         });
-        if (query.getKind() != SqlKind.UNION) {
-            return QueryBinder.bind(withoutItself, item.query).renamed(aliases);
+        if (union == null) {
+            return QueryBinder.bind(withoutItself, item.query()).renamed(aliases);
         }
-        SqlCall union = (SqlCall) query;
-        Result start = QueryBinder.bind(withoutItself, union.operand(0)).renamed(aliases);
-        Optional<Plan.Recursion.Best> best =
-                keyed ? Optional.of(best(Syntax.children(first), start.names())) : Optional.empty();
+
+        Result start = QueryBinder.bind(withoutItself, union.left()).renamed(aliases);
+        Optional<Plan.Recursion.Best> best = keyed ? Optional.of(best(item.key(), start.names())) : Optional.empty();
         Result all = recursion(scope, name, union, start, best);
         return best.map(wanted -> bestOfEachKey(all, wanted)).orElse(all);
     }
 
-    private static Plan.Recursion.Best best(List<SqlNode> clause, List<String> columns) {
+    private static Plan.Recursion.Best best(List<ExpressionNode> clause, List<String> columns) {
         List<String> keys = new ArrayList<>();
         List<Plan.Recursion.Best> wanted = new ArrayList<>();
-        for (SqlNode part : clause) {
-            String function = Syntax.functionName(part);
-            SqlNode column =
-                    function.matches("min|max") && Syntax.children(part).size() == 1
-                            ? ((SqlCall) part).operand(0)
-                            : part;
-            if (!(column instanceof SqlIdentifier name) || !name.isSimple()) {
-                throw SqlException.notSupported("In USING KEY, anything but columns and the min or max of a column");
+        for (ExpressionNode part : clause) {
+            boolean least = Syntax.calls(part, "min");
+            boolean isBest = least || Syntax.calls(part, "max");
+            ExpressionNode column = isBest
+                            && part instanceof FunctionCall call
+                            && call.arguments().size() == 1
+                    ? call.arguments().getFirst()
+                    : part;
+            String name = Syntax.bareName(column)
+                    .orElseThrow(() -> Syntax.unsupported(
+                            part.span(), "In USING KEY, anything but columns and the min or max of a column"));
+            if (!columns.contains(name)) {
+                throw Scope.undefinedColumn(name);
             }
-            if (!columns.contains(name.getSimple())) {
-                throw Scope.undefinedColumn(name.getSimple());
-            }
-            keys.add(name.getSimple());
-            if (!function.isEmpty()) {
-                wanted.add(new Plan.Recursion.Best(columns.indexOf(name.getSimple()), function.equals("min")));
+            keys.add(name);
+            if (isBest) {
+                wanted.add(new Plan.Recursion.Best(columns.indexOf(name), least));
             }
         }
         if (wanted.size() != 1
@@ -133,9 +142,9 @@ final class CommonTables {
 
     /** Binds the step over the seed's columns, and again over wider ones until they hold all that it derives. */
     private static Result recursion(
-            Scope scope, String name, SqlCall union, Result start, Optional<Plan.Recursion.Best> best) {
+            Scope scope, String name, SetOperation union, Result start, Optional<Plan.Recursion.Best> best) {
         Binding binding = scope.binding();
-        SqlSetOperator operator = (SqlSetOperator) union.getOperator();
+
         int id = binding.freshNumber();
         List<Column> columns = start.relation()
                 .project(start.values(), start.names(), "a recursion")
@@ -143,17 +152,16 @@ final class CommonTables {
         for (int attempt = 0; attempt < MOST_WIDENINGS; attempt++) {
             Plan found = new Plan.WorkTable(id, columns);
             Result step = QueryBinder.bind(
-                    scope.withTable(name, () -> Result.of(binding, found).growingFrom(start.terms())),
-                    union.operand(1));
+                    scope.withTable(name, () -> Result.of(binding, found).growingFrom(start.terms())), union.right());
             if (Linearity.reads(step.relation().plan(), id) == 0) {
-                return operator.isAll() ? OrderedUnion.of(union, start, step) : SetOperations.of(operator, start, step);
+                return union.all() ? OrderedUnion.of(union, start, step) : SetOperations.of(union, start, step);
             }
             List<Plan> sides = SetOperations.aligned(converted(start, columns), step);
             List<Column> needed = SetOperations.columnsOfAny(sides).stream()
                     .map(CommonTables::roomy)
                     .toList();
             if (needed.equals(columns)) {
-                boolean distinct = !operator.isAll() || best.isPresent();
+                boolean distinct = !union.all() || best.isPresent();
                 SetOperations.refuseIntervals(columns, distinct);
                 if (best.isPresent()) {
                     // Its LIMITs are settled below, but are known only as they were written.

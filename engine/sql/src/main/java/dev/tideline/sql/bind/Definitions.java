@@ -6,10 +6,10 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.sql.tree.ExpressionNode;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlNode;
 
 /** Checks the clauses of a CREATE AGGREGATE against each other, and turns them into formulas. */
 public final class Definitions {
@@ -19,9 +19,9 @@ public final class Definitions {
             String name,
             List<Column> parameters,
             List<Column> state,
-            List<SqlNode> lift,
-            List<SqlNode> merge,
-            List<SqlNode> finalizer,
+            List<ExpressionNode> lift,
+            List<ExpressionNode> merge,
+            List<ExpressionNode> finalizer,
             Type resultType) {
         if (AggregateCalls.isBuiltIn(name)) {
             throw new SqlException(SqlState.DUPLICATE_FUNCTION, "function \"" + name + "\" already exists");
@@ -43,7 +43,7 @@ public final class Definitions {
     }
 
     private static List<Formula> fields(
-            String clause, List<SqlNode> nodes, List<Column> variables, List<Column> state) {
+            String clause, List<ExpressionNode> nodes, List<Column> variables, List<Column> state) {
         if (nodes.size() != state.size()) {
             throw Syntax.syntaxError(clause + " takes one expression for each field of the state");
         }

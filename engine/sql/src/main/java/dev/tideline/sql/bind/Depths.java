@@ -8,6 +8,7 @@ import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.sql.typing.Literals;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,7 +17,6 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlNode;
 
 /**
  * A recursion's {@linkplain NaturalOrders natural order} is by depth: the number of steps in which a row is first derived.
@@ -28,7 +28,7 @@ final class Depths {
     private Depths() {}
 
     /** @param seed the recursion's, with its order */
-    static Result inOrder(SqlNode text, Plan.Recursion recursion, Result seed) {
+    static Result inOrder(SyntaxNode text, Plan.Recursion recursion, Result seed) {
         Binding binding = seed.relation().binding();
         Result plain = Result.of(binding, recursion);
         if (hasNoEnd(recursion.seed())) {

@@ -5,27 +5,38 @@ import static dev.tideline.algebra.defined.Formula.apply;
 import dev.tideline.algebra.defined.Formula;
 import dev.tideline.algebra.defined.Formula.Operation;
 import dev.tideline.algebra.defined.Ratio;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
-import java.math.BigDecimal;
+import dev.tideline.sql.tree.ComparisonOperator;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.ExpressionNode.BooleanLiteral;
+import dev.tideline.sql.tree.ExpressionNode.Case;
+import dev.tideline.sql.tree.ExpressionNode.ColumnName;
+import dev.tideline.sql.tree.ExpressionNode.Comparison;
+import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
+import dev.tideline.sql.tree.ExpressionNode.Infix;
+import dev.tideline.sql.tree.ExpressionNode.Is;
+import dev.tideline.sql.tree.ExpressionNode.Logical;
+import dev.tideline.sql.tree.ExpressionNode.Not;
+import dev.tideline.sql.tree.ExpressionNode.NullLiteral;
+import dev.tideline.sql.tree.ExpressionNode.NumberLiteral;
+import dev.tideline.sql.tree.ExpressionNode.Prefix;
 import java.util.List;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlLiteral;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNumericLiteral;
-import org.apache.calcite.sql.fun.SqlCase;
-import org.apache.calcite.sql.type.SqlTypeName;
 
 /** Reads an expression of a CREATE AGGREGATE. Unlike a query's, it has just one kind of number, and no casts. */
 final class FormulaBinder {
     /** Keeps a saved definition shallow enough to be decoded, in any plan. */
     private static final int MOST_DEPTH = 40;
 
+    /** The operand of a CASE is written out for each WHEN, so nested ones multiply. */
+    private static final int MAX_TERMS = 200_000;
+
     private static final Formula ZERO = new Formula.Constant("0");
     private static final Formula ONE = new Formula.Constant("1");
+    private static final Typed NULL = new Typed(new Formula.Constant(null), Kind.ANY);
 
     private enum Kind {
         NUMBER,
@@ -53,12 +64,13 @@ final class FormulaBinder {
     }
 
     private final List<Column> variables;
+    private int terms;
 
     FormulaBinder(List<Column> variables) {
         this.variables = variables;
     }
 
-    Formula bind(SqlNode node, Type type) {
+    Formula bind(ExpressionNode node, Type type) {
         Formula formula = bind(node).as(Kind.of(type));
         if (depth(formula) > MOST_DEPTH) {
             throw new SqlException(SqlState.RESOURCE_LIMIT, "An expression of the aggregate is nested too deeply");
@@ -66,21 +78,35 @@ final class FormulaBinder {
         return formula;
     }
 
-    private Typed bind(SqlNode node) {
+    private Typed bind(ExpressionNode node) {
+        Cancellation.check();
+        if (++terms > MAX_TERMS) {
+            throw new SqlException(SqlState.RESOURCE_LIMIT, "The statement is too complex");
+        }
         return switch (node) {
-            case SqlIdentifier identifier -> variable(String.join(".", identifier.names));
-            case SqlNumericLiteral number ->
-                new Typed(
-                        new Formula.Constant(
-                                Ratio.of(number.getValueAs(BigDecimal.class)).toString()),
-                        Kind.NUMBER);
-            case SqlLiteral literal when literal.getValue() == null -> new Typed(new Formula.Constant(null), Kind.ANY);
-            case SqlLiteral literal
-            when literal.getTypeName() == SqlTypeName.BOOLEAN -> truth(literal.booleanValue() ? ONE : ZERO);
-            case SqlCase choice -> choice(choice);
-            case SqlCall call when !Syntax.functionName(call).isEmpty() -> function(Syntax.functionName(call), call);
-            case SqlCall call -> operator(call);
-            default -> throw Syntax.unsupported(node);
+            case ColumnName name -> variable(String.join(".", name.path()));
+            case NumberLiteral number ->
+                new Typed(new Formula.Constant(Ratio.of(number.value()).toString()), Kind.NUMBER);
+            case NullLiteral _ -> NULL;
+            case BooleanLiteral literal -> truth(literal.value() ? ONE : ZERO);
+            case Case choice -> choice(choice);
+            case FunctionCall call -> function(call.name(), call);
+            case Infix infix ->
+                fold(arithmetic(infix.operator()), List.of(bind(infix.left()), bind(infix.right())), Kind.NUMBER);
+            case Prefix prefix
+            when prefix.operator().equals("-") ->
+                new Typed(negate(bind(prefix.operand()).as(Kind.NUMBER)), Kind.NUMBER);
+            case Logical chain -> logical(chain);
+            case Not not -> truth(not(condition(not.operand())));
+            case Is test
+            when test.property() == Is.Property.NULL || test.property() == Is.Property.UNKNOWN -> {
+                Formula isNull = apply(Operation.IS_NULL, bind(test.value()).formula());
+                yield truth(test.negated() ? not(isNull) : isNull);
+            }
+            case Comparison comparison ->
+                truth(comparison(comparison.operator(), comparison.left(), comparison.right()));
+            default ->
+                throw node.span().place(SqlException.notSupported("This kind of expression in CREATE AGGREGATE"));
         };
     }
 
@@ -96,49 +122,45 @@ final class FormulaBinder {
                 new Formula.Variable(index), Kind.of(variables.get(index).type()));
     }
 
-    private Typed operator(SqlCall call) {
-        return switch (call.getKind()) {
-            case BITAND -> addition(call);
-            case TIMES -> fold(Operation.MULTIPLY, call, Kind.NUMBER);
-            case DIVIDE -> fold(Operation.DIVIDE, call, Kind.NUMBER);
-            case MINUS_PREFIX -> new Typed(negate(bind(call.operand(0)).as(Kind.NUMBER)), Kind.NUMBER);
-            case AND -> fold(Operation.AND, call, Kind.BOOLEAN);
-            case OR ->
-                truth(not(apply(Operation.AND, not(condition(call.operand(0))), not(condition(call.operand(1))))));
-            case NOT -> truth(not(condition(call.operand(0))));
-            case IS_NULL -> truth(apply(Operation.IS_NULL, bind(call.operand(0)).formula()));
-            case IS_NOT_NULL ->
-                truth(not(apply(Operation.IS_NULL, bind(call.operand(0)).formula())));
-            case EQUALS, NOT_EQUALS, LESS_THAN, GREATER_THAN, LESS_THAN_OR_EQUAL, GREATER_THAN_OR_EQUAL ->
-                comparison(call);
-            default -> throw Syntax.unsupported(call);
+    private static Operation arithmetic(String operator) {
+        return switch (operator) {
+            case "+" -> Operation.ADD;
+            case "-" -> Operation.SUBTRACT;
+            case "*" -> Operation.MULTIPLY;
+            case "/" -> Operation.DIVIDE;
+            default -> throw SqlException.notSupported("The operator " + operator + " in CREATE AGGREGATE");
         };
     }
 
-    /** {@code left & '+' & right}, as the respelling writes it. */
-    private Typed addition(SqlCall call) {
-        SqlCall start = call.operand(0);
-        Operation operation = Syntax.string(start.operand(1)).equals("+") ? Operation.ADD : Operation.SUBTRACT;
-        return fold(operation, List.of(bind(start.operand(0)), bind(call.operand(1))), Kind.NUMBER);
+    private Typed logical(Logical chain) {
+        return truth(chain.operands().stream()
+                .map(this::condition)
+                .reduce((left, right) -> switch (chain.connective()) {
+                    case AND -> apply(Operation.AND, left, right);
+                    case OR -> not(apply(Operation.AND, not(left), not(right)));
+                })
+                .orElseThrow());
     }
 
-    private Typed comparison(SqlCall call) {
-        Typed first = bind(call.operand(0));
+    private Formula comparison(ComparisonOperator operator, ExpressionNode leftNode, ExpressionNode rightNode) {
+        Typed first = bind(leftNode);
         Formula left = first.formula();
-        Formula right = bind(call.operand(1)).as(first.kind());
-        return truth(
-                switch (call.getKind()) {
-                    case EQUALS -> apply(Operation.EQUAL, left, right);
-                    case NOT_EQUALS -> not(apply(Operation.EQUAL, left, right));
-                    case LESS_THAN -> apply(Operation.LESS, left, right);
-                    case GREATER_THAN -> apply(Operation.LESS, right, left);
-                    case LESS_THAN_OR_EQUAL -> not(apply(Operation.LESS, right, left));
-                    default -> not(apply(Operation.LESS, left, right));
-                });
+        Formula right = bind(rightNode).as(first.kind());
+        return switch (operator) {
+            case EQUAL -> apply(Operation.EQUAL, left, right);
+            case NOT_EQUAL -> not(apply(Operation.EQUAL, left, right));
+            case LESS -> apply(Operation.LESS, left, right);
+            case GREATER -> apply(Operation.LESS, right, left);
+            case LESS_OR_EQUAL -> not(apply(Operation.LESS, right, left));
+            case GREATER_OR_EQUAL -> not(apply(Operation.LESS, left, right));
+            case DISTINCT, NOT_DISTINCT -> throw SqlException.notSupported("IS DISTINCT FROM in CREATE AGGREGATE");
+        };
     }
 
-    private Typed function(String name, SqlCall call) {
-        int count = call.getFunctionQuantifier() == null ? call.operandCount() : 0;
+    private Typed function(String name, FunctionCall call) {
+        int count = call.distinct() || call.hasAggregateClause()
+                ? 0
+                : call.arguments().size();
         if (count == 0 || name.equals("nullif") && count != 2 || name.equals("abs") && count != 1) {
             throw unsupported(name);
         }
@@ -153,16 +175,20 @@ final class FormulaBinder {
                 yield new Typed(negate(greatest.formula()), greatest.kind());
             }
             case "nullif" -> fold(Operation.NULLIF, call, Kind.ANY);
-            case "abs" -> new Typed(apply(Operation.ABS, bind(call.operand(0)).as(Kind.NUMBER)), Kind.NUMBER);
+            case "abs" ->
+                new Typed(apply(Operation.ABS, bind(call.arguments().getFirst()).as(Kind.NUMBER)), Kind.NUMBER);
             default -> throw unsupported(name);
         };
     }
 
-    private Typed choice(SqlCase choice) {
-        Typed result = bind(choice.getElseOperand());
-        for (int branch = choice.getWhenOperands().size() - 1; branch >= 0; branch--) {
-            Formula condition = condition(choice.getWhenOperands().get(branch));
-            Typed then = bind(choice.getThenOperands().get(branch));
+    private Typed choice(Case choice) {
+        Typed result = choice.otherwise() == null ? NULL : bind(choice.otherwise());
+        for (Case.When branch : choice.branches().reversed()) {
+            ExpressionNode test = branch.tests().getFirst();
+            Formula condition = choice.operand() == null
+                    ? condition(test)
+                    : comparison(ComparisonOperator.EQUAL, choice.operand(), test);
+            Typed then = bind(branch.result());
             result = new Typed(
                     apply(Operation.IF, condition, then.formula(), result.formula()),
                     then.kind().unify(result.kind()));
@@ -170,7 +196,7 @@ final class FormulaBinder {
         return result;
     }
 
-    private Typed fold(Operation operation, SqlCall call, Kind kind) {
+    private Typed fold(Operation operation, FunctionCall call, Kind kind) {
         return fold(operation, operands(call), kind);
     }
 
@@ -184,11 +210,11 @@ final class FormulaBinder {
                 operands.stream().map(Typed::kind).reduce(kind, Kind::unify));
     }
 
-    private List<Typed> operands(SqlCall call) {
-        return call.getOperandList().stream().map(this::bind).toList();
+    private List<Typed> operands(FunctionCall call) {
+        return call.arguments().stream().map(this::bind).toList();
     }
 
-    private Formula condition(SqlNode node) {
+    private Formula condition(ExpressionNode node) {
         return bind(node).as(Kind.BOOLEAN);
     }
 

@@ -10,6 +10,10 @@ import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Frame;
 import dev.tideline.plan.Function;
 import dev.tideline.sql.syntax.TypeName;
+import dev.tideline.sql.tree.FrameClause;
+import dev.tideline.sql.tree.FrameClause.Bound;
+import dev.tideline.sql.tree.FrameClause.Form;
+import dev.tideline.sql.tree.WindowNode;
 import dev.tideline.sql.typing.Arithmetic;
 import dev.tideline.sql.typing.ClockChanges;
 import dev.tideline.sql.typing.Coercions;
@@ -22,35 +26,34 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlWindow;
 
 /** Binds a window's ROWS or RANGE clause. A RANGE offset becomes a column: the sort key, moved that far. */
 final class FrameBinder {
-    /** The forms of an edge, in the order in which they may follow each other. */
-    private enum Form {
-        FIRST,
-        PRECEDING,
-        CURRENT,
-        FOLLOWING,
-        LAST
-    }
 
     private final Scope scope;
-    private final SqlWindow window;
-    private final Map<SqlNode, Expression> movedKeys = new IdentityHashMap<>();
+    private final WindowNode window;
+    private final Map<Bound, Expression> movedKeys = new IdentityHashMap<>();
     private List<WindowStep.Key> order;
 
-    FrameBinder(Scope scope, SqlWindow window, List<WindowStep.Key> order) {
+    FrameBinder(Scope scope, WindowNode window, List<WindowStep.Key> order) {
         this.scope = scope;
         this.window = window;
         this.order = order;
-        List<SqlNode> offsets = Stream.of(window.getLowerBound(), window.getUpperBound())
-                .filter(SqlCall.class::isInstance)
+        FrameClause clause = window.frame();
+        if (clause == null) {
+            return;
+        }
+        if (clause.exclusion() != FrameClause.Exclusion.NO_OTHERS) {
+            throw Syntax.unsupported(
+                    clause.span(), "EXCLUDE " + clause.exclusion().name().replace('_', ' '));
+        }
+        if (clause.unit() == FrameClause.Unit.GROUPS) {
+            throw Syntax.unsupported(clause.span(), "A GROUPS frame");
+        }
+        List<Bound> offsets = Stream.of(clause.start(), clause.end())
+                .filter(edge -> edge.offset() != null)
                 .toList();
-        if (!window.isRows() && !offsets.isEmpty()) {
+        if (clause.unit() == FrameClause.Unit.RANGE && !offsets.isEmpty()) {
             moveKey(offsets);
         }
     }
@@ -61,18 +64,19 @@ final class FrameBinder {
     }
 
     Frame frame(WindowStep step) {
-        if (window.getLowerBound() == null) {
+        FrameClause clause = window.frame();
+        if (clause == null) {
             return Frame.THROUGH_PEERS;
         }
-        Form start = form(window.getLowerBound());
-        Form end = form(window.getUpperBound());
-        if (start == Form.LAST || end == Form.FIRST || start.compareTo(end) > 0) {
+        Form start = clause.start().form();
+        Form end = clause.end().form();
+        if (start == Form.UNBOUNDED_FOLLOWING || end == Form.UNBOUNDED_PRECEDING || start.compareTo(end) > 0) {
             throw invalid("the frame ends before it starts");
         }
-        return new Frame(edge(window.getLowerBound(), step), edge(window.getUpperBound(), step));
+        return new Frame(edge(clause.start(), step), edge(clause.end(), step));
     }
 
-    private void moveKey(List<SqlNode> offsets) {
+    private void moveKey(List<Bound> offsets) {
         if (order.size() != 1) {
             throw invalid("RANGE with an offset needs exactly one ORDER BY column");
         }
@@ -81,19 +85,19 @@ final class FrameBinder {
         if (type.kind() == Type.Kind.TEXT
                 || type.kind() == Type.Kind.BOOLEAN
                 || Intervals.is(new ExpressionBinder(scope)
-                        .term(Ordering.withoutDirection(window.getOrderList().getFirst())))) {
+                        .term(window.order().getFirst().value()))) {
             throw SqlException.notSupported("RANGE with an offset, over anything but numbers, dates and timestamps,");
         }
         TypedExpression widened = TypedExpression.of(widened(key.value()));
         List<TypedExpression> terms = new ArrayList<>(List.of(widened));
-        for (SqlNode edge : offsets) {
-            boolean down = (form(edge) == Form.PRECEDING) != key.descending();
+        for (Bound edge : offsets) {
+            boolean down = (edge.form() == Form.PRECEDING) != key.descending();
             TypedExpression offset = rangeOffset(edge, key.value().type());
             TypedExpression moved = Arithmetic.apply(down ? Function.SUBTRACT : Function.ADD, widened, offset);
             if (isInfinite(offset)) {
                 // Infinity less infinity is NaN. As in PostgreSQL, such an edge shuts no number out.
                 Expression cancels = Conditions.compare(Function.EQUAL, widened, infinity(down));
-                boolean isUpper = (edge == window.getUpperBound()) != key.descending();
+                boolean isUpper = (edge == window.frame().end()) != key.descending();
                 List<Expression> edges = Coercions.unify(List.of(infinity(isUpper), moved), "RANGE");
                 moved = TypedExpression.of(Conditions.choose(cancels, edges.getFirst(), edges.getLast()));
             }
@@ -144,7 +148,7 @@ final class FrameBinder {
                 : Coercions.cast(key, key.type().equals(Type.BIGINT) ? Type.decimal(20, 0) : Type.BIGINT);
     }
 
-    private TypedExpression rangeOffset(SqlNode edge, Type keyType) {
+    private TypedExpression rangeOffset(Bound edge, Type keyType) {
         TypedExpression offset = offset(edge);
         boolean isTime = keyType.equals(Type.DATE) || keyType.equals(Type.TIMESTAMP);
         if (offset instanceof TypedExpression.Untyped && !keyType.isInteger()) {
@@ -175,35 +179,25 @@ final class FrameBinder {
         return offset;
     }
 
-    private Frame.Edge edge(SqlNode node, WindowStep step) {
-        Form form = form(node);
-        if (form == Form.FIRST || form == Form.LAST) {
+    private Frame.Edge edge(Bound node, WindowStep step) {
+        Form form = node.form();
+        if (form == Form.UNBOUNDED_PRECEDING || form == Form.UNBOUNDED_FOLLOWING) {
             return new Frame.Edge.Unbounded();
         }
-        if (!window.isRows()) {
-            return form == Form.CURRENT
+        if (window.frame().unit() == FrameClause.Unit.RANGE) {
+            return form == Form.CURRENT_ROW
                     ? new Frame.Edge.Peers()
                     : new Frame.Edge.Value(step.operand(movedKeys.get(node)));
         }
-        long rows = form == Form.CURRENT ? 0 : constant(scope, offset(node), "ROWS", 0);
+        long rows = form == Form.CURRENT_ROW ? 0 : constant(scope, offset(node), "ROWS", 0);
         if (rows < 0) {
             throw new SqlException(SqlState.INVALID_FRAME_SIZE, "a frame's offset must not be negative");
         }
         return new Frame.Edge.Rows(form == Form.PRECEDING ? -rows : rows);
     }
 
-    private TypedExpression offset(SqlNode edge) {
-        return new ExpressionBinder(scope).term(((SqlCall) edge).operand(0));
-    }
-
-    private static Form form(SqlNode edge) {
-        if (edge == null || SqlWindow.isCurrentRow(edge)) {
-            return Form.CURRENT;
-        }
-        if (edge instanceof SqlCall) {
-            return edge.getKind() == SqlKind.PRECEDING ? Form.PRECEDING : Form.FOLLOWING;
-        }
-        return SqlWindow.isUnboundedPreceding(edge) ? Form.FIRST : Form.LAST;
+    private TypedExpression offset(Bound edge) {
+        return new ExpressionBinder(scope).term(edge.offset());
     }
 
     /** @param placeholder stands in for a parameter while a statement is only being described */

@@ -11,6 +11,15 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.syntax.TableNames;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.FromNode;
+import dev.tideline.sql.tree.FromNode.Aliased;
+import dev.tideline.sql.tree.FromNode.DerivedTable;
+import dev.tideline.sql.tree.FromNode.Join;
+import dev.tideline.sql.tree.FromNode.Match;
+import dev.tideline.sql.tree.FromNode.Sampled;
+import dev.tideline.sql.tree.FromNode.TableFunction;
+import dev.tideline.sql.tree.FromNode.TableName;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.TypedExpression;
@@ -21,15 +30,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
-import org.apache.calcite.sql.JoinConditionType;
-import org.apache.calcite.sql.JoinType;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlJoin;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.parser.SqlParserPos;
 
 /** Binds a FROM clause. */
 final class FromBinder {
@@ -41,9 +41,9 @@ final class FromBinder {
         this.outer = outer;
     }
 
-    Source list(SqlNode from) {
+    Source list(List<FromNode> from) {
         Source all = null;
-        for (SqlNode item : items(from)) {
+        for (FromNode item : from) {
             if (all == null) {
                 all = item(item, outer);
             } else {
@@ -57,72 +57,46 @@ final class FromBinder {
         return all;
     }
 
-    /** Calcite reads {@code a, b JOIN c} as {@code (a, b) JOIN c}. In SQL a comma binds less tightly than JOIN. */
-    private static List<SqlNode> items(SqlNode from) {
-        if (!(from instanceof SqlJoin join)) {
-            return new ArrayList<>(List.of(from));
-        }
-        List<SqlNode> items = items(join.getLeft());
-        if (join.getJoinType() == JoinType.COMMA) {
-            items.add(join.getRight());
-        } else {
-            items.add(new SqlJoin(
-                    SqlParserPos.ZERO,
-                    items.removeLast(),
-                    join.isNaturalNode(),
-                    join.getJoinTypeNode(),
-                    join.getRight(),
-                    join.getConditionTypeNode(),
-                    join.getCondition()));
-        }
-        return items;
+    /** @param lateral the scope for LATERAL subqueries, which also see the items to their left */
+    private Source item(FromNode node, Scope lateral) {
+        return switch (node) {
+            case TableName name -> named(table(name), name.path().getLast());
+            case TableFunction function -> named(Series.bind(lateral, function), Series.NAME);
+            case DerivedTable table -> derived(table, lateral);
+            case Aliased aliased -> aliased(aliased, lateral);
+            case Join join -> {
+                Source left = item(join.left(), lateral);
+                yield beside(left, join.right(), lateral, (block, right) -> join(join, block, left.names(), right));
+            }
+            case Sampled _ -> throw Syntax.unsupported(node.span(), "TABLESAMPLE");
+        };
     }
 
-    /** @param lateral the scope for LATERAL subqueries, which also see the items to their left */
-    private Source item(SqlNode node, Scope lateral) {
-        if (node instanceof SqlJoin join) {
-            if ((join.isNatural() || join.getJoinType() == JoinType.CROSS)
-                    && join.getCondition() != null
-                    && join.getLeft() instanceof SqlJoin) {
-                throw SqlException.notSupported("A join inside a join, without parentheses,");
-            }
-            Source left = item(join.getLeft(), lateral);
-            return beside(left, join.getRight(), lateral, (block, right) -> join(join, block, left.names(), right));
-        }
-        if (node.getKind() == SqlKind.AS) {
-            List<SqlNode> parts = ((SqlCall) node).getOperandList();
-            List<String> aliases = Syntax.simpleNames(parts.subList(1, parts.size()));
-            Source source = item(parts.getFirst(), lateral);
-            Result result = new Result(source.relation(), source.names().columns());
-            // A function's one column takes the alias too.
-            boolean namesColumn = aliases.size() == 1 && parts.getFirst().getKind() == SqlKind.COLLECTION_TABLE;
-            return named(
-                    result.renamed(namesColumn ? aliases : aliases.subList(1, aliases.size())), aliases.getFirst());
-        }
-        if (node.getKind() == SqlKind.COLLECTION_TABLE) {
-            return named(Series.bind(lateral, ((SqlCall) node).operand(0)), Series.NAME);
-        }
-        if (node instanceof SqlIdentifier name) {
-            return named(table(name), name.names.getLast());
-        }
-        Result result = (node.getKind() == SqlKind.LATERAL
-                        ? outer.binding()
-                                .draws()
-                                .unlessCorrelated(() -> QueryBinder.bind(lateral, ((SqlCall) node).operand(0)))
-                        : QueryBinder.bind(outer, node))
+    private Source aliased(Aliased node, Scope lateral) {
+        Source source = item(node.item(), lateral);
+        Result result = new Result(source.relation(), source.names().columns());
+        // A function's one column takes the alias too.
+        boolean namesColumn = node.columns().isEmpty() && node.item() instanceof TableFunction;
+        return named(result.renamed(namesColumn ? List.of(node.alias()) : node.columns()), node.alias());
+    }
+
+    private Source derived(DerivedTable table, Scope lateral) {
+        Result result = (table.lateral()
+                        ? outer.binding().draws().unlessCorrelated(() -> QueryBinder.bind(lateral, table.query()))
+                        : QueryBinder.bind(outer, table.query()))
                 .computed();
         return new Source(result.relation(), new Names(result.fields(), Map.of()));
     }
 
     /** Binds an item to the right of another, and combines the two. */
-    private Source beside(Source left, SqlNode right, Scope lateral, BiFunction<Block, Source, Source> combine) {
+    private Source beside(Source left, FromNode right, Scope lateral, BiFunction<Block, Source, Source> combine) {
         Block block = new Block(left.relation());
         return outer.binding()
                 .within(block, () -> combine.apply(block, item(right, lateral.inside(block, left.names()))));
     }
 
-    private Result table(SqlIdentifier place) {
-        List<String> path = place.names;
+    private Result table(TableName place) {
+        List<String> path = place.path();
         if (path.size() == 1 && outer.commonTables().containsKey(path.getFirst())) {
             return outer.commonTables().get(path.getFirst()).get();
         }
@@ -133,9 +107,9 @@ final class FromBinder {
                     .view(place, name, outer.binding())
                     .orElseGet(() -> scan(outer.binding().lookups().table(name)));
         } catch (SqlException error) {
-            throw LocatedError.at(place, error);
+            throw LocatedError.at(place.span(), error);
         } catch (LocatedError insideView) {
-            throw LocatedError.at(place, insideView.error());
+            throw LocatedError.at(place.span(), insideView.error());
         }
     }
 
@@ -151,53 +125,62 @@ final class FromBinder {
         return new Source(result.relation(), new Names(result.fields(), Map.of(name, result.fields())));
     }
 
-    private Source join(SqlJoin join, Block left, Names leftNames, Source right) {
+    private Source join(Join join, Block left, Names leftNames, Source right) {
         Names both = leftNames.plus(right.names());
-        JoinType type = join.getJoinType();
-        if (join.isNatural() && join.getCondition() != null) {
-            throw Syntax.syntaxError("a NATURAL join cannot have ON or USING");
-        }
-        if (join.isNatural() || join.getConditionType() == JoinConditionType.USING) {
-            return joinUsing(join, left, leftNames, right);
-        }
-        if ((type == JoinType.CROSS) != (join.getCondition() == null)) {
-            throw Syntax.syntaxError("every join but a CROSS or NATURAL one needs ON or USING");
-        }
+        Join.Kind type = join.kind();
+        return switch (join.match()) {
+            case Match.Cross _ -> {
+                // Filling may share the left side's rows, so it comes before they are read.
+                Relation rightRows = Decorrelation.filled(right.relation());
+                yield new Source(combine(type, left.relation(), rightRows, Expression.TRUE), both);
+            }
+            case Match.On on -> joinOn(type, on.condition(), left, right, both);
+            case Match.Using using
+            when using.alias() != null -> throw Syntax.unsupported(join.span(), "An alias for USING");
+            case Match.Using using -> joinUsing(type, using.columns(), left, leftNames, right);
+            case Match.Natural _ -> {
+                List<String> shared = leftNames.columns().stream()
+                        .map(Field::name)
+                        .filter(name ->
+                                Names.find(right.names().columns(), name).isPresent())
+                        .toList();
+                yield joinUsing(type, shared, left, leftNames, right);
+            }
+        };
+    }
+
+    private Source joinOn(Join.Kind type, ExpressionNode on, Block left, Source right, Names both) {
         Relation rightRows = Decorrelation.filled(right.relation());
-        if (type != JoinType.INNER && type != JoinType.CROSS && Syntax.hasSubquery(join.getCondition())) {
-            return new Source(outerWithSubquery(join, left, new Block(rightRows), both), both);
+        if (type != Join.Kind.INNER && Syntax.hasSubquery(on)) {
+            return new Source(outerWithSubquery(type, on, left, new Block(rightRows), both), both);
         }
         Relation pairs = left.relation().join(JoinKind.INNER, rightRows, Expression.TRUE);
         Scope scope = outer.inside(new Block(pairs), both);
-        if (type == JoinType.CROSS) {
-            return new Source(pairs, both);
-        }
         return outer.binding().within(scope.block(), () -> {
-            if (type == JoinType.INNER) {
-                new Subqueries(scope).restrict(join.getCondition(), "JOIN/ON");
+            if (type == Join.Kind.INNER) {
+                new Subqueries(scope).restrict(on, "JOIN/ON");
                 return new Source(scope.block().relation(), both);
             }
 
-            Expression condition = new ExpressionBinder(scope).condition(join.getCondition(), "JOIN/ON");
+            Expression condition = new ExpressionBinder(scope).condition(on, "JOIN/ON");
             return new Source(combine(type, left.relation(), rightRows, condition), both);
         });
     }
 
     /** The condition restricts the side that may be missing, as if that were a LATERAL subquery. */
-    private Relation outerWithSubquery(SqlJoin join, Block left, Block right, Names both) {
-        boolean keepsLeft = join.getJoinType() == JoinType.LEFT;
-        if (!keepsLeft
-                && (join.getJoinType() != JoinType.RIGHT || right.relation().isCorrelated())) {
+    private Relation outerWithSubquery(Join.Kind type, ExpressionNode on, Block left, Block right, Names both) {
+        boolean keepsLeft = type == Join.Kind.LEFT;
+        if (!keepsLeft && (type != Join.Kind.RIGHT || right.relation().isCorrelated())) {
             throw SqlException.notSupported("A subquery in the ON of a FULL join, or of a correlated RIGHT join,");
         }
-        if (RandomDraws.occursIn(join.getCondition())) {
+        if (RandomDraws.occursIn(on)) {
             throw SqlException.notSupported("random() with a subquery in the ON of an outer join");
         }
         Block kept = keepsLeft ? left : right;
         Block matches = new Block((keepsLeft ? right : left).relation());
         return outer.binding().within(kept, () -> {
             outer.binding().within(matches, () -> {
-                new Subqueries(outer.inside(matches, both)).restrict(join.getCondition(), "JOIN/ON");
+                new Subqueries(outer.inside(matches, both)).restrict(on, "JOIN/ON");
                 matches.replace(Decorrelation.filled(matches.relation()));
                 return matches;
             });
@@ -206,14 +189,7 @@ final class FromBinder {
     }
 
     /** The shared columns come first, once each. */
-    private Source joinUsing(SqlJoin join, Block left, Names leftNames, Source right) {
-        List<String> shared = join.isNatural()
-                ? leftNames.columns().stream()
-                        .map(Field::name)
-                        .filter(name ->
-                                Names.find(right.names().columns(), name).isPresent())
-                        .toList()
-                : Syntax.simpleNames((SqlNodeList) join.getCondition());
+    private Source joinUsing(Join.Kind type, List<String> shared, Block left, Names leftNames, Source right) {
         List<Expression> equalities = new ArrayList<>();
         List<Expression> merged = new ArrayList<>();
         for (String name : shared) {
@@ -224,7 +200,7 @@ final class FromBinder {
                     .toList();
             List<Expression> pair = Coercions.unify(terms, "JOIN/USING");
             equalities.add(Conditions.compare(Function.EQUAL, terms.getFirst(), terms.getLast()));
-            Expression value = switch (join.getJoinType()) {
+            Expression value = switch (type) {
                 case RIGHT -> pair.getLast();
                 case FULL -> new Call(Function.COALESCE, pair, pair.getFirst().type());
                 default -> pair.getFirst();
@@ -232,7 +208,7 @@ final class FromBinder {
             merged.add(outer.binding().clockChanges().unified(value, pair));
         }
         Relation rightRows = Decorrelation.filled(right.relation());
-        Relation.With joined = combine(join.getJoinType(), left.relation(), rightRows, Expressions.and(equalities))
+        Relation.With joined = combine(type, left.relation(), rightRows, Expressions.and(equalities))
                 .compute(merged);
         Names both = leftNames.plus(right.names());
         List<Field> columns = new ArrayList<>(
@@ -242,8 +218,8 @@ final class FromBinder {
         return new Source(joined.relation(), new Names(columns, both.tables()));
     }
 
-    private static Relation combine(JoinType type, Relation left, Relation right, Expression condition) {
-        if (type == JoinType.RIGHT
+    private static Relation combine(Join.Kind type, Relation left, Relation right, Expression condition) {
+        if (type == Join.Kind.RIGHT
                 && !right.correlations().stream().allMatch(part -> Decorrelation.isOuter(part, left))) {
             throw new SqlException(SqlState.INVALID_COLUMN_REFERENCE, "a RIGHT JOIN cannot have a LATERAL reference");
         }
@@ -252,7 +228,6 @@ final class FromBinder {
             case LEFT -> left.join(JoinKind.LEFT, right, condition);
             case RIGHT -> right.join(JoinKind.LEFT, left, condition);
             case FULL -> left.join(JoinKind.FULL, right, condition);
-            default -> throw SqlException.notSupported("The join type " + type);
         };
     }
 }

@@ -11,6 +11,18 @@ import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.ExpressionNode.Cast;
+import dev.tideline.sql.tree.ExpressionNode.ColumnName;
+import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
+import dev.tideline.sql.tree.ExpressionNode.Over;
+import dev.tideline.sql.tree.ExpressionNode.Star;
+import dev.tideline.sql.tree.GroupingNode;
+import dev.tideline.sql.tree.GroupingNode.Cube;
+import dev.tideline.sql.tree.GroupingNode.GroupingSets;
+import dev.tideline.sql.tree.GroupingNode.Keys;
+import dev.tideline.sql.tree.GroupingNode.Rollup;
+import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
@@ -20,26 +32,21 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
 
 /** Binds GROUP BY and the aggregate calls of one SELECT.  */
 final class GroupBy {
     private static final int MOST_SETS = 4096;
-    private static final Set<SqlKind> MANY_SETS = Set.of(SqlKind.GROUPING_SETS, SqlKind.ROLLUP, SqlKind.CUBE);
 
     private final Scope scope;
     private final List<SelectBinder.Item> items;
     private final List<Expression> keys = new ArrayList<>();
     /** Outputs that are keys by their position or alias. They are bound only once, as they may hold subqueries. */
-    private final Map<SqlNode, Integer> keyOfOutput = new IdentityHashMap<>();
+    private final Map<ExpressionNode, Integer> keyOfOutput = new IdentityHashMap<>();
     /** The key that an expression stands for. An output that repeats an earlier one is a key of its own, and not here. */
     private final Map<Expression, Integer> keyOfValue = new HashMap<>();
 
@@ -53,10 +60,10 @@ final class GroupBy {
         this.items = items;
     }
 
-    void apply(List<SqlNode> clause, List<SqlNode> aggregates) {
-        manySets = clause.stream().anyMatch(element -> element.isA(MANY_SETS));
+    void apply(List<GroupingNode> clause, List<FunctionCall> aggregates) {
+        manySets = clause.stream().anyMatch(element -> !(element instanceof Keys));
         List<Set<Integer>> sets = List.of(Set.of());
-        for (SqlNode element : clause) {
+        for (GroupingNode element : clause) {
             sets = product(sets, sets(element));
         }
         Plans.positions(0, keys.size()).forEach(key -> keyOfValue.putIfAbsent(keys.get(key), key));
@@ -64,13 +71,13 @@ final class GroupBy {
                 .forEach(key -> keyOfValue.putIfAbsent(originals.getOrDefault(keys.get(key), keys.get(key)), key));
         List<Measure> measures = new ArrayList<>();
         List<List<Integer>> groupingCalls = new ArrayList<>();
-        Map<SqlNode, Compound> compounds = new IdentityHashMap<>();
-        List<SqlNode> groupingNodes =
+        Map<ExpressionNode, Compound> compounds = new IdentityHashMap<>();
+        List<FunctionCall> groupingNodes =
                 aggregates.stream().filter(AggregateCalls::isGrouping).toList();
         groupingNodes.forEach(call -> groupingCalls.add(groupingArguments(call)));
-        for (SqlNode call : aggregates) {
+        for (FunctionCall call : aggregates) {
             if (!AggregateCalls.isGrouping(call) && !compounds.containsKey(call)) {
-                Compound compound = read((SqlCall) call);
+                Compound compound = read(call);
                 compound.parts().forEach(part -> indexOf(measures, part));
                 compounds.put(call, compound);
             }
@@ -87,7 +94,7 @@ final class GroupBy {
         List<Expression> values = groups.values();
         Map<Expression, Expression> keyValues = new HashMap<>();
         keyOfValue.forEach((value, key) -> keyValues.put(value, values.get(key)));
-        Map<SqlNode, Expression> bound = new IdentityHashMap<>();
+        Map<ExpressionNode, Expression> bound = new IdentityHashMap<>();
         keyOfOutput.forEach((node, key) -> bound.put(node, values.get(key)));
         compounds.forEach((node, compound) ->
                 bound.put(node, compound.value(part -> values.get(keys.size() + measures.indexOf(part)))));
@@ -98,7 +105,7 @@ final class GroupBy {
     }
 
     /** An aggregate that names only an enclosing query's columns, even through a subquery, belongs to that query. */
-    private Compound read(SqlCall call) {
+    private Compound read(FunctionCall call) {
         int ownReads = scope.block().reads();
         int outerReads = scope.outerReads();
         Compound compound = AggregateCalls.read(call, scope, List.of());
@@ -199,8 +206,8 @@ final class GroupBy {
         return bits;
     }
 
-    private List<Integer> groupingArguments(SqlNode call) {
-        List<Integer> arguments = Syntax.children(call).stream()
+    private List<Integer> groupingArguments(FunctionCall call) {
+        List<Integer> arguments = call.arguments().stream()
                 .map(argument ->
                         firstKey(new ExpressionBinder(scope).term(argument).value()))
                 .toList();
@@ -215,28 +222,24 @@ final class GroupBy {
     }
 
     /** The sets of keys that one element of the clause stands for. */
-    private List<Set<Integer>> sets(SqlNode element) {
+    private List<Set<Integer>> sets(GroupingNode element) {
         List<Set<Integer>> sets = new ArrayList<>();
-        switch (element.getKind()) {
-            case GROUPING_SETS -> Syntax.children(element).forEach(member -> sets.addAll(sets(member)));
-            case ROLLUP -> {
+        switch (element) {
+            case GroupingSets listed -> listed.members().forEach(member -> sets.addAll(sets(member)));
+            case Rollup rollup -> {
                 sets.add(Set.of());
-                for (SqlNode member : Syntax.children(element)) {
+                for (Keys member : rollup.members()) {
                     sets.addAll(product(List.of(sets.getLast()), sets(member)));
                 }
             }
-            case CUBE -> {
+            case Cube cube -> {
                 List<Set<Integer>> subsets = List.of(Set.of());
-                for (SqlNode member : Syntax.children(element)) {
+                for (Keys member : cube.members()) {
                     subsets = product(subsets, List.of(sets(member).getFirst(), Set.of()));
                 }
                 sets.addAll(subsets);
             }
-            case GROUP_BY_DISTINCT -> throw SqlException.notSupported("GROUP BY DISTINCT");
-            default -> {
-                List<SqlNode> members = element instanceof SqlNodeList list ? list : Syntax.members(element);
-                sets.add(members.stream().map(this::key).collect(Collectors.toSet()));
-            }
+            case Keys one -> sets.add(one.keys().stream().map(this::key).collect(Collectors.toSet()));
         }
         return sets;
     }
@@ -257,13 +260,12 @@ final class GroupBy {
     }
 
     /** A number is an output's position. A bare name is an input column if there is one, and else an output. */
-    private int key(SqlNode node) {
+    private int key(ExpressionNode node) {
         OptionalInt position = Syntax.outputPosition(node, items.size());
-        if (node instanceof SqlIdentifier name
-                && name.isSimple()
-                && Names.find(scope.names().columns(), name.getSimple()).isEmpty()) {
+        Optional<String> name = Syntax.bareName(node);
+        if (name.isPresent() && Names.find(scope.names().columns(), name.get()).isEmpty()) {
             position = IntStream.range(0, items.size())
-                    .filter(index -> items.get(index).name().equals(name.getSimple()))
+                    .filter(index -> items.get(index).name().equals(name.get()))
                     .findFirst();
         }
         if (position.isEmpty()) {
@@ -281,7 +283,7 @@ final class GroupBy {
         });
     }
 
-    private Expression asKey(SqlNode node, Expression value) {
+    private Expression asKey(ExpressionNode node, Expression value) {
         if (manySets
                 && value instanceof Reference column
                 && scope.block().relation().has(column)
@@ -295,10 +297,11 @@ final class GroupBy {
     }
 
     /** For a node that stands for a bare column: whether PostgreSQL sees an expression there, and so another key. */
-    private boolean changesNothing(SqlNode node) {
-        return node instanceof SqlCall call
-                && scope.block().alreadyBound(call).isEmpty()
-                && (!OutputNames.isCast(call) || Syntax.string(call.operand(1)).matches("numeric|varchar"));
+    private boolean changesNothing(ExpressionNode node) {
+        return !(node instanceof ColumnName || node instanceof Star)
+                && scope.block().alreadyBound(node).isEmpty()
+                && (!(node instanceof Cast cast)
+                        || cast.type().name().toString().matches("numeric|varchar"));
     }
 
     private int newKey(Expression value) {
@@ -314,8 +317,8 @@ final class GroupBy {
         boolean plain = !RandomDraws.occursIn(output.node())
                 && Syntax.find(
                                 output.node(),
-                                node -> Syntax.isQuery(node)
-                                        || node.getKind() == SqlKind.OVER
+                                node -> node instanceof QueryNode
+                                        || node instanceof Over
                                         || AggregateCalls.isAggregate(node, scope.binding()))
                         .isEmpty();
         return plain && output.bind(scope).value().equals(value);

@@ -5,6 +5,8 @@ import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Table;
+import dev.tideline.sql.tree.FromNode.TableName;
+import dev.tideline.sql.tree.QueryNode;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +14,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
-import org.apache.calcite.sql.SqlNode;
 
 /** Finds what the catalog holds, and remembers what the statement itself named, as opposed to its views. */
 public final class Lookups {
-    public record View(SqlNode query, List<String> columns) {}
+    public record View(QueryNode query, List<String> columns) {}
 
     /** As in PostgreSQL. */
     private static final int MOST_OUTPUTS = 1664;
@@ -26,7 +27,7 @@ public final class Lookups {
     private final Function<String, Optional<Defined>> aggregates;
 
     /** A WITH query is bound at each use. A view inside it must be the same tree each time, to draw the same random(). */
-    private final Map<SqlNode, Optional<View>> viewAt = new IdentityHashMap<>();
+    private final Map<TableName, Optional<View>> viewAt = new IdentityHashMap<>();
 
     private final Set<String> relationsNamed = new TreeSet<>();
     private final Set<String> aggregatesNamed = new TreeSet<>();
@@ -70,7 +71,7 @@ public final class Lookups {
     }
 
     /** The rows of the view that a place in the text names, if it names one. A view sees no name from around that place. */
-    Optional<Result> view(SqlNode place, String name, Binding binding) {
+    Optional<Result> view(TableName place, String name, Binding binding) {
         return viewAt.computeIfAbsent(place, _ -> ask(views, name)).map(view -> {
             note(relationsNamed, name);
             openViews++;

@@ -3,6 +3,7 @@ package dev.tideline.sql.bind;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.sql.typing.Literals;
 import java.util.Collections;
 import java.util.HashMap;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.apache.calcite.sql.SqlNode;
 
 /**
  * In PostgreSQL some rows have an order with no ORDER BY: a recursion's come level by level, a series' in turn, and those of VALUES as they are written. To keep it costs a column
@@ -24,7 +24,7 @@ public final class NaturalOrders {
     private final boolean surveying;
 
     /** Sources are numbered as they are met. All uses of a WITH query are one source, and so have the same columns. */
-    private final Map<SqlNode, Integer> sources = new IdentityHashMap<>();
+    private final Map<SyntaxNode, Integer> sources = new IdentityHashMap<>();
 
     private final Map<Integer, Set<Integer>> seedsOfRecursion = new HashMap<>();
 
@@ -58,7 +58,7 @@ public final class NaturalOrders {
      * @param numbered the same outputs. The last, which may be one more, is what they ascend or descend by.
      *     Any order that it has settles their ties.
      */
-    Result of(SqlNode text, Result plain, Supplier<Result> numbered, boolean descending) {
+    Result of(SyntaxNode text, Result plain, Supplier<Result> numbered, boolean descending) {
         int source = sources.computeIfAbsent(text, _ -> sources.size());
         if (surveying) {
             Relation.With standIn = plain.relation().compute(List.of(Literals.bigint(0)));
@@ -74,7 +74,7 @@ public final class NaturalOrders {
     }
 
     /** Likewise for a recursion, whose ties go by these keys of its seed. */
-    Result ofRecursion(SqlNode text, Result plain, Supplier<Result> numbered, List<WindowStep.Key> seedOrder) {
+    Result ofRecursion(SyntaxNode text, Result plain, Supplier<Result> numbered, List<WindowStep.Key> seedOrder) {
         Result rows = of(text, plain, numbered, false);
         Set<Integer> beneath = seedsOfRecursion.computeIfAbsent(sources.get(text), _ -> new HashSet<>());
         if (!seedOrder.isEmpty()) {

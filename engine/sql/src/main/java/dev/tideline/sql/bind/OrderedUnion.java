@@ -2,6 +2,8 @@ package dev.tideline.sql.bind;
 
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.sql.tree.QueryNode;
+import dev.tideline.sql.tree.QueryNode.SetOperation;
 import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
@@ -12,10 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlSetOperator;
 
 /**
  * A chain of UNION ALL, such as a heading, a sorted report and its total line. PostgreSQL gives each branch in turn. Here
@@ -25,25 +23,28 @@ import org.apache.calcite.sql.SqlSetOperator;
 final class OrderedUnion {
     private OrderedUnion() {}
 
-    static boolean isUnionAll(SqlNode query) {
-        return query.getKind() == SqlKind.UNION && operator(query).isAll();
+    static boolean isUnionAll(QueryNode query) {
+        return query instanceof SetOperation operation
+                && operation.kind() == SetOperation.Kind.UNION
+                && operation.all();
     }
 
-    static Result bind(Scope scope, SqlCall union) {
+    static Result bind(Scope scope, SetOperation union) {
         List<Result> branches = new ArrayList<>();
         bindBranches(scope, union, branches);
         return combine(union, numbered(branches).iterator());
     }
 
     /** For two sides that are bound already. */
-    static Result of(SqlCall union, Result left, Result right) {
+    static Result of(SetOperation union, Result left, Result right) {
         List<Result> sides = numbered(List.of(left, right));
         return combine(union, sides.getFirst(), sides.getLast());
     }
 
-    private static void bindBranches(Scope scope, SqlNode query, List<Result> branches) {
-        if (isUnionAll(query)) {
-            ((SqlCall) query).getOperandList().forEach(side -> bindBranches(scope, side, branches));
+    private static void bindBranches(Scope scope, QueryNode query, List<Result> branches) {
+        if (query instanceof SetOperation union && isUnionAll(union)) {
+            bindBranches(scope, union.left(), branches);
+            bindBranches(scope, union.right(), branches);
         } else {
             branches.add(QueryBinder.bind(scope, query));
         }
@@ -81,16 +82,16 @@ final class OrderedUnion {
     }
 
     /** Types are settled two sides at a time, as the text nests them. */
-    private static Result combine(SqlNode query, Iterator<Result> branches) {
-        return query instanceof SqlCall union && isUnionAll(union)
-                ? combine(union, combine(union.operand(0), branches), combine(union.operand(1), branches))
+    private static Result combine(QueryNode query, Iterator<Result> branches) {
+        return query instanceof SetOperation union && isUnionAll(union)
+                ? combine(union, combine(union.left(), branches), combine(union.right(), branches))
                 : branches.next();
     }
 
-    private static Result combine(SqlCall union, Result left, Result right) {
+    private static Result combine(SetOperation union, Result left, Result right) {
         int width = left.fields().size();
         if (left.relation().order().isEmpty() || width != right.fields().size()) {
-            return SetOperations.of(operator(union), left, right);
+            return SetOperations.of(union, left, right);
         }
         List<WindowStep.Key> first = new ArrayList<>(left.relation().order().keys());
         List<WindowStep.Key> second = new ArrayList<>();
@@ -104,7 +105,7 @@ final class OrderedUnion {
         second.subList(Math.min(first.size(), second.size()), second.size()).forEach(key -> first.add(absent(key)));
         first.subList(second.size(), first.size()).forEach(key -> second.add(absent(key)));
 
-        Result both = SetOperations.of(operator(union), showing(left, first), showing(right, second));
+        Result both = SetOperations.of(union, showing(left, first), showing(right, second));
         List<Expression> values = both.values();
         List<WindowStep.Key> order = IntStream.range(0, first.size())
                 .mapToObj(index -> shared(first.get(index), second.get(index), values.get(width + index)))
@@ -148,9 +149,5 @@ final class OrderedUnion {
         return new Result(
                 branch.relation(),
                 Stream.concat(branch.fields().stream(), hidden).toList());
-    }
-
-    private static SqlSetOperator operator(SqlNode query) {
-        return (SqlSetOperator) ((SqlCall) query).getOperator();
     }
 }

@@ -9,6 +9,9 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.SortKey;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.QueryNode.Ordered;
+import dev.tideline.sql.tree.SortItem;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
@@ -16,19 +19,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.stream.IntStream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
 
 /** The ORDER BY, OFFSET and LIMIT of a query. The last two may be null. */
-record Ordering(SqlNodeList keys, SqlNode offset, SqlNode limit) {
-    static final Ordering NONE = new Ordering(SqlNodeList.EMPTY, null, null);
+record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit) {
+    static final Ordering NONE = new Ordering(List.of(), null, null);
 
-    private static final Set<SqlKind> DIRECTIONS = Set.of(SqlKind.DESCENDING, SqlKind.NULLS_FIRST, SqlKind.NULLS_LAST);
+    static Ordering of(Ordered clauses) {
+        if (clauses.withTies()) {
+            throw Syntax.unsupported(clauses.limit().span(), "WITH TIES");
+        }
+        return new Ordering(clauses.keys(), clauses.offset(), clauses.limit());
+    }
 
     /** In PostgreSQL, clauses inside and outside a query's parentheses are one set: it sorts, then skips, then limits. */
     Ordering and(Ordering other) {
@@ -45,16 +47,16 @@ record Ordering(SqlNodeList keys, SqlNode offset, SqlNode limit) {
 
     /** What each key sorts by: the output with that position or name, or else an expression. */
     List<TypedExpression> values(
-            List<Field> outputs, java.util.function.Function<SqlNode, TypedExpression> expression) {
+            List<Field> outputs, java.util.function.Function<ExpressionNode, TypedExpression> expression) {
         List<TypedExpression> values = new ArrayList<>();
-        for (SqlNode key : keys) {
-            SqlNode node = withoutDirection(key);
+        for (SortItem key : keys) {
+            ExpressionNode node = key.value();
             OptionalInt position = Syntax.outputPosition(node, outputs.size());
             Optional<Field> output = position.isPresent()
                     ? Optional.of(outputs.get(position.getAsInt()))
-                    : node instanceof SqlIdentifier name && name.isSimple()
-                            ? Names.find(outputs.stream().distinct().toList(), name.getSimple())
-                            : Optional.empty();
+                    : Syntax.bareName(node)
+                            .flatMap(name ->
+                                    Names.find(outputs.stream().distinct().toList(), name));
             values.add(output.isPresent() ? output.get().term() : expression.apply(node));
         }
         return values;
@@ -189,27 +191,27 @@ record Ordering(SqlNodeList keys, SqlNode offset, SqlNode limit) {
                 .toList();
     }
 
-    static WindowStep.Key key(SqlNode key, TypedExpression value) {
-        boolean placesNulls = key.getKind() == SqlKind.NULLS_FIRST || key.getKind() == SqlKind.NULLS_LAST;
-        SqlNode directed = placesNulls ? ((SqlCall) key).operand(0) : key;
-        boolean descending = directed.getKind() == SqlKind.DESCENDING;
-        return new WindowStep.Key(
-                Coercions.sortable(value), descending, placesNulls ? key.getKind() == SqlKind.NULLS_FIRST : descending);
+    static WindowStep.Key key(SortItem key, TypedExpression value) {
+        if (key.operator() != null) {
+            throw Syntax.unsupported(key.span(), "ORDER BY with USING");
+        }
+        return new WindowStep.Key(Coercions.sortable(value), key.descending(), key.nullsFirst());
     }
 
-    static SqlNode withoutDirection(SqlNode key) {
-        return key.isA(DIRECTIONS) ? withoutDirection(((SqlCall) key).operand(0)) : key;
-    }
-
-    private static long count(Scope scope, SqlNode node, String clause, long otherwise) {
+    private static long count(Scope scope, ExpressionNode node, String clause, long otherwise) {
         if (node == null) {
             return otherwise;
+        }
+        if (Syntax.hasSubquery(node) || RandomDraws.occursIn(node)) {
+            throw Syntax.unsupported(node.span(), "A subquery or random() in " + clause);
         }
         TypedExpression term =
                 new ExpressionBinder(scope.inside(new Block(Relation.unit(scope.binding())), Names.NONE)).term(node);
         Expression value = Coercions.assign(term, new Column(clause, Type.BIGINT, true));
-        if (!(scope.binding().fold(value) instanceof Literal literal)
-                || literal.value() instanceof Long rows && rows < 0) {
+        if (!(scope.binding().fold(value) instanceof Literal literal)) {
+            throw Syntax.unsupported(node.span(), "Anything but a constant for " + clause);
+        }
+        if (literal.value() instanceof Long rows && rows < 0) {
             throw new SqlException(SqlState.INVALID_PARAMETER, clause + " must be a BIGINT, and not negative");
         }
         return literal.value() == null ? otherwise : (long) literal.value();

@@ -1,67 +1,60 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.syntax.Respelling;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.ExpressionNode.AtTimeZone;
+import dev.tideline.sql.tree.ExpressionNode.Case;
+import dev.tideline.sql.tree.ExpressionNode.Cast;
+import dev.tideline.sql.tree.ExpressionNode.ColumnName;
+import dev.tideline.sql.tree.ExpressionNode.Exists;
+import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
+import dev.tideline.sql.tree.ExpressionNode.Over;
+import dev.tideline.sql.tree.ExpressionNode.Subquery;
+import dev.tideline.sql.tree.QueryNode;
+import dev.tideline.sql.tree.QueryNode.Locking;
+import dev.tideline.sql.tree.QueryNode.Ordered;
+import dev.tideline.sql.tree.QueryNode.Select;
+import dev.tideline.sql.tree.QueryNode.SetOperation;
+import dev.tideline.sql.tree.QueryNode.ValuesList;
+import dev.tideline.sql.tree.QueryNode.With;
+import dev.tideline.sql.tree.SelectItem;
 import java.util.Optional;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlCharStringLiteral;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlWith;
-import org.apache.calcite.sql.fun.SqlCase;
+import org.jspecify.annotations.Nullable;
 
 /** Names an output that has no alias, as PostgreSQL does. */
 final class OutputNames {
     private OutputNames() {}
 
-    static String of(SqlNode node) {
-        return own(node).orElseGet(() -> {
-            if (isCast(node)) {
-                return Syntax.string(((SqlCall) node).operand(1)).replaceFirst("\\(.*", "");
-            }
-            return node instanceof SqlCase ? "case" : "?column?";
+    static String of(SelectItem item) {
+        return Optional.ofNullable(item.alias()).or(() -> own(item.value())).orElseGet(() -> switch (item.value()) {
+            case Cast cast -> cast.type().name().name();
+            case Case _ -> "case";
+            default -> "?column?";
         });
     }
 
     /** A name that shows through casts. */
-    private static Optional<String> own(SqlNode node) {
-        if (node instanceof SqlIdentifier identifier) {
-            return Optional.of(identifier.names.getLast()).filter(name -> !name.isEmpty());
-        }
-        if (!(node instanceof SqlCall call)) {
-            return Optional.empty();
-        }
-        if (isCast(call)) {
-            return own(call.operand(0));
-        }
-        return switch (call.getKind()) {
-            case AS -> own(call.operand(1));
-            case FILTER, OVER, WITHIN_GROUP, ORDER_BY, UNION, INTERSECT, EXCEPT -> own(call.operand(0));
-            case WITH -> own(((SqlWith) call).body);
-            case SELECT -> Optional.of(of(((SqlSelect) call).getSelectList().getLast()));
-            case CASE -> own(((SqlCase) call).getElseOperand());
-            case EXISTS -> Optional.of("exists");
-            default ->
-                Optional.of(Syntax.functionName(call))
-                        .filter(name -> !name.isEmpty())
-                        .map(name -> name.equals("trim") ? trimName(call) : name);
+    private static Optional<String> own(@Nullable ExpressionNode node) {
+        return switch (node) {
+            case ColumnName column -> Optional.of(column.path().getLast());
+            case FunctionCall call -> Optional.of(call.name());
+            case Over over -> own(over.call());
+            case Cast cast -> own(cast.value());
+            case Case choice -> own(choice.otherwise());
+            case Subquery subquery -> ofOutput(subquery.query());
+            case Exists _ -> Optional.of("exists");
+            case AtTimeZone _ -> Optional.of("timezone");
+            case null, default -> Optional.empty();
         };
     }
 
-    private static String trimName(SqlCall call) {
-        String side = call.operandCount() > 0 && call.operand(0) instanceof SqlCharStringLiteral first
-                ? Syntax.string(first)
-                : "";
-        return side.equals(Respelling.keyword("leading"))
-                ? "ltrim"
-                : side.equals(Respelling.keyword("trailing")) ? "rtrim" : "btrim";
-    }
-
-    static boolean isCast(SqlNode node) {
-        return (node.getKind() == SqlKind.ITEM || Syntax.functionName(node).equals("cast"))
-                && !Syntax.isPower(node)
-                && ((SqlCall) node).operandCount() == 2
-                && ((SqlCall) node).operand(1) instanceof SqlCharStringLiteral;
+    private static Optional<String> ofOutput(QueryNode query) {
+        return switch (query) {
+            case Select select -> select.items().stream().findFirst().map(OutputNames::of);
+            case ValuesList _ -> Optional.empty();
+            case SetOperation operation -> ofOutput(operation.left());
+            case With with -> ofOutput(with.body());
+            case Ordered ordered -> ofOutput(ordered.query());
+            case Locking locking -> ofOutput(locking.query());
+        };
     }
 }

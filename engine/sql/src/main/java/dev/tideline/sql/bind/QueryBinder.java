@@ -4,29 +4,29 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
+import dev.tideline.sql.tree.QueryNode;
+import dev.tideline.sql.tree.QueryNode.Locking;
+import dev.tideline.sql.tree.QueryNode.Ordered;
+import dev.tideline.sql.tree.QueryNode.Select;
+import dev.tideline.sql.tree.QueryNode.SetOperation;
+import dev.tideline.sql.tree.QueryNode.ValuesList;
+import dev.tideline.sql.tree.QueryNode.With;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlOrderBy;
-import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlSetOperator;
-import org.apache.calcite.sql.SqlWith;
 
 /** Binds a query of any form. This is where to start reading. */
 public final class QueryBinder {
     private QueryBinder() {}
 
-    public static Plan plan(Binding binding, SqlNode query) {
+    public static Plan plan(Binding binding, QueryNode query) {
         Result result = bind(Scope.top(binding, query), query);
         return Ordering.forOutput(result.relation()).project(result.values(), result.names(), "a query");
     }
 
     /** Binds the query, but gives no type to an output that is only a parameter. */
-    public static void rehearse(Binding binding, SqlNode query) {
+    public static void rehearse(Binding binding, QueryNode query) {
         bind(Scope.top(binding, query), query);
     }
 
@@ -36,12 +36,12 @@ public final class QueryBinder {
      * @param targets the table column that each output goes to
      * @param allNeeded whether the query must have an output for each target
      */
-    public static Plan rowsFor(Binding binding, SqlNode query, Table table, List<Integer> targets, boolean allNeeded) {
+    public static Plan rowsFor(
+            Binding binding, QueryNode query, Table table, List<Integer> targets, boolean allNeeded) {
         Scope scope = Scope.top(binding, query);
         List<Column> columns = targets.stream().map(table.columns()::get).toList();
-        Result result = query.getKind() == SqlKind.VALUES
-                ? ValuesBinder.bind(scope, (SqlCall) query, columns)
-                : bind(scope, query);
+        Result result =
+                query instanceof ValuesList listed ? ValuesBinder.bind(scope, listed, columns) : bind(scope, query);
         int given = result.fields().size();
         if (given > targets.size() || allNeeded && given < targets.size()) {
             throw Syntax.syntaxError(
@@ -60,29 +60,25 @@ public final class QueryBinder {
                 .project(values, table.columns().stream().map(Column::name).toList(), "INSERT");
     }
 
-    static Result bind(Scope scope, SqlNode query) {
+    static Result bind(Scope scope, QueryNode query) {
         return bind(scope, query, Ordering.NONE);
     }
 
-    private static Result bind(Scope scope, SqlNode query, Ordering ordering) {
+    private static Result bind(Scope scope, QueryNode query, Ordering ordering) {
         return switch (query) {
-            case SqlSelect select -> SelectBinder.bind(scope, select, ordering);
-            case SqlWith with -> bind(CommonTables.declare(scope, with), with.body, ordering);
-            case SqlOrderBy ordered ->
-                bind(
-                        scope,
-                        ordered.query,
-                        ordering.and(new Ordering(ordered.orderList, ordered.offset, ordered.fetch)));
-            case SqlCall values
-            when values.getKind() == SqlKind.VALUES ->
-                ordering.apply(scope, ValuesBinder.bind(scope, values, List.of()));
-            case SqlCall union
+            case Select select -> SelectBinder.bind(scope, select, ordering);
+            case With with -> bind(CommonTables.declare(scope, with), with.body(), ordering);
+            case Ordered ordered -> bind(scope, ordered.query(), ordering.and(Ordering.of(ordered)));
+            case ValuesList values -> ordering.apply(scope, ValuesBinder.bind(scope, values, List.of()));
+            case SetOperation union
             when OrderedUnion.isUnionAll(union) -> ordering.apply(scope, OrderedUnion.bind(scope, union));
-            case SqlCall call
-            when call.getOperator() instanceof SqlSetOperator operator ->
+            case SetOperation operation ->
                 ordering.apply(
-                        scope, SetOperations.of(operator, bind(scope, call.operand(0)), bind(scope, call.operand(1))));
-            default -> throw Syntax.unsupported(query);
+                        scope,
+                        SetOperations.of(operation, bind(scope, operation.left()), bind(scope, operation.right())));
+            case Locking locking ->
+                throw Syntax.unsupported(
+                        locking.span(), "FOR " + locking.strength().name().replace('_', ' '));
         };
     }
 }

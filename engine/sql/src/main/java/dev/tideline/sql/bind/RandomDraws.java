@@ -10,19 +10,16 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.WindowCall;
+import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.sql.typing.Literals;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlNode;
 
 /**
  * Binds random(). A generator would give a row another value in each attempt, in each pass of a join, and in each
@@ -33,7 +30,7 @@ final class RandomDraws {
     private final long seed;
 
     /** By identity, so each use of a WITH query draws the same, as if it had been stored. */
-    private final Map<SqlNode, Integer> calls = new IdentityHashMap<>();
+    private final Map<SyntaxNode, Integer> calls = new IdentityHashMap<>();
 
     private boolean expected;
 
@@ -44,20 +41,15 @@ final class RandomDraws {
         this.seed = seed;
     }
 
-    static boolean isDraw(SqlNode node) {
-        return Syntax.functionName(node).equals("random")
-                && Syntax.children(node).isEmpty();
+    static boolean isDraw(SyntaxNode node) {
+        return Syntax.calls(node, "random") && node.children().isEmpty();
     }
 
-    static boolean occursIn(SqlNode tree) {
-        Deque<SqlNode> pending = new ArrayDeque<>(List.of(tree));
-        while (!pending.isEmpty() && !isDraw(pending.peek())) {
-            Syntax.children(pending.pop()).stream().filter(Objects::nonNull).forEach(pending::push);
-        }
-        return !pending.isEmpty();
+    static boolean occursIn(SyntaxNode tree) {
+        return Syntax.count(tree, RandomDraws::isDraw) > 0;
     }
 
-    void prepareFor(SqlNode query) {
+    void prepareFor(SyntaxNode query) {
         expected |= occursIn(query);
     }
 
@@ -89,7 +81,7 @@ final class RandomDraws {
         return result;
     }
 
-    Expression draw(SqlNode call, Block block) {
+    Expression draw(SyntaxNode call, Block block) {
         if (block.drawing() != block) {
             Expression drawn = draw(call, block.drawing());
             return block.drawing().compute(drawn);

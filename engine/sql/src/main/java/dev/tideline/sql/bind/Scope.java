@@ -3,6 +3,7 @@ package dev.tideline.sql.bind;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.TableNames;
+import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.HashMap;
 import java.util.List;
@@ -10,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.apache.calcite.sql.SqlNode;
 
 /**
  * What names mean at one place in a query.
@@ -20,10 +20,9 @@ import org.apache.calcite.sql.SqlNode;
  */
 record Scope(Binding binding, Scope outer, Block block, Names names, Map<String, Supplier<Result>> commonTables) {
     /** Names that PostgreSQL always knows. */
-    private static final Set<String> BUILT_IN =
-            Set.of("ctid", "tableoid", "user", "current_role", "current_time", "localtime");
+    private static final Set<String> BUILT_IN = Set.of("ctid", "tableoid");
 
-    static Scope top(Binding binding, SqlNode query) {
+    static Scope top(Binding binding, QueryNode query) {
         binding.draws().prepareFor(query);
         return new Scope(binding, null, null, Names.NONE, Map.of());
     }
@@ -39,7 +38,7 @@ record Scope(Binding binding, Scope outer, Block block, Names names, Map<String,
     }
 
     TypedExpression column(List<String> path) {
-        checkSchema(path);
+        checkSchema(path.subList(0, path.size() - 1));
         String name = path.getLast();
         for (Scope scope = this; scope != null; scope = scope.outer) {
             List<Field> candidates = path.size() == 1
@@ -67,11 +66,11 @@ record Scope(Binding binding, Scope outer, Block block, Names names, Map<String,
 
     /** The columns that {@code *} or {@code table.*} stands for. */
     List<Field> star(List<String> path) {
-        if (path.size() == 1) {
+        if (path.isEmpty()) {
             return names.columns();
         }
         checkSchema(path);
-        String table = path.get(path.size() - 2);
+        String table = path.getLast();
         if (names.tables().containsKey(table)) {
             return names.tables().get(table);
         }
@@ -88,11 +87,11 @@ record Scope(Binding binding, Scope outer, Block block, Names names, Map<String,
     }
 
     /** Earlier builds did not look, and their views must go on working. */
-    private void checkSchema(List<String> path) {
-        if (path.size() > 2
-                && !TableNames.isSchema(path.subList(0, path.size() - 2))
+    private void checkSchema(List<String> table) {
+        if (table.size() > 1
+                && !TableNames.isSchema(table.subList(0, table.size() - 1))
                 && !binding.lookups().isInView()) {
-            throw missingTable(String.join(".", path.subList(0, path.size() - 1)));
+            throw missingTable(String.join(".", table));
         }
     }
 

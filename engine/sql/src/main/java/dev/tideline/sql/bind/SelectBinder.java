@@ -3,29 +3,28 @@ package dev.tideline.sql.bind;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.plan.Expression;
-import dev.tideline.sql.syntax.Respelling;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
+import dev.tideline.sql.tree.ExpressionNode.Over;
+import dev.tideline.sql.tree.ExpressionNode.Star;
+import dev.tideline.sql.tree.QueryNode.Select;
+import dev.tideline.sql.tree.SelectItem;
+import dev.tideline.sql.tree.SortItem;
+import dev.tideline.sql.tree.Span;
+import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.parser.SqlParserPos;
-import org.apache.calcite.util.Litmus;
 
 /** Binds one SELECT, clause by clause in the order in which they take effect. */
 final class SelectBinder {
     /** An output: either an expression in the text, or a column that a star stood for, with a node made up for it. */
-    record Item(String name, SqlNode node, TypedExpression expanded) {
+    record Item(String name, ExpressionNode node, TypedExpression expanded) {
         static Item of(Field column) {
-            return new Item(column.name(), SqlIdentifier.star(SqlParserPos.ZERO), column.term());
+            return new Item(column.name(), new Star(List.of(), Span.NONE), column.term());
         }
 
         TypedExpression bind(Scope scope) {
@@ -37,10 +36,16 @@ final class SelectBinder {
 
     private SelectBinder() {}
 
-    static Result bind(Scope outer, SqlSelect select, Ordering ordering) {
-        FromBinder.Source from = lacksFrom(select)
+    static Result bind(Scope outer, Select select, Ordering ordering) {
+        if (select.items().isEmpty()) {
+            throw Syntax.unsupported(select.span(), "A SELECT without outputs");
+        }
+        if (select.distinctSets()) {
+            throw Syntax.unsupported(select.groupBy().getFirst().span(), "GROUP BY DISTINCT");
+        }
+        FromBinder.Source from = select.from().isEmpty()
                 ? new FromBinder.Source(Relation.unit(outer.binding()), Names.NONE)
-                : new FromBinder(outer).list(select.getFrom());
+                : new FromBinder(outer).list(select.from());
         Scope scope = outer.inside(new Block(from.relation()), from.names());
         Result result = outer.binding().within(scope.block(), () -> bindClauses(scope, select, ordering));
         if (scope.block().hasDrawn() && result.isCorrelated()) {
@@ -49,42 +54,41 @@ final class SelectBinder {
         return result;
     }
 
-    private static Result bindClauses(Scope scope, SqlSelect select, Ordering ordering) {
-        if (select.getWhere() != null) {
-            new Subqueries(scope).restrict(select.getWhere(), "WHERE");
+    private static Result bindClauses(Scope scope, Select select, Ordering ordering) {
+        if (select.where() != null) {
+            new Subqueries(scope).restrict(select.where(), "WHERE");
         }
         List<Item> items = items(scope, select);
-        List<SqlNode> aggregates = Stream.of(
-                        select.getSelectList(), select.getHaving(), select.getWindowList(), ordering.keys())
-                .filter(Objects::nonNull)
+        List<FunctionCall> aggregates = Stream.of(
+                        select.items().stream(),
+                        Stream.ofNullable(select.having()),
+                        select.windows().stream().map(Select.NamedWindow::window),
+                        ordering.keys().stream())
+                .<SyntaxNode>flatMap(clause -> clause)
                 .flatMap(clause -> AggregateCalls.find(clause, scope.binding()).stream())
                 .toList();
-        if (select.getGroup() != null || select.getHaving() != null || !aggregates.isEmpty()) {
-            // The parser gives GROUP BY () as an empty list.
-            new GroupBy(scope, items).apply(select.getGroup() == null ? List.of() : select.getGroup(), aggregates);
+        if (!select.groupBy().isEmpty() || select.having() != null || !aggregates.isEmpty()) {
+            new GroupBy(scope, items).apply(select.groupBy(), aggregates);
         }
-        if (select.getHaving() != null) {
-            new Subqueries(scope).restrict(select.getHaving(), "HAVING");
+        if (select.having() != null) {
+            new Subqueries(scope).restrict(select.having(), "HAVING");
         }
-        List<SqlNode> windowCalls = Stream.of(select.getSelectList(), ordering.keys())
-                .flatMap(clause -> Syntax.find(clause, node -> node.getKind() == SqlKind.OVER).stream())
+        List<Over> windowCalls = Stream.concat(select.items().stream(), ordering.keys().stream())
+                .flatMap(item -> Syntax.find(item, Over.class::isInstance).stream())
+                .map(Over.class::cast)
                 .toList();
-        new WindowBinder(scope, select.getWindowList()).apply(windowCalls);
+        new WindowBinder(scope, select.windows()).apply(windowCalls);
         return bindOutputs(scope, select, items, ordering);
     }
 
-    private static Result bindOutputs(Scope scope, SqlSelect select, List<Item> items, Ordering ordering) {
+    private static Result bindOutputs(Scope scope, Select select, List<Item> items, Ordering ordering) {
         List<Field> fields = items.stream()
                 .map(item -> new Field(item.name(), item.bind(scope)))
                 .toList();
         List<TypedExpression> sortValues = ordering.values(fields, key -> sortValue(key, scope, items, fields));
-        if (isDistinctOn(select.getSelectList().getFirst())) {
+        if (!select.distinctOn().isEmpty()) {
             Ordering on = new Ordering(
-                    SqlNodeList.of(
-                            SqlParserPos.ZERO,
-                            Syntax.children(select.getSelectList().getFirst())),
-                    null,
-                    null);
+                    select.distinctOn().stream().map(SortItem::ascending).toList(), null, null);
             List<Expression> partition = on.values(fields, key -> sortValue(key, scope, items, fields)).stream()
                     .map(Coercions::sortable)
                     .toList();
@@ -96,16 +100,16 @@ final class SelectBinder {
                             .withOrder(implied.resorted(partition, List.of())));
         }
         Result result = new Result(scope.block().relation(), fields);
-        return select.isDistinct()
+        return select.distinct()
                 ? distinct(scope, result, sortValues, ordering)
                 : ordering.apply(scope, result, sortValues);
     }
 
     /** A key that repeats an output's text sorts by that output, and does not draw or run a subquery afresh. */
-    private static TypedExpression sortValue(SqlNode key, Scope scope, List<Item> items, List<Field> fields) {
+    private static TypedExpression sortValue(ExpressionNode key, Scope scope, List<Item> items, List<Field> fields) {
         TypedExpression value = IntStream.range(
                         0, RandomDraws.occursIn(key) || Syntax.hasSubquery(key) ? items.size() : 0)
-                .filter(index -> key.equalsDeep(items.get(index).node(), Litmus.IGNORE))
+                .filter(index -> key.equals(items.get(index).node()))
                 .mapToObj(index -> fields.get(index).term())
                 .findFirst()
                 .orElseGet(() -> new ExpressionBinder(scope).term(key));
@@ -131,26 +135,16 @@ final class SelectBinder {
         return ordering.apply(scope, Result.of(groups.relation(), result.names(), groups.values()), sortKeys);
     }
 
-    private static boolean lacksFrom(SqlSelect select) {
-        return select.getFrom() == null
-                || select.getFrom() instanceof SqlIdentifier name && name.names.equals(List.of(Respelling.NO_TABLE));
-    }
-
-    private static boolean isDistinctOn(SqlNode item) {
-        return Syntax.functionName(item).equals(Respelling.DISTINCT_ON);
-    }
-
-    private static List<Item> items(Scope scope, SqlSelect select) {
+    private static List<Item> items(Scope scope, Select select) {
         List<Item> items = new ArrayList<>();
-        for (SqlNode node : select.getSelectList()) {
-            if (AggregateCalls.isStar(node)) {
-                if (lacksFrom(select) && ((SqlIdentifier) node).names.size() == 1) {
+        for (SelectItem item : select.items()) {
+            if (item.value() instanceof Star star) {
+                if (select.from().isEmpty() && star.table().isEmpty()) {
                     throw Syntax.syntaxError("SELECT * with no tables specified is not valid");
                 }
-                scope.star(((SqlIdentifier) node).names).forEach(field -> items.add(Item.of(field)));
-            } else if (!isDistinctOn(node)) {
-                SqlNode expression = node.getKind() == SqlKind.AS ? ((SqlCall) node).operand(0) : node;
-                items.add(new Item(OutputNames.of(node), expression, null));
+                scope.star(star.table()).forEach(field -> items.add(Item.of(field)));
+            } else {
+                items.add(new Item(OutputNames.of(item), item.value(), null));
             }
             scope.binding().lookups().checkOutputs(items.size());
         }

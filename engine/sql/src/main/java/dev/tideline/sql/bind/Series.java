@@ -14,6 +14,8 @@ import dev.tideline.plan.Function;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.source.SeriesSource;
+import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
+import dev.tideline.sql.tree.FromNode.TableFunction;
 import dev.tideline.sql.typing.Arithmetic;
 import dev.tideline.sql.typing.ClockChanges;
 import dev.tideline.sql.typing.Coercions;
@@ -27,7 +29,6 @@ import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.apache.calcite.sql.SqlCall;
 
 /** generate_series in FROM. Constant integers are a list, or a table source if they are many. The rest is a recursion. */
 final class Series {
@@ -40,10 +41,8 @@ final class Series {
 
     private Series() {}
 
-    static Result bind(Scope outer, SqlCall call) {
-        if (!Syntax.functionName(call).equals(NAME)) {
-            throw SqlException.notSupported("The function " + Syntax.functionName(call) + " in FROM");
-        }
+    static Result bind(Scope outer, TableFunction function) {
+        FunctionCall call = onlyCall(function);
         Binding binding = outer.binding();
         Block first = new Block(Relation.unit(binding));
         Result bounds = binding.draws().once(() -> arguments(outer, first, call));
@@ -88,19 +87,40 @@ final class Series {
         return binding.naturalOrders().of(call, plain, () -> plain, descends);
     }
 
-    private static Result arguments(Scope outer, Block block, SqlCall call) {
+    private static FunctionCall onlyCall(TableFunction function) {
+        TableFunction.Member first = function.members().getFirst();
+        if (!(first.call() instanceof FunctionCall call) || !Syntax.calls(call, NAME)) {
+            throw Syntax.unsupported(
+                    function.span(),
+                    (first.call() instanceof FunctionCall other ? "The function " + other.name() : "This expression")
+                            + " in FROM");
+        }
+        if (function.members().size() > 1) {
+            throw Syntax.unsupported(function.span(), "ROWS FROM with several functions");
+        }
+        if (function.withOrdinality()) {
+            throw Syntax.unsupported(function.span(), "WITH ORDINALITY");
+        }
+        if (!first.columns().isEmpty()) {
+            throw LocatedError.at(
+                    function.span(), Syntax.syntaxError("the column of " + NAME + " cannot be given a type"));
+        }
+        return call;
+    }
+
+    private static Result arguments(Scope outer, Block block, FunctionCall call) {
         ExpressionBinder binder = new ExpressionBinder(outer.inside(block, Names.NONE));
         List<Field> fields = outer.binding()
                 .within(
                         block,
-                        () -> call.getOperandList().stream()
+                        () -> call.arguments().stream()
                                 .map(operand -> new Field(NAME, binder.term(operand)))
                                 .toList());
         return new Result(block.relation(), fields);
     }
 
     /** Bounds that read the rows to their left are worked out for each of those, and so draw again for each. */
-    private static Result drawnForEachRow(Scope outer, SqlCall call, Result drawnOnce) {
+    private static Result drawnForEachRow(Scope outer, FunctionCall call, Result drawnOnce) {
         Relation left = outer.block().relation();
         List<Expression> read = new ArrayList<>(typed(drawnOnce.terms()));
         read.addAll(drawnOnce.relation().correlations());

@@ -8,28 +8,27 @@ import dev.tideline.plan.Expressions;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.sql.tree.QueryNode.SetOperation;
 import dev.tideline.sql.typing.Coercions;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlSetOperator;
 
 /** UNION, INTERSECT and EXCEPT. */
 final class SetOperations {
     private SetOperations() {}
 
-    static Result of(SqlSetOperator operator, Result left, Result right) {
+    static Result of(SetOperation operator, Result left, Result right) {
         List<Plan> sides = aligned(left, right);
         Plan first = sides.getFirst();
         Plan second = sides.getLast();
-        refuseIntervals(first.columns(), !operator.isAll() || operator.getKind() != SqlKind.UNION);
-        boolean intersects = operator.getKind() == SqlKind.INTERSECT;
+        refuseIntervals(first.columns(), !operator.all() || operator.kind() != SetOperation.Kind.UNION);
+        boolean intersects = operator.kind() == SetOperation.Kind.INTERSECT;
         Plan plan;
-        if (operator.getKind() == SqlKind.UNION) {
-            List<Plan> branches = new ArrayList<>(branchesOf(first, !operator.isAll()));
+        if (operator.kind() == SetOperation.Kind.UNION) {
+            List<Plan> branches = new ArrayList<>(branchesOf(first, !operator.all()));
             branches.add(second);
-            plan = operator.isAll() ? unionAll(branches) : Plans.distinct(unionAll(branches));
-        } else if (operator.isAll()) {
+            plan = operator.all() ? unionAll(branches) : Plans.distinct(unionAll(branches));
+        } else if (operator.all()) {
             plan = new Plan.SetOperation(
                     intersects ? Plan.SetOperation.Kind.INTERSECT : Plan.SetOperation.Kind.EXCEPT, first, second);
         } else {

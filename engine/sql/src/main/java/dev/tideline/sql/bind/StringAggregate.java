@@ -8,13 +8,12 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Function;
-import dev.tideline.sql.syntax.Respelling;
-import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
+import dev.tideline.sql.tree.SortItem;
 import dev.tideline.sql.typing.Literals;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.calcite.sql.SqlCharStringLiteral;
-import org.apache.calcite.sql.SqlNode;
 
 /** Reads {@code string_agg(text, delimiter ORDER BY ...)}. Its sort keys become one text, so the aggregate always has three arguments. */
 final class StringAggregate {
@@ -23,29 +22,24 @@ final class StringAggregate {
 
     private StringAggregate() {}
 
-    /** The respelling has made the words of ORDER BY into arguments, each after the key that it belongs to. */
-    static List<Expression> arguments(
-            List<SqlNode> operands, boolean distinct, Scope scope, List<WindowStep.Key> windowOrder) {
-        if (operands.size() < 2 || operands.size() > 2 && !isWord(operands, 2, "order")) {
+    static List<Expression> arguments(FunctionCall call, Scope scope, List<WindowStep.Key> windowOrder) {
+        List<ExpressionNode> operands = call.arguments();
+        boolean distinct = call.distinct();
+        if (operands.size() != 2) {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "string_agg takes a text and a delimiter");
         }
         ExpressionBinder binder = new ExpressionBinder(scope);
         Expression text = binder.term(operands.get(0)).value();
         Expression delimiter = binder.term(operands.get(1)).value();
         List<WindowStep.Key> keys = new ArrayList<>(windowOrder);
-        for (int at = 3; at < operands.size(); at++) {
-            Expression key = Coercions.sortable(binder.term(operands.get(at)));
+        for (SortItem item : call.order()) {
+            keys.add(Ordering.key(item, binder.term(item.value())));
+            Expression key = keys.getLast().value();
             if (distinct && !key.equals(text) && !key.equals(delimiter)) {
                 throw new SqlException(
                         SqlState.INVALID_COLUMN_REFERENCE,
                         "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
             }
-            boolean descending = isWord(operands, at + 1, "desc");
-            at += descending || isWord(operands, at + 1, "asc") ? 1 : 0;
-            boolean nullsFirst = isWord(operands, at + 1, "first");
-            boolean placesNulls = nullsFirst || isWord(operands, at + 1, "last");
-            at += placesNulls ? 1 : 0;
-            keys.add(new WindowStep.Key(key, descending, placesNulls ? nullsFirst : descending));
         }
         if (distinct) {
             // As in PostgreSQL. It also keeps a NULL delimiter distinct from an empty one.
@@ -111,11 +105,5 @@ final class StringAggregate {
                         key.descending() ? Expression.TRUE : Literals.FALSE,
                         key.nullsFirst() ? Expression.TRUE : Literals.FALSE),
                 Type.TEXT);
-    }
-
-    private static boolean isWord(List<SqlNode> operands, int at, String word) {
-        return at < operands.size()
-                && operands.get(at) instanceof SqlCharStringLiteral literal
-                && Syntax.string(literal).equals(Respelling.keyword(word));
     }
 }

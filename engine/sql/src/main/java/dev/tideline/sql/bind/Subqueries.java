@@ -2,7 +2,6 @@ package dev.tideline.sql.bind;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
-import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
@@ -13,6 +12,18 @@ import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.sql.tree.ComparisonOperator;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.ExpressionNode.Exists;
+import dev.tideline.sql.tree.ExpressionNode.InSubquery;
+import dev.tideline.sql.tree.ExpressionNode.Logical;
+import dev.tideline.sql.tree.ExpressionNode.Not;
+import dev.tideline.sql.tree.ExpressionNode.NumberLiteral;
+import dev.tideline.sql.tree.ExpressionNode.QuantifiedSubquery;
+import dev.tideline.sql.tree.ExpressionNode.SubqueryTest;
+import dev.tideline.sql.tree.QueryNode;
+import dev.tideline.sql.tree.QueryNode.Ordered;
+import dev.tideline.sql.tree.QueryNode.With;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
@@ -20,13 +31,6 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNumericLiteral;
-import org.apache.calcite.sql.SqlOrderBy;
-import org.apache.calcite.sql.fun.SqlQuantifyOperator;
-import org.apache.calcite.sql.parser.SqlParserPos;
 
 /** Turns subqueries into joins with the block that they appear in. */
 final class Subqueries {
@@ -44,17 +48,8 @@ final class Subqueries {
         this.guard = guard;
     }
 
-    /** Whether the node is EXISTS, or IN, ANY or ALL with a subquery. */
-    static boolean isTest(SqlNode node) {
-        return switch (node.getKind()) {
-            case EXISTS -> true;
-            case IN, NOT_IN, SOME, ALL -> Syntax.isQuery(((SqlCall) node).operand(1));
-            default -> false;
-        };
-    }
-
     /** @param plain null if it has a subquery, which is bound only when its turn comes */
-    record Conjunct(SqlNode node, Expression plain) {
+    record Conjunct(ExpressionNode node, Expression plain) {
         boolean hasSubquery() {
             return plain == null;
         }
@@ -64,18 +59,18 @@ final class Subqueries {
      * Applies a WHERE, HAVING or inner ON. Conditions without a subquery go first, and so thin out the rows, unless
      * they can fail: a subquery that is written before them may be their guard.
      */
-    void restrict(SqlNode condition, String clause) {
+    void restrict(ExpressionNode condition, String clause) {
         // The whole of a HAVING may be a key of the groups.
-        List<SqlNode> parts = block.isGrouped() && !Syntax.hasSubquery(condition)
+        List<ExpressionNode> parts = block.isGrouped() && !Syntax.hasSubquery(condition)
                 ? List.of(condition)
-                : Syntax.flatten(condition, SqlKind.AND);
+                : Syntax.flatten(condition, Logical.Connective.AND);
         List<Conjunct> conjuncts = parts.stream()
                 .flatMap(node -> Syntax.hasSubquery(node)
                         ? Stream.of(new Conjunct(node, null))
                         : Expressions.conjuncts(new ExpressionBinder(scope).condition(node, clause)).stream()
                                 .map(plain -> new Conjunct(node, plain)))
                 .toList();
-        List<SqlNode> tests = conjuncts.stream()
+        List<ExpressionNode> tests = conjuncts.stream()
                 .filter(Conjunct::hasSubquery)
                 .map(Conjunct::node)
                 .toList();
@@ -100,16 +95,17 @@ final class Subqueries {
     }
 
     /** Tests of subqueries become semi and anti joins, which stream. */
-    void restrictBySubquery(SqlNode conjunct, String clause) {
-        SqlNode inner = conjunct;
+    void restrictBySubquery(ExpressionNode conjunct, String clause) {
+        ExpressionNode inner = conjunct;
         boolean negated = false;
-        for (; inner.getKind() == SqlKind.NOT; inner = ((SqlCall) inner).operand(0)) {
+        while (inner instanceof Not not) {
+            inner = not.operand();
             negated = !negated;
         }
-        if (isTest(inner)
+        if (inner instanceof SubqueryTest test
                 && block.alreadyBound(inner).isEmpty()
                 && block.alreadyBound(conjunct).isEmpty()) {
-            Search search = search((SqlCall) inner);
+            Search search = search(test);
             keep(search, search.negated() != negated);
         } else {
             filter(new ExpressionBinder(scope).condition(conjunct, clause));
@@ -123,34 +119,35 @@ final class Subqueries {
     /** Every test of a subquery asks whether a condition holds for any of its rows, or is the negation of that. */
     private record Search(Relation rows, Expression condition, boolean negated) {}
 
-    private Search search(SqlCall test) {
-        if (test.getKind() == SqlKind.EXISTS) {
-            SqlNode query = test.operand(0);
-            if (!Syntax.isQuery(query)) {
-                throw SqlException.notSupported(
-                        "EXISTS before anything but a bare subquery (put a cast outside parentheses)");
+    private Search search(SubqueryTest test) {
+        return switch (test) {
+            case Exists exists -> {
+                // PostgreSQL too makes a join of this, and draws once for the tables in it.
+                Result any = scope.binding().draws().once(() -> QueryBinder.bind(scope, withoutLimit(exists.query())));
+                yield new Search(protect(Ordering.firstOfRecursion(any.relation())), Expression.TRUE, false);
             }
-            // PostgreSQL too makes a join of this, and draws once for the tables in it.
-            Result any = scope.binding().draws().once(() -> QueryBinder.bind(scope, withoutLimit(query)));
-            return new Search(protect(Ordering.firstOfRecursion(any.relation())), Expression.TRUE, false);
-        }
-        List<TypedExpression> left = Syntax.members(test.operand(0)).stream()
+            case InSubquery in -> search(in.value(), ComparisonOperator.EQUAL, in.query(), in.negated());
+            case QuantifiedSubquery quantified -> {
+                boolean all = quantified.all();
+                ComparisonOperator comparison = ComparisonOperator.of(quantified.operator())
+                        .orElseThrow(
+                                () -> Syntax.unsupported(test.span(), quantified.operator() + (all ? " ALL" : " ANY")));
+                yield search(quantified.value(), all ? comparison.negated() : comparison, quantified.query(), all);
+            }
+        };
+    }
+
+    private Search search(ExpressionNode value, ComparisonOperator comparison, QueryNode query, boolean negated) {
+        List<TypedExpression> left = Syntax.members(value).stream()
                 .map(new ExpressionBinder(scope, guard)::term)
                 .toList();
-        Result result = bind(test.operand(1));
-        SqlKind comparison = SqlKind.EQUALS;
-        if (test.getOperator() instanceof SqlQuantifyOperator quantified) {
-            comparison = test.getKind() == SqlKind.ALL
-                    ? quantified.comparisonKind.negateNullSafe()
-                    : quantified.comparisonKind;
-        }
-        boolean negated = test.getKind() == SqlKind.NOT_IN || test.getKind() == SqlKind.ALL;
+        Result result = bind(query);
         Expression condition = RowComparison.of(comparison, left, result.terms());
         SubqueryGuard affordable = guardIf(isEquality(condition) && Decorrelation.isEquated(result.relation()));
         return new Search(result.relation(), affordable.protect(condition, result.relation(), block), negated);
     }
 
-    private Result bind(SqlNode query) {
+    private Result bind(QueryNode query) {
         RandomDraws draws = scope.binding().draws();
         Result result = draws.once(() -> draws.unlessCorrelated(() -> QueryBinder.bind(scope, query)));
         return new Result(protect(result.relation()), result.fields());
@@ -169,12 +166,15 @@ final class Subqueries {
     }
 
     /** Whether there is a first row does not depend on how many more are wanted. */
-    private static SqlNode withoutLimit(SqlNode query) {
-        return query instanceof SqlOrderBy limited
-                        && limited.offset == null
-                        && limited.fetch instanceof SqlNumericLiteral count
-                        && count.getValueAs(BigDecimal.class).compareTo(BigDecimal.ONE) >= 0
-                ? new SqlOrderBy(SqlParserPos.ZERO, limited.query, limited.orderList, null, null)
+    private static QueryNode withoutLimit(QueryNode query) {
+        if (query instanceof With with) {
+            return new With(with.recursive(), with.tables(), withoutLimit(with.body()), with.span());
+        }
+        return query instanceof Ordered limited
+                        && limited.offset() == null
+                        && limited.limit() instanceof NumberLiteral count
+                        && count.value().compareTo(BigDecimal.ONE) >= 0
+                ? new Ordered(limited.query(), limited.keys(), null, null, false, limited.span())
                 : query;
     }
 
@@ -208,7 +208,7 @@ final class Subqueries {
     }
 
     /** A test of a subquery as a value: TRUE, FALSE or NULL. */
-    Expression truth(SqlCall test) {
+    Expression truth(SubqueryTest test) {
         Search search = search(test);
         Expression condition = search.condition();
         boolean mayBeUnknown = mayBeUnknown(search);
@@ -260,7 +260,7 @@ final class Subqueries {
                 marked.values());
     }
 
-    Expression scalar(SqlNode query) {
+    Expression scalar(QueryNode query) {
         Result result = bind(query);
         if (result.fields().size() != 1) {
             throw Syntax.syntaxError("subquery must return only one column");

@@ -5,32 +5,30 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.QueryNode.ValuesList;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlNode;
 
 /** Binds VALUES. */
 final class ValuesBinder {
     private ValuesBinder() {}
 
     /** @param targets the columns that an INSERT stores the values in, if it is one */
-    static Result bind(Scope outer, SqlCall values, List<Column> targets) {
+    static Result bind(Scope outer, ValuesList values, List<Column> targets) {
         Binding binding = outer.binding();
         Relation unit = Relation.unit(binding);
         List<Relation> sources = new ArrayList<>();
         List<List<TypedExpression>> rows = new ArrayList<>();
-        for (SqlNode row : values.getOperandList()) {
+        for (List<ExpressionNode> row : values.rows()) {
             Scope scope = outer.inside(new Block(unit), Names.NONE);
             rows.add(binding.within(
                     scope.block(),
-                    () -> Syntax.members(row).stream()
-                            .map(new ExpressionBinder(scope)::term)
-                            .toList()));
+                    () -> row.stream().map(new ExpressionBinder(scope)::term).toList()));
             sources.add(scope.block().relation());
             if (rows.getLast().size() != rows.getFirst().size()) {
                 throw Syntax.syntaxError("VALUES lists must all be the same length");
@@ -55,7 +53,7 @@ final class ValuesBinder {
     }
 
     private static Result inOrder(
-            SqlCall values, Result plain, List<Relation> sources, List<List<Expression>> columns) {
+            ValuesList values, Result plain, List<Relation> sources, List<List<Expression>> columns) {
         Binding binding = plain.relation().binding();
         columns.add(IntStream.range(0, sources.size())
                 .<Expression>mapToObj(Literals::bigint)

@@ -10,6 +10,11 @@ import dev.tideline.plan.Frame;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.WindowCall;
 import dev.tideline.plan.WindowCall.Position.Kind;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
+import dev.tideline.sql.tree.ExpressionNode.Over;
+import dev.tideline.sql.tree.QueryNode.Select;
+import dev.tideline.sql.tree.WindowNode;
 import dev.tideline.sql.typing.Arithmetic;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
@@ -23,10 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlWindow;
 
 /** Binds the window functions of one SELECT. The rarer ones are arithmetic on positions and counts. */
 final class WindowBinder {
@@ -46,22 +47,22 @@ final class WindowBinder {
 
     private final Scope scope;
     private final ExpressionBinder binder;
-    private final List<SqlNode> namedWindows;
+    private final List<Select.NamedWindow> namedWindows;
     private final Map<List<Object>, WindowStep> steps = new LinkedHashMap<>();
     private final List<Joining> joinings = new ArrayList<>();
 
     /** A call of string_agg, which joins its step only once those beside it are known. */
-    private record Joining(SqlNode call, Measure measure, WindowStep step, Frame frame) {}
+    private record Joining(ExpressionNode call, Measure measure, WindowStep step, Frame frame) {}
 
-    WindowBinder(Scope scope, List<SqlNode> namedWindows) {
+    WindowBinder(Scope scope, List<Select.NamedWindow> namedWindows) {
         this.scope = scope;
         this.binder = new ExpressionBinder(scope);
         this.namedWindows = namedWindows;
     }
 
-    void apply(List<SqlNode> calls) {
-        Map<SqlNode, Expression> results = new IdentityHashMap<>();
-        calls.forEach(call -> bind((SqlCall) call).ifPresent(result -> results.put(call, result)));
+    void apply(List<Over> calls) {
+        Map<ExpressionNode, Expression> results = new IdentityHashMap<>();
+        calls.forEach(call -> bind(call).ifPresent(result -> results.put(call, result)));
         joinings.forEach(joining -> results.put(joining.call(), linedUp(joining)));
         // PostgreSQL works out OVER () last, and so in the order that the other windows leave.
         boolean ordered = !scope.block().relation().order().isEmpty();
@@ -81,28 +82,25 @@ final class WindowBinder {
     }
 
     /** Empty for a {@link Joining}. */
-    private Optional<Expression> bind(SqlCall over) {
-        SqlWindow window = resolve(over.operand(1), namedWindows);
-        List<Expression> partition = window.getPartitionList().stream()
+    private Optional<Expression> bind(Over over) {
+        WindowNode window = resolve(over.window(), namedWindows);
+        List<Expression> partition = window.partition().stream()
                 .map(node -> Coercions.sortable(binder.term(node)))
                 .toList();
-        List<WindowStep.Key> written = window.getOrderList().stream()
-                .map(key -> Ordering.key(key, binder.term(Ordering.withoutDirection(key))))
+        List<WindowStep.Key> written = window.order().stream()
+                .map(key -> Ordering.key(key, binder.term(key.value())))
                 .toList();
         FrameBinder frames = new FrameBinder(scope, window, written);
         WindowStep step = steps.computeIfAbsent(
                 List.of(partition, frames.order()), _ -> new WindowStep(scope.binding(), partition, frames.order()));
         Frame frame = frames.frame(step);
-        SqlCall call = over.operand(0);
+        FunctionCall call = over.call();
         if (!AggregateCalls.isAggregate(call, scope.binding())) {
-            if (call.getFunctionQuantifier() != null) {
-                throw SqlException.notSupported("DISTINCT or ALL in a call of " + Syntax.functionName(call));
+            if (call.distinct()) {
+                throw Syntax.unsupported(call.span(), "DISTINCT in a call of " + call.name());
             }
             return Optional.of(function(
-                    Syntax.functionName(call),
-                    call.getOperandList().stream().map(binder::term).toList(),
-                    step,
-                    frame));
+                    call.name(), call.arguments().stream().map(binder::term).toList(), step, frame));
         }
         Compound compound = AggregateCalls.read(call, scope, written);
         if (StringAggregate.keepsRepeats(compound.parts().getFirst())) {
@@ -121,31 +119,32 @@ final class WindowBinder {
     }
 
     /** The window, with what it takes from one of the named windows filled in. */
-    private static SqlWindow resolve(SqlNode node, List<SqlNode> named) {
-        SqlIdentifier name = node instanceof SqlWindow window ? window.getRefName() : (SqlIdentifier) node;
+    private static WindowNode resolve(WindowNode own, List<Select.NamedWindow> named) {
+        String name = own.base();
         if (name == null) {
-            return (SqlWindow) node;
+            return own;
         }
-        int index = named.stream()
-                .map(window -> ((SqlWindow) window).getDeclName().getSimple())
-                .toList()
-                .indexOf(name.getSimple());
+        int index = named.stream().map(Select.NamedWindow::name).toList().indexOf(name);
         if (index < 0) {
-            throw new SqlException(SqlState.UNDEFINED_OBJECT, "window \"" + name.getSimple() + "\" does not exist");
+            throw LocatedError.at(
+                    own.span(), new SqlException(SqlState.UNDEFINED_OBJECT, "window \"" + name + "\" does not exist"));
         }
-        SqlWindow base = resolve(named.get(index), named.subList(0, index));
-        if (!(node instanceof SqlWindow own)) {
+        WindowNode base = resolve(named.get(index).window(), named.subList(0, index));
+        if (own.isBareName()) {
             return base;
         }
-        if (!own.getPartitionList().isEmpty()
-                || !own.getOrderList().isEmpty() && !base.getOrderList().isEmpty()
-                || base.getLowerBound() != null) {
-            throw FrameBinder.invalid("a window cannot override or copy parts of window \"" + name.getSimple() + "\"");
+        if (!own.partition().isEmpty()
+                || !own.order().isEmpty() && !base.order().isEmpty()
+                || base.frame() != null) {
+            throw FrameBinder.invalid("a window cannot override or copy parts of window \"" + name + "\"");
         }
-        SqlWindow merged = SqlNode.clone(own);
-        merged.setPartitionList(base.getPartitionList());
-        merged.setOrderList(own.getOrderList().isEmpty() ? base.getOrderList() : own.getOrderList());
-        return merged;
+        return new WindowNode(
+                null,
+                false,
+                base.partition(),
+                own.order().isEmpty() ? base.order() : own.order(),
+                own.frame(),
+                own.span());
     }
 
     private Expression function(String name, List<TypedExpression> arguments, WindowStep step, Frame frame) {

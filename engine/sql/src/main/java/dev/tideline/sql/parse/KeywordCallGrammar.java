@@ -20,14 +20,17 @@ final class KeywordCallGrammar {
 
     /** Each of these has a grammar of its own, which is not read. */
     private static final Set<String> XML_AND_JSON = Keywords.words("""
-            json_array json_arrayagg json_exists json_objectagg json_query json_serialize json_table json_value xmlelement
-            xmlexists xmlforest xmlparse xmlpi xmlroot xmlserialize xmltable""");
+            json_array json_arrayagg json_objectagg json_serialize json_table xmlelement xmlexists xmlforest xmlparse xmlpi
+            xmlroot xmlserialize xmltable""");
 
     private KeywordCallGrammar() {}
 
     /** What follows the opening parenthesis. Null, with nothing read, if the function has no form of its own. */
     static @Nullable ExpressionNode rest(String name, Token first, Tokens tokens) {
-        if (XML_AND_JSON.contains(name) && !tokens.areStored()) {
+        if (OldViewGrammar.wasPlainCall(name, tokens)) {
+            return null;
+        }
+        if (XML_AND_JSON.contains(name)) {
             throw first.notSupported("The function " + name);
         }
         return switch (name) {
@@ -39,6 +42,7 @@ final class KeywordCallGrammar {
             case "normalize" -> closed(name, normalize(tokens), first, tokens);
             case "trim" -> closed(trimFunction(tokens), trim(tokens), first, tokens);
             case "json", "json_object" -> closed(name, withoutJsonClauses(first, tokens), first, tokens);
+            case "json_exists", "json_value", "json_query" -> JsonGrammar.pathCall(name, first, tokens);
             default -> null;
         };
     }

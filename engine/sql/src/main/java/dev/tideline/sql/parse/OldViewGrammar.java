@@ -14,7 +14,14 @@ final class OldViewGrammar {
             current_role current_time deferrable do foreign freeze grant initially leading localtime only placing primary
             references similar table to trailing unique user variadic verbose""");
 
+    private static final Set<String> KEYWORD_CALLS = Set.of("cast", "extract", "position", "substring", "trim");
+
     private OldViewGrammar() {}
+
+    /** A user's aggregate may have a name that has a grammar of its own now. */
+    static boolean wasPlainCall(String function, Tokens tokens) {
+        return tokens.areStored() && !KEYWORD_CALLS.contains(function);
+    }
 
     /** Whether a word comes next that is reserved now, but was a name. */
     static boolean seesName(Tokens tokens) {

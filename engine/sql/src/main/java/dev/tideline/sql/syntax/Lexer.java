@@ -42,9 +42,18 @@ public final class Lexer {
                 Cancellation.check();
             }
             lexer.skipSpace();
-            tokens.add(lexer.bounded(lexer.next()));
+            tokens.add(lexer.placed());
         } while (tokens.getLast().kind() != Kind.END);
         return tokens;
+    }
+
+    private Token placed() {
+        int start = at;
+        try {
+            return bounded(next());
+        } catch (SqlException error) {
+            throw error.at(start + 1);
+        }
     }
 
     private Token bounded(Token token) {
@@ -53,14 +62,13 @@ public final class Lexer {
             throw new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply");
         }
         if (token.kind() == Kind.NUMBER && token.text().length() > LONGEST_NUMBER) {
-            throw token.place(
-                    SqlException.notSupported("A number of more than %,d characters".formatted(LONGEST_NUMBER)));
+            throw SqlException.notSupported("A number of more than %,d characters".formatted(LONGEST_NUMBER));
         }
         if (token.kind() != Kind.STRING
                 && token.kind() != Kind.NUMBER
                 && token.text().length() > LONGEST_NAME) {
-            throw token.place(new SqlException(
-                    SqlState.RESOURCE_LIMIT, "A name may have at most %,d characters.".formatted(LONGEST_NAME)));
+            throw new SqlException(
+                    SqlState.RESOURCE_LIMIT, "A name may have at most %,d characters.".formatted(LONGEST_NAME));
         }
         return token;
     }
@@ -71,12 +79,20 @@ public final class Lexer {
             return new Token(Kind.END, "", start, at);
         }
         char first = peek(0);
-        if (first == '\'' || (first == 'e' || first == 'E') && peek(1) == '\'') {
-            at += first == '\'' ? 0 : 1;
-            return new Token(Kind.STRING, quoted('\'', first != '\''), start, at);
+        if (first == '\'' || first == '"') {
+            return new Token(first == '"' ? Kind.QUOTED : Kind.STRING, quoted(false), start, at);
         }
-        if (first == '"') {
-            return new Token(Kind.QUOTED, quoted('"', false), start, at);
+        if ((first == 'e' || first == 'E') && peek(1) == '\'') {
+            at++;
+            return new Token(Kind.STRING, Escapes.ofBackslashes(quoted(true)), start, at);
+        }
+        if ((first == 'u' || first == 'U') && peek(1) == '&' && (peek(2) == '\'' || peek(2) == '"')) {
+            at += 2;
+            return new Token(
+                    peek(0) == '"' ? Kind.QUOTED : Kind.STRING,
+                    Escapes.ofCodePoints(quoted(false), unicodeMark()),
+                    start,
+                    at);
         }
         if (first == '$') {
             return dollar();
@@ -84,15 +100,8 @@ public final class Lexer {
         if (isDigit(first) || first == '.' && isDigit(peek(1))) {
             return number();
         }
-        if (text.regionMatches(true, at, "u&'", 0, 3) || text.regionMatches(true, at, "u&\"", 0, 3)) {
-            throw SqlException.notSupported("A Unicode escape");
-        }
         if (isLetter(first)) {
-            StringBuilder word = new StringBuilder();
-            for (char next = first; isLetter(next) || isDigit(next) || next == '$'; at++, next = peek(0)) {
-                word.append(next < 128 ? Character.toLowerCase(next) : next);
-            }
-            return new Token(Kind.WORD, word.toString(), start, at);
+            return new Token(Kind.WORD, word(), start, at);
         }
         if (isOperator(first)) {
             skipOperator();
@@ -146,29 +155,65 @@ public final class Lexer {
         } while (open > 0);
     }
 
-    private String quoted(char quote, boolean escapes) {
+    /** What stands between the quote that comes next and its partner. Backslashes are left in it. */
+    private String quoted(boolean escapes) {
+        char quote = peek(0);
         StringBuilder value = new StringBuilder();
         for (at++; at < text.length(); at++) {
             char next = peek(0);
             if (next == quote && peek(1) != quote) {
                 at++;
-                return value.toString();
-            }
-            if (next == quote || escapes && next == '\\') {
+                if (quote == '"' && value.isEmpty()) {
+                    throw new SqlException(SqlState.SYNTAX_ERROR, "zero-length delimited identifier");
+                }
+                if (quote == '"' || !continuesString()) {
+                    return value.toString();
+                }
+            } else if (escapes && next == '\\') {
                 at++;
-                next = next == quote ? quote : escaped(peek(0));
+                value.append(next).append(peek(0));
+            } else {
+                at += next == quote ? 1 : 0;
+                value.append(next);
             }
-            value.append(next);
         }
         throw unterminated("quotation");
     }
 
-    private static char escaped(char letter) {
-        if (isDigit(letter) || letter == 'x' || letter == 'u' || letter == 'U') {
-            throw SqlException.notSupported("A numeric escape in a string");
+    /** Two strings with only space between them are one, if it holds a line break. Moves to the second's quote. */
+    private boolean continuesString() {
+        int ahead = 0;
+        boolean breaksLine = false;
+        for (; at + ahead < text.length() && peek(ahead) <= ' '; ahead++) {
+            breaksLine |= peek(ahead) == '\n' || peek(ahead) == '\r';
         }
-        int known = "bfnrt".indexOf(letter);
-        return known < 0 ? letter : "\b\f\n\r\t".charAt(known);
+        boolean continues = breaksLine && peek(ahead) == '\'';
+        at += continues ? ahead : 0;
+        return continues;
+    }
+
+    /** Reads any UESCAPE clause. */
+    private char unicodeMark() {
+        int end = at;
+        skipSpace();
+        if (!isLetter(peek(0)) || !word().equals("uescape")) {
+            at = end;
+            return '\\';
+        }
+        skipSpace();
+        String mark = peek(0) == '\'' ? quoted(false) : "";
+        if (!mark.matches("[\\p{Graph}&&[^\\p{XDigit}+'\"]]")) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "invalid Unicode escape character");
+        }
+        return mark.charAt(0);
+    }
+
+    private String word() {
+        StringBuilder word = new StringBuilder();
+        for (char next = peek(0); isLetter(next) || isDigit(next) || next == '$'; at++, next = peek(0)) {
+            word.append(next < 128 ? Character.toLowerCase(next) : next);
+        }
+        return word.toString();
     }
 
     /** A parameter, or a string between dollar tags. */

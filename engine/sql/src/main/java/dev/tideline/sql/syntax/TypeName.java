@@ -12,48 +12,6 @@ import java.util.stream.Collectors;
  * @param modifiers a precision and scale, or a length
  */
 public record TypeName(String name, List<Integer> modifiers) {
-    private static final int REAL_BITS = 24;
-
-    public static TypeName read(Tokens tokens) {
-        List<String> path = tokens.dottedName();
-        if (path.size() > 1 && !tokens.areStored()) {
-            checkSchema(path);
-        }
-        String written = path.getLast();
-        if (written.equals("double")) {
-            tokens.accept("precision");
-        }
-        boolean varying = tokens.accept("varying");
-        List<Integer> modifiers = tokens.list(tokens::integer);
-        tokens.accept("without", "time", "zone");
-        if (tokens.accept("with", "time", "zone")) {
-            written += "tz";
-        }
-        if (written.equals("interval") && Vocabulary.INTERVAL_UNITS.stream().anyMatch(tokens::sees)) {
-            throw SqlException.notSupported("An interval qualifier in a type");
-        }
-        String name = switch (written) {
-            case "boolean" -> "bool";
-            case "smallint" -> "int2";
-            case "int", "integer" -> "int4";
-            case "bigint" -> "int8";
-            case "decimal", "dec" -> "numeric";
-            case "real" -> "float4";
-            case "double" -> "float8";
-            case "float" -> modifiers.isEmpty() || modifiers.getFirst() > REAL_BITS ? "float8" : "float4";
-            case "char", "character" -> varying ? "varchar" : "char";
-            default -> written;
-        };
-        return new TypeName(name, written.equals("float") ? List.of() : modifiers);
-    }
-
-    private static void checkSchema(List<String> path) {
-        List<String> schema = path.subList(0, path.size() - 1);
-        if (!TableNames.isSchema(schema) || schema.contains("public") || schema.contains("system")) {
-            throw new SqlException(SqlState.UNDEFINED_OBJECT, "type \"" + String.join(".", path) + "\" does not exist");
-        }
-    }
-
     /** Whether it is NUMERIC without a precision, which takes its scale from the value. */
     public boolean isOpenDecimal() {
         return name.equals("numeric") && modifiers.isEmpty();
@@ -98,7 +56,7 @@ public record TypeName(String name, List<Integer> modifiers) {
         }
         int precision = modifiers.getFirst();
         int scale = modifiers.size() > 1 ? modifiers.get(1) : 0;
-        if (precision < 1 || precision > Type.MAX_PRECISION || scale > precision) {
+        if (precision < 1 || precision > Type.MAX_PRECISION || scale < 0 || scale > precision) {
             throw SqlException.notSupported("The type " + this);
         }
         return Type.decimal(precision, scale);

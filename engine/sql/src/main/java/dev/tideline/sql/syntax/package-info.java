@@ -1,2 +1,2 @@
-/** Tokens, and what the parser needs to accept PostgreSQL's dialect. */
+/** Tokens, and the names of tables and types. */
 package dev.tideline.sql.syntax;

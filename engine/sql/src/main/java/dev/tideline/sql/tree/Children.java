@@ -19,6 +19,7 @@ import dev.tideline.sql.tree.ExpressionNode.InList;
 import dev.tideline.sql.tree.ExpressionNode.InSubquery;
 import dev.tideline.sql.tree.ExpressionNode.Infix;
 import dev.tideline.sql.tree.ExpressionNode.Is;
+import dev.tideline.sql.tree.ExpressionNode.JsonPathCall;
 import dev.tideline.sql.tree.ExpressionNode.Like;
 import dev.tideline.sql.tree.ExpressionNode.Logical;
 import dev.tideline.sql.tree.ExpressionNode.NamedArgument;
@@ -127,6 +128,7 @@ final class Children {
             case Subscript subscript -> and(subscript.value()).and(subscript.index());
             case Slice slice -> and(slice.value()).and(slice.low()).and(slice.high());
             case FieldAccess access -> and(access.row());
+            case JsonPathCall call -> and(call.document()).and(call.path()).inClauses(call.clauses());
             case Collate collate -> and(collate.value());
             case AtTimeZone at -> and(at.value()).and(at.zone());
         };
@@ -173,6 +175,12 @@ final class Children {
             found.add(branch.result());
         }
         return this;
+    }
+
+    private Children inClauses(JsonClauses clauses) {
+        return and(clauses.passing())
+                .and(clauses.onEmpty() == null ? null : clauses.onEmpty().value())
+                .and(clauses.onError() == null ? null : clauses.onError().value());
     }
 
     private Children inFrame(@Nullable FrameClause frame) {

@@ -170,6 +170,10 @@ public sealed interface ExpressionNode extends SyntaxNode {
     /** {@code (row).field}, or without a field {@code (row).*}. */
     record FieldAccess(ExpressionNode row, @Nullable String field, Span span) implements ExpressionNode {}
 
+    /** JSON_EXISTS, JSON_VALUE or JSON_QUERY. */
+    record JsonPathCall(String function, ExpressionNode document, ExpressionNode path, JsonClauses clauses, Span span)
+            implements ExpressionNode {}
+
     record Collate(ExpressionNode value, List<String> collation, Span span) implements ExpressionNode {}
 
     /** Without a zone, it is AT LOCAL. */

@@ -13,4 +13,8 @@ public record SortItem(
         boolean descending,
         boolean nullsFirst,
         @Nullable String operator,
-        Span span) implements SyntaxNode {}
+        Span span) implements SyntaxNode {
+    public static SortItem ascending(ExpressionNode value) {
+        return new SortItem(value, false, false, null, value.span());
+    }
+}

@@ -8,11 +8,9 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Function;
-import dev.tideline.sql.syntax.Respelling;
 import dev.tideline.sql.syntax.TypeName;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -131,18 +129,11 @@ public final class Library {
                 yield TypedExpression.of(Conditions.notIf(name.startsWith("!"), matches.value()));
             }
             case "position/2" -> Signatures.call("strpos", first, last);
-            case "position/3" -> {
-                if (!isWord(arguments.get(1), "in")) {
-                    throw Coercions.undefined(name, arguments);
-                }
-                yield Signatures.call("strpos", last, first);
-            }
-            case "btrim/1", "btrim/2" -> {
+            case "btrim/1", "btrim/2", "trim/1", "trim/2" -> {
                 TypedExpression characters = arguments.size() == 2 ? last : text(" ");
                 yield Signatures.call("ltrim", Signatures.call("rtrim", first, characters), characters);
             }
-            case "trim/1", "trim/2", "trim/3", "trim/4" -> trim(arguments);
-            case "substring/2", "substring/3", "substring/4" -> substring(arguments);
+            case "substring/2", "substring/3" -> substring(arguments);
             case "date/1" -> Coercions.explicit(first, new TypeName("date", List.of()));
 
             default -> variadic(name, arguments);
@@ -283,28 +274,7 @@ public final class Library {
         return Signatures.call("substring", TypedExpression.of(joined), start);
     }
 
-    /** The respelling makes {@code trim(side characters FROM text)} into {@code trim('side', characters, 'from', text)}. */
-    private TypedExpression trim(List<TypedExpression> arguments) {
-        int size = arguments.size();
-        if (size == 1 || size == 2 && !isWord(arguments.getFirst(), "both", "leading", "trailing")) {
-            return call("btrim", arguments);
-        }
-        if (size > 2 && !isWord(arguments.get(size - 2), "from")) {
-            throw SqlException.notSupported("This form of trim");
-        }
-        TypedExpression side = size == 3 ? text("both") : arguments.getFirst();
-        String function = isWord(side, "leading") ? "ltrim" : isWord(side, "trailing") ? "rtrim" : "btrim";
-        return call(function, List.of(arguments.getLast(), size == 2 ? text(" ") : arguments.get(size - 3)));
-    }
-
-    /** The respelling makes {@code FOR length} into {@code 'for', length}. */
-    private static TypedExpression substring(List<TypedExpression> arguments) {
-        List<TypedExpression> plain = new ArrayList<>(arguments);
-        if (plain.size() == 3 && isWord(plain.get(1), "for")) {
-            plain.set(1, TypedExpression.of(Literals.bigint(1)));
-        } else if (plain.size() == 4 && isWord(plain.get(2), "for")) {
-            plain.remove(2);
-        }
+    private static TypedExpression substring(List<TypedExpression> plain) {
         if (plain.size() == 2 && isText(plain.getLast())) {
             List<Expression> texts = Stream.of(plain.getFirst(), plain.getLast(), text(""))
                     .map(term -> Coercions.implicit(term, Type.TEXT)
@@ -312,19 +282,14 @@ public final class Library {
                     .toList();
             return TypedExpression.of(new Call(Function.REGEXP_EXTRACT, texts, Type.TEXT));
         }
-        if (plain.stream().skip(1).allMatch(Library::isText) || isWord(plain.get(1), "for")) {
-            throw SqlException.notSupported("substring with SIMILAR's patterns, or with FOR before FROM,");
+        if (plain.stream().skip(1).allMatch(Library::isText)) {
+            throw SqlException.notSupported("substring with SIMILAR's patterns");
         }
         return Signatures.call("substring", plain);
     }
 
     private static boolean isText(TypedExpression term) {
         return term.is(Type.Kind.TEXT) || term instanceof TypedExpression.Untyped untyped && untyped.text() != null;
-    }
-
-    private static boolean isWord(TypedExpression term, String... words) {
-        return term instanceof TypedExpression.Untyped untyped
-                && Arrays.stream(words).map(Respelling::keyword).anyMatch(word -> word.equals(untyped.text()));
     }
 
     private static Expression asText(TypedExpression term) {
