@@ -5,6 +5,8 @@ import dev.tideline.columns.Column;
 import dev.tideline.sql.parse.QueryGrammar;
 import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.tree.QueryNode;
+import dev.tideline.columns.Type;
+import dev.tideline.sql.syntax.Token;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +46,9 @@ public sealed interface Statement {
     /** As {@link CreateTable}, but the key names columns of the query. */
     record CreateTableAs(String name, boolean ifNotExists, List<String> partitionKey, int partitions, Query query)
             implements Statement {}
+
+    /** {@code ALTER TABLE t ALTER c TYPE DECIMAL(p,s)}. */
+    record AlterColumnType(String table, String column, Type type) implements Statement {}
 
     record DropTable(List<String> names, boolean ifExists, boolean cascade) implements Statement {}
 

@@ -58,14 +58,12 @@ public final class Statements {
         return DeepStack.call(() -> read(text, false));
     }
 
-    /** For text from the catalog, which an earlier build may have accepted though this one would not. */
+    /** For a view that an earlier release stored, whose parser took more than this one does. */
     public static Statement parseStored(String text) {
         return DeepStack.call(() -> read(text, true));
     }
 
-    static Statement.Query parseView(String text) {
-        return (Statement.Query) parseStored(text);
-    }
+    
 
     private static Statement read(String text, boolean stored) {
         List<Token> all = Lexer.tokens(text);
@@ -99,6 +97,9 @@ public final class Statements {
         }
         if (tokens.accept("create", "table")) {
             return TableStatements.create(tokens);
+        }
+        if (tokens.accept("alter", "table")) {
+            return TableStatements.alter(tokens);
         }
         if (tokens.accept("drop", "table")) {
             return TableStatements.drop(tokens, false);
@@ -212,8 +213,8 @@ public final class Statements {
         }
         if (name.equals("timezone") && tokens.accept("interval")) {
             String offset = tokens.string();
-            tokens.accept("hour", "to", "minute");
-            return new Statement.SetSetting(name, offset, local);
+            String unit = !tokens.accept("hour", "to", "minute") && tokens.accept("hour") ? " hours" : "";
+            return new Statement.SetSetting(name, "INTERVAL " + offset + unit, local);
         }
         List<String> values = new ArrayList<>();
         do {

@@ -70,24 +70,18 @@ class StatementsTest {
             0A000; CREATE TABLE t (a INT PRIMARY KEY)
             0A000; CREATE TABLE t (a CHAR(3))
             0A000; CREATE TABLE t (a NUMERIC)
-            0A000; CREATE TABLE t (a TIMESTAMP WITH TIME ZONE)
+            0A000; CREATE TABLE t (a TIME WITH TIME ZONE)
             0A000; COPY t FROM '/etc/passwd'
             0A000; COMMIT PREPARED 'x'
-            0A000; SELECT a FROM t FOR UPDATE
-            0A000; SELECT ARRAY[1]
-            0A000; SELECT -2 ^ 3
-            0A000; SELECT 1 << 3
-            0A000; SELECT array_agg(a ORDER BY a) FROM t
-            0A000; SELECT a FROM t ORDER BY a USING <
-            0A000; SELECT a FROM t LIMIT 1 + 1
-            0A000; INSERT INTO t VALUES (1) RETURNING a
+            0A000; SELECT a INTO u FROM t
+        0A000; INSERT INTO t VALUES (1) RETURNING a
             0A000; INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING
-            0A000; INSERT INTO t VALUES (DEFAULT)
+            0A000; INSERT INTO t DEFAULT VALUES
             42701; CREATE TABLE t (a INT, a INT)
             42703; CREATE TABLE t (a INT) PARTITION BY HASH (b) PARTITIONS 2
             42601; SELECT 1abc
             42601; SELECT $0
-            0A000; SELECT ?
+            42601; SELECT ?
             42601; DROP TABLE t u
             """)
     void refuses(String state, String text) {

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.sql.tree.SortItem;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -30,7 +31,8 @@ final class CommonTables {
 
     private CommonTables() {}
 
-    static Scope declare(Scope outer, With with) {
+    /** @param outerOrder an ORDER BY outside the query's parentheses, which sees the tables too */
+ static Scope declare(Scope outer, With with, List<SortItem> outerOrder) {
         Scope scope = outer;
         for (CommonTable item : with.tables()) {
             if (with.recursive()) {
@@ -49,7 +51,7 @@ final class CommonTables {
             }
             Scope before = scope;
             // Another table that is used twice settles the copy inside itself.
-            boolean usedTwice = uses(with, name) - uses(item, name) > 1;
+            int usesInOrder = outerOrder.stream().mapToInt(key -> uses(key, name)).sum(); boolean usedTwice = uses(with, name) + usesInOrder - uses(item, name) > 1;
             scope = scope.withTable(name, () -> {
                 RandomDraws draws = before.binding().draws();
                 Result result = draws.once(() -> draws.unlessCorrelated(() -> bind(before, item, with.recursive())))
@@ -152,7 +154,7 @@ final class CommonTables {
         for (int attempt = 0; attempt < MOST_WIDENINGS; attempt++) {
             Plan found = new Plan.WorkTable(id, columns);
             Result step = QueryBinder.bind(
-                    scope.withTable(name, () -> Result.of(binding, found).growingFrom(start.terms())), union.right());
+                    scope.withTable(name, () -> Result.of(binding, found)), union.right());
             if (Linearity.reads(step.relation().plan(), id) == 0) {
                 return union.all() ? OrderedUnion.of(union, start, step) : SetOperations.of(union, start, step);
             }
@@ -180,7 +182,7 @@ final class CommonTables {
                 Result all = best.isPresent()
                         ? Result.of(binding, Repeatable.of(binding, recursion))
                         : Depths.inOrder(union, recursion, converted(start, columns));
-                return all.growingFrom(start.terms());
+                return all;
             }
             columns = needed;
         }

@@ -51,7 +51,7 @@ import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
-import dev.tideline.sql.typing.ZonedTimes;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +87,7 @@ final class ExpressionBinder {
     /** The node's meaning for the scope's current rows, which may be groups. */
     TypedExpression term(ExpressionNode node) {
         try {
-            return zonedTimes().whole(() -> bind(node)).map(scope.block()::overGroups);
+            return bind(node).map(scope.block()::overGroups);
         } catch (SqlException error) {
             return failed(node, error);
         }
@@ -108,20 +108,13 @@ final class ExpressionBinder {
         if (known.isPresent()) {
             return TypedExpression.of(known.get());
         }
-        return spelledOut(node);
-    }
-
-    private TypedExpression spelledOut(ExpressionNode node) {
+        
         Cancellation.check();
         try {
-            return zonedTimes().leave(zonedTimes().enter(), meaning(node));
+            return meaning(node);
         } catch (SqlException error) {
             return failed(node, error);
         }
-    }
-
-    private ZonedTimes zonedTimes() {
-        return scope.binding().library().zonedTimes();
     }
 
     /** In a rehearsal, a parameter's wrong type must not hide the use that gives it the right one. */
@@ -182,17 +175,16 @@ final class ExpressionBinder {
             case Subscript _, Slice _ -> throw SqlException.notSupported("A subscript");
             case JsonPathCall call -> throw SqlException.notSupported("The function " + call.function());
             case Collate _ -> throw SqlException.notSupported("COLLATE");
-            case AtTimeZone _ -> throw SqlException.notSupported("AT TIME ZONE");
+            case AtTimeZone at when at.zone() == null -> throw SqlException.notSupported("AT LOCAL");
+case AtTimeZone at -> binding.library().call("timezone", all(List.of(at.zone(), at.value())));
         };
     }
 
     private TypedExpression cast(Cast cast) {
         Library library = scope.binding().library();
         TypeNode type = cast.type();
-        if (type.intervalFields().isEmpty() || type.dimensions() > 0 || !(cast.value() instanceof StringLiteral text)) {
-            TypeName name = type.plain();
-            return library.cast(bind(cast.value()), name);
-        }
+        if (type.isPlain()) { return library.cast(bind(cast.value()), type.name()); }
+ if (type.dimensions() > 0 || !(cast.value() instanceof StringLiteral text)) { throw Syntax.unsupported(type.span(), "The type " + type); }
         if (!text.value().strip().matches("[+-]?\\d+") || type.intervalFields().contains(" to ")) {
             throw SqlException.notSupported("An interval qualifier on anything but a whole number, or with TO,");
         }
@@ -211,7 +203,7 @@ final class ExpressionBinder {
         }
         List<TypedExpression> terms =
                 call.name().equals("coalesce") ? fallbacks(call.arguments()) : all(call.arguments());
-        return OldViews.call(scope.binding(), call.name(), terms);
+        return scope.binding().library().call( call.name(), terms);
     }
 
     private Expression comparison(Comparison comparison) {

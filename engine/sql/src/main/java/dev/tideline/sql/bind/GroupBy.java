@@ -24,7 +24,6 @@ import dev.tideline.sql.tree.GroupingNode.Keys;
 import dev.tideline.sql.tree.GroupingNode.Rollup;
 import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.typing.Conditions;
-import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -153,13 +152,7 @@ final class GroupBy {
                 SetOperations.unionAll(parts.stream()
                         .map(part -> part.relation().project(part.values(), names, "grouping sets"))
                         .toList()));
-        for (Relation.With part : parts) {
-            scope.binding()
-                    .zoned()
-                    .deriveEach(
-                            all.variables(),
-                            part.values().stream().map(TypedExpression::of).toList());
-        }
+
         return new Relation.With(all, List.copyOf(all.variables()));
     }
 

@@ -67,7 +67,7 @@ public final class QueryBinder {
     private static Result bind(Scope scope, QueryNode query, Ordering ordering) {
         return switch (query) {
             case Select select -> SelectBinder.bind(scope, select, ordering);
-            case With with -> bind(CommonTables.declare(scope, with), with.body(), ordering);
+            case With with -> bind(CommonTables.declare(scope, with, ordering.keys()), with.body(), ordering);
             case Ordered ordered -> bind(scope, ordered.query(), ordering.and(Ordering.of(ordered)));
             case ValuesList values -> ordering.apply(scope, ValuesBinder.bind(scope, values, List.of()));
             case SetOperation union

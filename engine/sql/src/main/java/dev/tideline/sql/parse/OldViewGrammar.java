@@ -20,12 +20,12 @@ final class OldViewGrammar {
 
     /** A user's aggregate may have a name that has a grammar of its own now. */
     static boolean wasPlainCall(String function, Tokens tokens) {
-        return tokens.areStored() && !KEYWORD_CALLS.contains(function);
+        return tokens.areOfOldView() && !KEYWORD_CALLS.contains(function);
     }
 
     /** Whether a word comes next that is reserved now, but was a name. */
     static boolean seesName(Tokens tokens) {
-        return tokens.areStored() && tokens.peek().isOneOf(ONCE_NAMES);
+        return tokens.areOfOldView() && tokens.peek().isOneOf(ONCE_NAMES);
     }
 
     /** Moves past a keyword, unless it was a name. */
@@ -35,31 +35,31 @@ final class OldViewGrammar {
 
     /** {@code SELECT 1 AS 'one'}, with or without the AS. */
     static boolean seesOutputAlias(Tokens tokens) {
-        return seesName(tokens) || (tokens.areStored() && tokens.peek().kind() == Token.Kind.STRING);
+        return seesName(tokens) || (tokens.areOfOldView() && tokens.peek().kind() == Token.Kind.STRING);
     }
 
     /** {@code FROM t AS order}. */
     static boolean takesAnyWordAfterAs(Tokens tokens) {
-        return tokens.areStored();
+        return tokens.areOfOldView();
     }
 
     /** {@code a = b = c}, read from left to right. */
     static boolean chainsComparisons(Tokens tokens) {
-        return tokens.areStored();
+        return tokens.areOfOldView();
     }
 
     /** {@code VALUES 1, 2} and {@code VALUES ROW(1, 2)}. */
     static boolean takesBareValues(Tokens tokens) {
-        return tokens.areStored();
+        return tokens.areOfOldView();
     }
 
     /** {@code abs(SELECT 1)}. */
     static boolean seesBareSubquery(Tokens tokens) {
-        return tokens.areStored() && QueryGrammar.seesQueryKeyword(tokens);
+        return tokens.areOfOldView() && QueryGrammar.seesQueryKeyword(tokens);
     }
 
     /** {@code CASE x WHEN 1, 2 THEN}. */
     static boolean takesListAfterWhen(Tokens tokens) {
-        return tokens.areStored();
+        return tokens.areOfOldView();
     }
 }

@@ -23,16 +23,7 @@ final class OrderGrammar {
 
     /** The query, with any such clauses that come next. */
     static QueryNode clausesAfter(QueryNode query, Tokens tokens) {
-        if (query instanceof With with && !tokens.sees(")")) {
-            // Even from outside its parentheses, they see the tables of a WITH.
-            QueryNode body = clausesAfter(with.body(), tokens);
-            int start = with.span().start();
-            return new With(
-                    with.recursive(),
-                    with.tables(),
-                    body,
-                    new Span(start, body.span().end(), start));
-        }
+        
         Token first = tokens.peek();
         List<SortItem> keys = orderBy(tokens);
         if (tokens.sees("for")) {
@@ -50,7 +41,7 @@ final class OrderGrammar {
         return tokens.separated(() -> key(tokens));
     }
 
-    private static SortItem key(Tokens tokens) {
+    private static SortItem key(Tokens tokens) { Token first = tokens.peek();
         ExpressionNode value = ExpressionGrammar.expression(tokens);
         Token direction = tokens.peek();
         String operator = tokens.accept("using") ? ExpressionGrammar.operator(tokens) : null;
@@ -61,7 +52,7 @@ final class OrderGrammar {
                 descending,
                 nullsFirst,
                 operator,
-                Spans.from(value, operator == null ? tokens.peek(-1) : direction, tokens));
+                operator == null ? Spans.from(first, tokens) : Spans.from(value, direction, tokens));
     }
 
     private static QueryNode limited(QueryNode query, List<SortItem> keys, Token first, Tokens tokens) {

@@ -13,8 +13,10 @@ final class Spans {
         return new Span(first.offset(), tokens.peek(-1).end(), first.offset());
     }
 
-    /** For a node that starts with its left operand. */
+    /** For a node that starts with its left operand, and so with any parentheses that close between that and the operator. */
     static Span from(SyntaxNode left, Token operator, Tokens tokens) {
-        return new Span(left.span().start(), tokens.peek(-1).end(), operator.offset());
+        int parentheses = tokens.distanceTo(operator.offset()) - tokens.distanceTo(left.span().end());
+        Token first = tokens.peek(tokens.distanceTo(left.span().start()) - parentheses);
+        return new Span(first.offset(), tokens.peek(-1).end(), operator.offset());
     }
 }

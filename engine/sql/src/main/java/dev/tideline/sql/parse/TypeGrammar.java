@@ -62,7 +62,7 @@ public final class TypeGrammar {
         List<String> schema = path.subList(0, path.size() - 1);
         // Earlier releases did not look at the schema.
         if (!schema.isEmpty()
-                && !tokens.areStored()
+                && !tokens.areOfOldView()
                 && (!TableNames.isSchema(schema) || schema.contains("public") || schema.contains("system"))) {
             throw first.place(new SqlException(
                     SqlState.UNDEFINED_OBJECT, "type \"" + String.join(".", path) + "\" does not exist"));

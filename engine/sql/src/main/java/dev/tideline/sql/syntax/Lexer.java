@@ -144,10 +144,10 @@ public final class Lexer {
     }
 
     private void skipComment() {
-        int open = 0;
+        int start = at; int open = 0;
         do {
             if (at >= text.length()) {
-                throw unterminated("comment");
+                throw unterminated("comment").at(start + 1);
             }
             int change = text.startsWith("/*", at) ? 1 : text.startsWith("*/", at) ? -1 : 0;
             open += change;

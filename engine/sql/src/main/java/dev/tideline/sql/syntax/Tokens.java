@@ -1,10 +1,12 @@
 package dev.tideline.sql.syntax;
 
+import java.util.Collections;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.Token.Kind;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -21,8 +23,10 @@ public final class Tokens {
     /** Each operator of a chain is one level deeper in the tree or the plan than the next, and no stack holds this many. */
     private static final int MAX_CHAIN = 15_000;
 
-    private final List<Token> tokens;
-    private final boolean stored;
+    private static final Comparator<Token> BY_OFFSET = Comparator.comparingInt(Token::offset);
+
+ private final List<Token> tokens;
+    private final boolean ofOldView;
     private final List<Integer> parameters = new ArrayList<>();
     private int at;
     private int depth;
@@ -33,14 +37,14 @@ public final class Tokens {
     }
 
     /** Takes tokens that end with an END token. */
-    public Tokens(List<Token> tokens, boolean stored) {
+    public Tokens(List<Token> tokens, boolean ofOldView) {
         this.tokens = tokens;
-        this.stored = stored;
+        this.ofOldView = ofOldView;
     }
 
-    /** Whether they are a view's. An earlier build may have accepted mistakes in it, and it must go on working. */
-    public boolean areStored() {
-        return stored;
+    /** Whether an earlier release stored them as a view. It may have accepted mistakes, and the view must go on working. */
+    public boolean areOfOldView() {
+        return ofOldView;
     }
 
     public Token peek() {
@@ -52,6 +56,12 @@ public final class Tokens {
             Cancellation.check();
         }
         return tokens.get(Math.clamp(at + ahead, 0, tokens.size() - 1));
+    }
+
+    /** How far ahead the first token is that starts at this offset or later. It is negative for one that has been read. */
+    public int distanceTo(int offset) {
+        int found = Collections.binarySearch(tokens, new Token(Kind.END, "", offset, offset), BY_OFFSET);
+        return (found >= 0 ? found : -found - 1) - at;
     }
 
     public Token next() {

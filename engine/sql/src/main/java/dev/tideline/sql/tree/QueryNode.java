@@ -39,7 +39,7 @@ public sealed interface QueryNode extends SyntaxNode {
         }
     }
 
-    /** The body includes any ORDER BY or LIMIT, since those see the tables too. */
+    
     record With(boolean recursive, List<CommonTable> tables, QueryNode body, Span span) implements QueryNode {}
 
     /** A query with ORDER BY, OFFSET, or a limit, which LIMIT or FETCH FIRST gives. */

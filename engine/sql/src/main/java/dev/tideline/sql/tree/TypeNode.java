@@ -10,14 +10,15 @@ import dev.tideline.sql.syntax.TypeName;
  * @param dimensions zero unless it is an array of the named type
  */
 public record TypeNode(TypeName name, String intervalFields, int dimensions, Span span) {
-    /** The name, if that is all of the type. Any other type is refused. */
+    /** Whether the name is all of the type. */
+    public boolean isPlain() { return dimensions == 0 && intervalFields.isEmpty(); }
+
+    /** The name of a plain type. Any other is refused. */
     public TypeName plain() {
-        if (dimensions > 0) {
-            throw span.place(SqlException.notSupported("The array type " + name + "[]"));
-        }
-        if (!intervalFields.isEmpty()) {
-            throw span.place(SqlException.notSupported("The type interval " + intervalFields));
-        }
+        if (!isPlain()) { throw span.place(SqlException.notSupported("The type " + this)); }
         return name;
     }
+
+    @Override
+    public String toString() { return (name + " " + intervalFields).strip() + (dimensions > 0 ? "[]" : ""); }
 }
