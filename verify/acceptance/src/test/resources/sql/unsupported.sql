@@ -15,25 +15,12 @@ SELECT '{1}'::int[] && '{1}'
 SELECT '{1}'::int[]
 SELECT CAST('{1}' AS int[])
 SELECT CAST('{1}' AS int ARRAY)
-SELECT 1 OPERATOR(pg_catalog.+) 2
 SELECT B'101'
 SELECT X'1F'
 SELECT N'a'
-SELECT U&'d\0061t'
-SELECT U&"id" FROM c
-SELECT id FROM (SELECT 1 AS u, 3 AS id) q WHERE u&"id" = 1
-SELECT * FROM (a JOIN b USING (id)) j
-SELECT j.id FROM (a JOIN b USING (id)) AS j
-SELECT a.id FROM a JOIN b JOIN c ON b.id = c.id ON a.id = b.id
-SELECT a.id FROM a LEFT JOIN b CROSS JOIN c ON a.id = b.id
-SELECT a.id FROM a LEFT JOIN b NATURAL JOIN c ON a.id = b.id
 SELECT a.id FROM a JOIN b USING (id) AS j
-SELECT id FROM ONLY c
 SELECT FROM c
 SELECT
-TABLE c
-SELECT id FROM c WHERE id IN (SELECT id FROM (TABLE c) q)
-SELECT * FROM c UNION TABLE c
 SELECT c FROM c
 SELECT count(c) FROM c
 SELECT count(c.*) FROM c
@@ -46,7 +33,6 @@ SELECT (i, s) BETWEEN (0, 0) AND (2, 2) FROM c
 SELECT ctid FROM c
 SELECT * FROM unnest(ARRAY[1])
 SELECT * FROM abs(1)
-SELECT * FROM ROWS FROM (generate_series(1, 2))
 SELECT * FROM current_date
 SELECT current_time
 SELECT localtime
@@ -56,10 +42,7 @@ SELECT localtimestamp(0) IS NULL
 SELECT overlay('abc' placing 'x' from 2)
 SELECT overlay('abc' placing 'x' from 2 for 1)
 SELECT substring('abc' similar 'a' escape '#')
-SELECT substring('abc' for 2 from 2)
 SELECT substring('abc' from '%#"b#"%' for '#')
-SELECT trim(both from 'xax', 'x')
-SELECT trim(leading 'xax', 'x')
 SELECT 'a' IS NORMALIZED
 SELECT 'a' IS NOT NFC NORMALIZED
 SELECT xmlelement(name a)
@@ -80,7 +63,6 @@ SELECT date_trunc('day', ts, 'UTC') FROM c
 SELECT to_char(ts - ts, 'HH') FROM c
 SELECT float8(1), int4(1.5), text(1)
 SELECT 'a'::char
-SELECT 'abc'::national character varying(2)
 SELECT 'abc'::"char"
 SELECT 'a'::bytea
 SELECT 'a'::name
@@ -91,11 +73,6 @@ SELECT '10:00'::time
 SELECT time '10:00'
 SELECT time with time zone '10:00'
 SELECT timestamp(0) '2020-01-01'
-SELECT double precision '1.5'
-SELECT numeric(3,1) '1.55'
-SELECT character varying 'a'
-SELECT ts + '1'::interval day FROM c
-SELECT ts + CAST('1' AS interval day) FROM c
 SELECT ts + interval '1' second(0) FROM c
 SELECT ts + interval(0) '1 day' FROM c
 SELECT ts + interval 'P1D' FROM c
@@ -108,33 +85,19 @@ SELECT id FROM c WHERE i = ANY ('{1,2}')
 SELECT id FROM c WHERE t LIKE ANY ('{a}')
 SELECT id FROM c WHERE t LIKE ANY (SELECT 'a')
 SELECT id FROM c WHERE t ~ ANY (SELECT 'a')
-SELECT id FROM c WHERE t LIKE 'a' ESCAPE chr(33)
 SELECT 'a' ILIKE 'Za' ESCAPE 'Z', 'za' ILIKE 'za' ESCAPE 'Z'
-SELECT id FROM c WHERE i BETWEEN ASYMMETRIC 0 AND 1
-SELECT id FROM c ORDER BY id LIMIT '2'
-SELECT id FROM c ORDER BY id LIMIT abs(2)
-SELECT id FROM c ORDER BY id OFFSET NULL
-SELECT id FROM c ORDER BY id OFFSET 1 ROW FETCH NEXT 1 ROW ONLY
-SELECT id FROM c ORDER BY id FETCH FIRST 2 ROWS ONLY OFFSET 1
-SELECT id FROM c ORDER BY id FETCH FIRST (1+1) ROWS ONLY
-SELECT id FROM c ORDER BY id FETCH FIRST ROWS ONLY
 SELECT k FROM c GROUP BY DISTINCT ROLLUP (k), ROLLUP (k)
 SELECT k FROM c ORDER BY (k, id)
-SELECT sum(i) OVER (ORDER BY id ROWS 1 PRECEDING EXCLUDE NO OTHERS) FROM c
 SELECT sum(i) OVER (ORDER BY id GROUPS 1 PRECEDING) FROM c
 SELECT sum(i) OVER (ORDER BY id GROUPS CURRENT ROW) FROM c
-SELECT 1 WINDOW w AS ()
 WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r) CYCLE n SET o USING p SELECT n FROM r
 WITH q AS (DELETE FROM nothing) SELECT 1
 WITH q AS (UPDATE nothing SET i = 1) SELECT 1
-SELECT 1 left, 2 and, 3 null
 SELECT collation for ('a'::text)
 SELECT regexp_replace('abbb','a+?b*','x')
 SELECT 'a b' ~ 'a\b', 'ab' ~ 'a\Bb'
 SELECT 'a b' ~ 'a\y'
 SELECT 'aa' ~ '(a)\1'
-SELECT p IS DISTINCT FROM i BETWEEN 0 AND 1 = p FROM c
-SELECT p IS NULL || 'a', p ISNULL || 'a', p IS UNKNOWN || 'a' FROM c
 WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT n FROM r WHERE false) SEARCH DEPTH FIRST BY n SET o SELECT n FROM r
 WITH q AS (SELECT 1) DELETE FROM nothing
 WITH q AS (SELECT 1) INSERT INTO nothing SELECT * FROM nothing
@@ -150,7 +113,6 @@ CREATE TABLE z9 (a text COLLATE "C")
 CREATE TABLE z10 (a serial)
 CREATE TABLE z11 (a int) INHERITS (nothing)
 CREATE TABLE z12 (a int) PARTITION BY HASH (a)
-CREATE TABLE z13 AS TABLE c
 CREATE INDEX ON nothing (i)
 ALTER TABLE nothing ALTER i DROP NOT NULL
 UPDATE nothing SET i = 1
@@ -169,11 +131,6 @@ SELECT E'a\nb' ~ '(?m)a.b'
 SELECT 'é' ~ '[\W]'
 SELECT 'é' ~ '[[:print:]]'
 SELECT 'ab' ~ 'a(?=b)'
-SELECT p IS DISTINCT FROM p = p FROM c
-SELECT i IN (1)::int FROM c
-SELECT EXISTS (SELECT 1)::int
-SELECT -2 ^ 2
-SELECT -abs(i) ^ 2 FROM c
 SELECT generate_series(1, 3)
 SELECT * FROM c, generate_series(1, 9, id)
 SELECT ts - dt FROM a UNION SELECT interval '24 hours'
@@ -187,7 +144,6 @@ CREATE TEMP VIEW v2 AS SELECT 1
 CREATE VIEW v3 AS SELECT * FROM c WITH CHECK OPTION
 SELECT a.id FROM a FULL JOIN b ON a.k = b.k AND EXISTS (SELECT 1 FROM c WHERE c.k = a.k AND c.i = b.i)
 SELECT id FROM a ORDER BY id FETCH FIRST ROW WITH TIES
-SELECT count(*) FROM a, ONLY b
 INSERT INTO a (id) OVERRIDING SYSTEM VALUE SELECT 1 WHERE false
 SELECT x FROM (VALUES (ROW(1, 2))) v (x)
 VALUES (ROW(1, 2)), (ROW(3, 4))
@@ -200,6 +156,9 @@ SELECT (SELECT count(*) FROM c, generate_series(a.id, c.id + (random() * 9)::int
 SELECT count(*) OVER (ORDER BY ts - dt RANGE INTERVAL '1 day' PRECEDING) FROM a
 SELECT count(*) OVER (ORDER BY ts - dt RANGE '1 day' PRECEDING) FROM a
 SELECT (1, 2) = (SELECT 1, 2)
-SELECT count(*) OVER (PARTITION BY (SELECT 1)) FROM a
-SELECT 2 ^ sum(k) OVER () FROM c
-SELECT 2 ^ count(*) FILTER (WHERE p) FROM c
+SELECT id FROM c LIMIT (SELECT 1)
+SELECT id FROM c FOR UPDATE
+SELECT id FROM c ORDER BY id USING >
+SELECT id INTO z14 FROM c
+SELECT (ts, ts) OVERLAPS (ts, ts) FROM c
+SELECT E'\xC3\xA9'

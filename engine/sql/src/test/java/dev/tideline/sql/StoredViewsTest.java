@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,6 +26,29 @@ class StoredViewsTest {
                         SqlException.class,
                         error -> assertThat(error.state().code()).isEqualTo(state));
         assertThat(plan("SELECT * FROM saved", query).columns()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+        SELECT user, to, localtime, (table) FROM check; SELECT "user", "to", "localtime", "table" FROM "check"
+        SELECT create, a desc FROM t primary ORDER BY desc desc; SELECT "create", a AS desc FROM t "primary" ORDER BY "desc" DESC
+        SELECT f(variadic - 1), a BETWEEN asymmetric - 1 AND 2; SELECT f("variadic" - 1), a BETWEEN "asymmetric" - 1 AND 2
+        SELECT 1 FROM t AS order; SELECT 1 FROM t "order"
+        SELECT 1 AS 'A', t.a 'b', abs(1) 'c'; SELECT 1 "A", t.a b, abs(1) c
+        SELECT a = b = c, a = b = ANY (SELECT c); SELECT (a = b) = c, a = (b = ANY (SELECT c))
+        SELECT a IS DISTINCT FROM b IS NULL; SELECT (a IS DISTINCT FROM b) IS NULL
+        SELECT abs(SELECT 1); SELECT abs((SELECT 1))
+        SELECT normalize(a, b) OVER (), json_value(a); SELECT "normalize"(a, b) OVER (), "json_value"(a)
+        VALUES 1, (2) + 3, ROW(4), (SELECT 5); VALUES (1), (2 + 3), (4), ((SELECT 5))
+        """)
+    void anOldViewIsReadAsItsReleaseReadIt(String old, String today) {
+        assertThat(Statements.parseStored(old)).isEqualTo(Statements.parse(today));
+    }
+
+    @Test
+    void anOldViewMayListValuesAfterWhen() {
+        String view = "SELECT CASE %s THEN 3 END FROM generate_series(1, 3) n";
+        assertThat(plan("TABLE saved", view.formatted("n WHEN 1, 2"))).isEqualTo(plan("TABLE saved", view.formatted("WHEN n IN (1, 2)")));
     }
 
     private static Plan plan(String query, String view) {

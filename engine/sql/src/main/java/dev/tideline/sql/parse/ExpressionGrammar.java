@@ -26,7 +26,7 @@ import java.util.Set;
 
 /** Operators and their precedence. {@link OperandGrammar} reads what stands between them. */
 public final class ExpressionGrammar {
-    private static final Set<String> QUANTIFIERS = Set.of("any", "some", "all");
+    static final Set<String> QUANTIFIERS = Set.of("any", "some", "all");
 
     private ExpressionGrammar() {}
 
@@ -71,7 +71,7 @@ public final class ExpressionGrammar {
                 case OR, AND -> logical(left, level, mayHaveAlias, tokens);
                 case IS -> PredicateGrammar.is(left, tokens);
                 case MEMBERSHIP -> PredicateGrammar.membership(left, tokens);
-                case COMPARISON, OTHER, SUM, PRODUCT, POWER -> infix(left, level, tokens);
+                case COMPARISON, OLD_QUANTIFIED, OTHER, SUM, PRODUCT, POWER -> infix(left, level, tokens);
                 case AT_TIME_ZONE -> atTimeZone(left, tokens);
                 case COLLATE -> collate(left, tokens);
                 case CAST -> cast(left, tokens);

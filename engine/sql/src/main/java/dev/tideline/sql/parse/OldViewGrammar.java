@@ -10,9 +10,9 @@ import java.util.Set;
  */
 final class OldViewGrammar {
     private static final Set<String> ONCE_NAMES = Keywords.words("""
-            analyse analyze asymmetric authorization binary both cast check collation column concurrently constraint create
-            current_role current_time deferrable do foreign freeze grant initially leading localtime only placing primary
-            references similar table to trailing unique user variadic verbose""");
+            analyse analyze asc asymmetric authorization binary both cast check collation column concurrently constraint
+            create current_role current_time deferrable desc do foreign freeze grant initially leading localtime only
+            placing primary references similar table to trailing unique user variadic verbose""");
 
     private static final Set<String> KEYWORD_CALLS = Set.of("cast", "extract", "position", "substring", "trim");
 
@@ -38,7 +38,10 @@ final class OldViewGrammar {
         return seesName(tokens) || (tokens.areOfOldView() && tokens.peek().kind() == Token.Kind.STRING);
     }
 
-    /** {@code FROM t AS order}. */
+    /** In {@code t.a 'one'} and {@code abs(1) 'one'}, what comes before the string is no type. */
+ static boolean seesValueBeforeAlias(Tokens tokens) { return tokens.areOfOldView() && (tokens.peek(1).is("(") || (tokens.peek(1).is(".") && !tokens.sees("pg_catalog"))); }
+
+ /** {@code FROM t AS order}. */
     static boolean takesAnyWordAfterAs(Tokens tokens) {
         return tokens.areOfOldView();
     }
@@ -48,7 +51,10 @@ final class OldViewGrammar {
         return tokens.areOfOldView();
     }
 
-    /** {@code VALUES 1, 2} and {@code VALUES ROW(1, 2)}. */
+    /** {@code a = b = ANY (query)}, where the second comparison came first. */
+ static boolean seesQuantifiedComparison(Tokens tokens) { return tokens.areOfOldView() && tokens.peek(1).isOneOf(ExpressionGrammar.QUANTIFIERS); }
+
+ /** {@code VALUES 1, 2} and {@code VALUES ROW(1, 2)}. */
     static boolean takesBareValues(Tokens tokens) {
         return tokens.areOfOldView();
     }

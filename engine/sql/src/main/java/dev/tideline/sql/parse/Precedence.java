@@ -13,7 +13,9 @@ enum Precedence {
     NOT,
     IS,
     COMPARISON,
-    /** BETWEEN, IN, LIKE, ILIKE and SIMILAR TO. */
+    /** {@code = ANY} and its kin, in the view of an earlier release. */
+ OLD_QUANTIFIED,
+ /** BETWEEN, IN, LIKE, ILIKE and SIMILAR TO. */
     MEMBERSHIP,
     /** Every symbol that has no level of its own, such as {@code ||} and {@code ->}. */
     OTHER,
@@ -29,7 +31,7 @@ enum Precedence {
     static Precedence ofNext(Tokens tokens) {
         Token token = tokens.peek();
         if (token.kind() == Token.Kind.SYMBOL) {
-            return ofSymbol(token.text());
+            Precedence level = ofSymbol(token.text()); return level == COMPARISON && OldViewGrammar.seesQuantifiedComparison(tokens) ? OLD_QUANTIFIED : level;
         }
         if (token.kind() != Token.Kind.WORD) {
             return NONE;

@@ -281,7 +281,7 @@ class SecurityTest extends SecuredCluster {
                 "SELECT * FROM read_csv('%1$s')",
                 "SELECT * FROM '%1$s'",
                 "SELECT * FROM TABLE(dedup('%1$s'))",
-                // Calcite's own library has these, and they can fetch entities and run stylesheets.
+                // Some SQL libraries have these, and they can fetch entities and run stylesheets.
                 "SELECT extractvalue('<!DOCTYPE a [<!ENTITY e SYSTEM \"file://%1$s\">]><a>&e;</a>', '/a')",
                 "SELECT xmltransform('<a/>', '<xsl:include href=\"file://%1$s\"/>')",
                 "SELECT existsnode('<a/>', '/a')",

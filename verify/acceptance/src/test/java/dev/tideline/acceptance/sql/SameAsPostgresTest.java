@@ -66,7 +66,7 @@ class SameAsPostgresTest {
                 "functions",
                 "traps",
                 "fuzzed",
-                "grouping-sets",
+                "grammar", "grouping-sets",
                 "guards",
                 "rare-forms",
                 "sums",
