@@ -115,7 +115,7 @@ class StatementsTest {
                         "too deeply",
                         "SELECT 1" + " UNION SELECT 1".repeat(400_000),
                         "too deeply",
-                        "EXPLAIN ".repeat(200_000) + "SELECT 1",
+                        "SELECT 1 " + "+-".repeat(300_000) + "1", "too deeply", "EXPLAIN ".repeat(200_000) + "SELECT 1",
                         "syntax error")
                 .forEach((statement, message) -> assertThatThrownBy(() -> Statements.parse(statement))
                         .isInstanceOf(SqlException.class)

@@ -61,7 +61,9 @@ import java.util.function.BiFunction;
 /** Resolves the names in an expression and gives each part its type. */
 final class ExpressionBinder {
 
-    private final Scope scope;
+    private static final int MAX_CASE_SIZE = 2_000_000;
+
+ private final Scope scope;
     private final SubqueryGuard guard;
 
     /**
@@ -237,7 +239,7 @@ case AtTimeZone at -> binding.library().call("timezone", all(List.of(at.zone(), 
                 .toList());
     }
 
-    private Expression choice(Case choice) {
+    private Expression choice(Case choice) { if (choice.operand() != null && Syntax.sizeWrittenOut(choice) > MAX_CASE_SIZE) { throw new SqlException(SqlState.RESOURCE_LIMIT, "The statement is too complex"); }
         List<TypedExpression> operand = choice.operand() == null ? List.of() : row(choice.operand());
         List<Expression> conditions = new ArrayList<>();
         List<TypedExpression> branches = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.sql.tree.ExpressionNode.Case;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -64,7 +65,16 @@ final class Syntax {
         return count;
     }
 
-    /** The operands of a chain of AND or of OR, in order, through any parentheses. */
+    /** How many nodes a tree has if the operand of each CASE is written out for every WHEN, as it is in a plan. */
+ static double sizeWrittenOut(SyntaxNode tree) {
+   List<SyntaxNode> children = tree.children();
+   int copiesOfFirst = tree instanceof Case choice && choice.operand() != null ? choice.branches().size() : 1;
+   double size = 1;
+   for (int index = 0; index < children.size(); index++) { size += (index == 0 ? copiesOfFirst : 1) * sizeWrittenOut(children.get(index)); }
+   return size;
+ }
+
+ /** The operands of a chain of AND or of OR, in order, through any parentheses. */
     static List<ExpressionNode> flatten(ExpressionNode node, Logical.Connective connective) {
         List<ExpressionNode> operands = new ArrayList<>();
         Deque<ExpressionNode> pending = new ArrayDeque<>(List.of(node));

@@ -11,7 +11,7 @@ final class RandomSyntax {
     private static final Map<String, List<String>> RULES = Map.ofEntries(
             rule("<query>", """
                 <set>; <set>; <set>; <set> ORDER BY <key>; <set> LIMIT <value> OFFSET <value>; <set> FETCH FIRST 2 ROWS ONLY
-                <set> ORDER BY <key> , <key> FETCH NEXT ROW WITH TIES; <set> FOR NO KEY UPDATE OF t SKIP LOCKED
+                <set> ORDER BY <key> , <key> FETCH NEXT 1 ROW WITH TIES; <set> FOR NO KEY UPDATE OF t SKIP LOCKED
                 WITH w AS ( <query> ) <set>; WITH RECURSIVE w ( a , b ) USING KEY ( a , min ( b ) ) AS ( <select> UNION <select> ) <set>
                 WITH RECURSIVE w AS ( <query> ) SEARCH DEPTH FIRST BY a SET o CYCLE a , b SET m TO 1 DEFAULT 0 USING p <set>"""),
             rule("<set>", "<select>; <select>; <select>; <set> UNION ALL <select>; <set> INTERSECT <select>; <set> EXCEPT <select>"),
