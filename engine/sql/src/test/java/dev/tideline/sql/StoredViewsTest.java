@@ -37,6 +37,8 @@ class StoredViewsTest {
         SELECT 1 AS 'A', t.a 'b', abs(1) 'c'; SELECT 1 "A", t.a b, abs(1) c
         SELECT a = b = c, a = b = ANY (SELECT c); SELECT (a = b) = c, a = (b = ANY (SELECT c))
         SELECT a IS DISTINCT FROM b IS NULL; SELECT (a IS DISTINCT FROM b) IS NULL
+        SELECT cast(a, 'int'), substring(a FROM 1, 2); SELECT a::int, substring(a, 1, 2)
+        SELECT extract(('day') FROM a) ilike; SELECT extract(day FROM a) AS ilike
         SELECT abs(SELECT 1); SELECT abs((SELECT 1))
         SELECT normalize(a, b) OVER (), json_value(a); SELECT "normalize"(a, b) OVER (), "json_value"(a)
         VALUES 1, (2) + 3, ROW(4), (SELECT 5); VALUES (1), (2 + 3), (4), ((SELECT 5))

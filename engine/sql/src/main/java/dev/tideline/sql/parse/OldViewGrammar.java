@@ -11,8 +11,8 @@ import java.util.Set;
 final class OldViewGrammar {
     private static final Set<String> ONCE_NAMES = Keywords.words("""
             analyse analyze asc asymmetric authorization binary both cast check collation column concurrently constraint
-            create current_role current_time deferrable desc do foreign freeze grant initially leading localtime only
-            placing primary references similar table to trailing unique user variadic verbose""");
+            create current_role current_time deferrable desc do foreign freeze grant ilike initially lateral leading
+            localtime only placing primary references similar table to trailing unique user variadic verbose""");
 
     private static final Set<String> KEYWORD_CALLS = Set.of("cast", "extract", "position", "substring", "trim");
 
@@ -59,7 +59,10 @@ final class OldViewGrammar {
         return tokens.areOfOldView();
     }
 
-    /** {@code abs(SELECT 1)}. */
+    /** {@code cast(a, 'int')}, {@code substring(a FROM 1, 2)} and {@code extract(('day') FROM a)}. */
+ static boolean acceptSeparator(Tokens tokens, String separator) { return tokens.areOfOldView() && tokens.accept(separator); }
+
+ /** {@code abs(SELECT 1)}. */
     static boolean seesBareSubquery(Tokens tokens) {
         return tokens.areOfOldView() && QueryGrammar.seesQueryKeyword(tokens);
     }
