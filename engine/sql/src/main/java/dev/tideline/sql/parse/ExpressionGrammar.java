@@ -83,7 +83,7 @@ public final class ExpressionGrammar {
     private static Precedence next(boolean mayHaveAlias, Tokens tokens) {
         boolean isAlias = mayHaveAlias
                 && Keywords.isBareAlias(tokens.peek())
-                && !tokens.areOfOldView()
+                
                 && (tokens.peek(1).is(",") || Keywords.endsSelectList(tokens.peek(1)));
         return isAlias ? Precedence.NONE : Precedence.ofNext(tokens);
     }

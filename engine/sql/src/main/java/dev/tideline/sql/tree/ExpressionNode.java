@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An expression. Parentheses that only group leave no node. */
 public sealed interface ExpressionNode extends SyntaxNode {
-    /** @param path the column's name, after those of any table, schema and database */
+    /** The column's name, after those of any table, schema and database. */
     record ColumnName(List<String> path, Span span) implements ExpressionNode {}
 
     /** {@code *}, or {@code table.*}. */
@@ -121,13 +121,13 @@ public sealed interface ExpressionNode extends SyntaxNode {
     record InList(ExpressionNode value, List<ExpressionNode> candidates, boolean negated, Span span)
             implements ExpressionNode {}
 
-    /** @param operand what each WHEN is compared with, if they are not conditions */
+    /** With an operand, each WHEN is compared with that. Without one, each is a condition. */
     record Case(
             @Nullable ExpressionNode operand,
             List<When> branches,
             @Nullable ExpressionNode otherwise,
             Span span) implements ExpressionNode {
-        /** @param tests just one, unless an earlier release stored {@code WHEN a, b} in a view */
+        /** It has one test, unless an earlier release stored {@code WHEN a, b} in a view. */
         public record When(List<ExpressionNode> tests, ExpressionNode result) {}
     }
 

@@ -12,13 +12,13 @@ public sealed interface FromNode extends SyntaxNode {
 
     /** A call, or those of a ROWS FROM. It is always lateral. */
     record TableFunction(List<Member> members, boolean withOrdinality, Span span) implements FromNode {
-        /** @param columns those that the query declares for a function that returns records */
+        /** The query declares the columns of a function that returns records. */
         public record Member(ExpressionNode call, List<ColumnDefinition> columns) {}
 
         public record ColumnDefinition(String name, TypeNode type) {}
     }
 
-    /** @param columns new names for the item's first few columns */
+    /** An item under another name, and perhaps new names for its first few columns. */
     record Aliased(FromNode item, String alias, List<String> columns, Span span) implements FromNode {}
 
     /** {@code item TABLESAMPLE method (arguments) [REPEATABLE (seed)]}. */

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 /** A query. {@code TABLE t} is the SELECT that it stands for. */
 public sealed interface QueryNode extends SyntaxNode {
     /**
+     * A SELECT, without the clauses of {@link Ordered}.
+     *
      * @param distinct plain DISTINCT, without ON
      * @param distinctSets GROUP BY DISTINCT
      */
