@@ -17,7 +17,7 @@ public record FrameClause(Unit unit, Bound start, Bound end, Exclusion exclusion
         TIES
     }
 
-    /** @param offset only for PRECEDING and FOLLOWING */
+    /** Only PRECEDING and FOLLOWING have an offset. */
     public record Bound(Form form, @Nullable ExpressionNode offset) {}
 
     /** In the order in which they may follow each other. */

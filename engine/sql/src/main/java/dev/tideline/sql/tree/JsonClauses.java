@@ -22,7 +22,7 @@ public record JsonClauses(
         UNCONDITIONAL
     }
 
-    /** @param value only for DEFAULT */
+    /** Only DEFAULT has a value. */
     public record Behavior(Outcome outcome, @Nullable ExpressionNode value) {}
 
     public enum Outcome {
