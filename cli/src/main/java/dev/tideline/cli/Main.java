@@ -25,8 +25,10 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             DrainCommand.class,
             NodeCommand.class,
+            InitCommand.class,
             LoadCommand.class,
             ExportCommand.class,
+            SalvageCommand.class,
             SqlCommand.class
         })
 public final class Main {

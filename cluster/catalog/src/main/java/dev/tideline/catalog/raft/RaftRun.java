@@ -34,6 +34,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.function.CheckedFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,6 +62,7 @@ final class RaftRun implements AutoCloseable {
     final LocalCatalog copy;
 
     private final int self;
+    private final Object turn = new Object();
     private final RaftDisk disk;
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
     private volatile RaftServer server;
@@ -147,6 +149,17 @@ final class RaftRun implements AutoCloseable {
         return server;
     }
 
+    /**
+     * For each request that reads or changes the term and the log. Ratis checks an append's term under its lock, but changes
+     * the log outside it (RATIS-2644). A vote or a candidacy in between would be judged by a log without those entries.
+     * Waiting for the disk needs no turn, since votes go by the log in memory.
+     */
+    <T> T inTurn(CheckedFunction<RaftServer, T, IOException> request) throws IOException {
+        synchronized (turn) {
+            return request.apply(server);
+        }
+    }
+
     RaftServer.Division division() {
         return division;
     }
@@ -200,6 +213,8 @@ final class RaftRun implements AutoCloseable {
                 start,
                 committed,
                 catalog,
+                machine.history().version() > 0
+                        || machine.lineage(division.getRaftLog()).tip().version() > 0,
                 last.era() == 0
                         ? List.of()
                         : List.copyOf(
@@ -249,10 +264,11 @@ final class RaftRun implements AutoCloseable {
                 .setRequestorId(server.getId().toByteString())
                 .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(RaftPeers.GROUP.toByteString()));
         if (division.getInfo().getLifeCycleState().isRunning()) {
-            server.requestVote(RequestVoteRequestProto.newBuilder()
+            var request = RequestVoteRequestProto.newBuilder()
                     .setServerRequest(fromItself)
                     .setCandidateTerm(term)
-                    .build());
+                    .build();
+            inTurn(ratis -> ratis.requestVote(request));
         }
     }
 

@@ -54,10 +54,17 @@ class OldDefinitionsTest {
                 connection.createStatement().execute("SET TIME ZONE '" + parts[1] + "'");
                 softly.assertThat(TestCluster.query(connection, "SELECT * FROM " + parts[0]))
                         .as("%s in %s", parts[0], parts[1])
-                        .containsExactlyInAnyOrderElementsOf(parts[2].lines().toList());
+                        .map(OldDefinitionsTest::toSeventeenPlaces)
+                        .containsExactlyInAnyOrderElementsOf(
+                                toSeventeenPlaces(parts[2]).lines().toList());
             }
         }
         softly.assertAll();
+    }
+
+    /** A quotient was once rounded at up to 20 places, and is now at 18. */
+    private static String toSeventeenPlaces(String row) {
+        return row.replaceAll("(\\.\\d{17})\\d{2,}", "$1...");
     }
 
     private static void assertFailsUntilReplaced(TestCluster cluster, String view)
