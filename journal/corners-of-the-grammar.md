@@ -1,5 +1,7 @@
 # The corners of the grammar
 
+Calcite and the respelling have since been replaced by [a parser of our own](a-parser-of-our-own.md).
+
 ## The problem
 Two queries were known to be misread without an error: `a IS DISTINCT FROM b = c` and `ORDER BY +1`. We expected a family of precedence bugs behind them.
 

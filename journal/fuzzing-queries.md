@@ -1,7 +1,7 @@
 # Fuzzing queries
 
 The first random queries ran on tables of 40 rows. Those never leave the gateway, so they tested the binder and little else. They also compared doubles
-to twelve digits, which would hide a sum that is rounded twice, and they avoided ties. `QueryFuzzTest` replaces them. Its figures are in [docs/sql.md](../docs/use/sql.md#the-query-fuzzer).
+to twelve digits, which would hide a sum that is rounded twice, and they avoided ties. `QueryFuzzTest` replaces them. Its figures are in [docs/sql.md](../docs/evidence/sql.md#the-query-fuzzer).
 
 ## Choices
 

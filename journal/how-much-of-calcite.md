@@ -1,5 +1,7 @@
 # Calcite parses, and our own binder does the rest
 
+Calcite and the respelling have since been replaced by [a parser of our own](a-parser-of-our-own.md).
+
 ## The problem
 Planning is part of every query's latency, and it runs on the client's node, which has one core. Queries are spread over all the nodes,
 so each node sees few of them, and its planner stays far from fully compiled for a long time. The design was to let Calcite parse, validate and

@@ -1,5 +1,7 @@
 # A series could not start with a call
 
+Calcite and the respelling have since been replaced by [a parser of our own](a-parser-of-our-own.md).
+
 2027-01-06
 
 **How it showed.** Found while testing [another fix](series-of-dates-ignores-the-zone.md). `FROM generate_series(date_trunc('month', now()), ...)` was a syntax error, and so was a start of `current_date` or a `CAST`.

@@ -18,3 +18,5 @@ SELECT count(*) FROM limited x JOIN limited y ON x.took = y.took AND x.weight = 
 SELECT took FROM limited ORDER BY took LIMIT 3
 CREATE TABLE empty (code VARCHAR(0))
 DROP TABLE limited
+CREATE TABLE whole_c AS TABLE c
+SELECT * FROM whole_c

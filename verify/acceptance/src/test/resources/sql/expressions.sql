@@ -1,6 +1,6 @@
 -- One query to a line. Tideline must give PostgreSQL's column names and rows, or its SQLSTATE.
 
--- Where stock Calcite is silently wrong.
+-- Where other SQL engines silently give another answer.
 SELECT 1 / 2::float8, 7 / 2::numeric, -2::int * 3, 1 + 2::text::int
 SELECT id FROM a WHERE ts > '2026-01-01'::timestamp
 SELECT 2147483647 + 1

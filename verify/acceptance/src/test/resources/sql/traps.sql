@@ -1,4 +1,4 @@
--- One query to a line. Each is a place where a stock Calcite pipeline is silently wrong, or fails.
+-- One query to a line. Each is a place where other SQL engines silently give another answer, or fail.
 -- A cast binds more tightly than division and comparison.
 SELECT 7/2::float8, id/2::float8 FROM a
 SELECT id FROM a WHERE ts > '2025-01-01'::timestamp
