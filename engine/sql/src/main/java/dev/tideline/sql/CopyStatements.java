@@ -1,5 +1,13 @@
 package dev.tideline.sql;
 
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.ExpressionNode.ColumnName;
+import dev.tideline.sql.tree.ExpressionNode.Star;
+import dev.tideline.sql.tree.FromNode.TableName;
+import dev.tideline.sql.tree.QueryNode.Select;
+import dev.tideline.sql.tree.SelectItem;
+import dev.tideline.sql.tree.Span;
+import java.util.stream.Stream;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.TableNames;
@@ -35,11 +43,7 @@ final class CopyStatements {
             return new Statement.CopyFrom(table, columns, format(tokens, "stdin"));
         }
         tokens.expect("to");
-        String chosen = columns.isEmpty()
-                ? "*"
-                : columns.stream().map(CopyStatements::quote).collect(Collectors.joining(", "));
-        Statement.Query query = Statement.Query.read(new Tokens("SELECT " + chosen + " FROM " + quote(table)));
-        return new Statement.CopyTo(query, format(tokens, "stdout"));
+        return new Statement.CopyTo(rowsOf(table, columns), format(tokens, "stdout"));
     }
 
     private static Statement.CopyFormat format(Tokens tokens, String stream) {
@@ -152,7 +156,9 @@ final class CopyStatements {
         return options.getOrDefault(name, new Option(name, usual));
     }
 
-    private static String quote(String name) {
-        return '"' + name.replace("\"", "\"\"") + '"';
-    }
+    /** An empty list of columns means all of them. */
+ private static Statement.Query rowsOf(String table, List<String> columns) {
+ Stream<ExpressionNode> values = columns.isEmpty() ? Stream.of(new Star(List.of(), Span.NONE)) : columns.stream().map(name -> new ColumnName(List.of(name), Span.NONE));
+ List<SelectItem> items = values.map(value -> new SelectItem(value, null, Span.NONE)).toList();
+ return new Statement.Query(new Select(items, new TableName(List.of(table), Span.NONE), Span.NONE), List.of()); }
 }

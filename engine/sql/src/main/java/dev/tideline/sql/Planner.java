@@ -50,7 +50,7 @@ public final class Planner {
         public View(String query, List<String> columns) { this(query, columns, false); }
 
         private Lookups.View parsed() {
-            Statement statement = hasOldGrammar ? Statements.parseStored(query) : Statements.parse(query);
+            Statement statement = hasOldGrammar ? Statements.parseOldView(query) : Statements.parse(query);
             return new Lookups.View(((Statement.Query) statement).tree(), columns);
         }
     }

@@ -13,16 +13,38 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
-/** One parsed statement. Names are folded to lower case unless quoted; nothing has been looked up yet. */
-public sealed interface Statement {
-    record Empty() implements Statement {}
+/**
+ * One parsed statement. Names are folded to lower case unless quoted; nothing has been looked up yet.
+ *
+ * <p>Each belongs to one family, which decides who may run it and where. The switches over a family list all of its
+ * members, so the compiler points at the handler that a new statement lacks.
+ */
+public sealed interface Statement permits Statement.ReturnsRows, Statement.SessionCommand, Statement.Change {
+    sealed interface ReturnsRows extends Statement {}
+
+    /** It returns no rows, and the session runs it. */
+    sealed interface SessionCommand extends Statement {}
+
+    /** The transaction runs it. A read-only one refuses all of these but CANCEL QUERY. */
+    sealed interface Change extends Statement permits WritesRows, Defines, Administers {}
+
+    /** It needs the role writer, and a load id covers it. */
+    sealed interface WritesRows extends Change {}
+
+    /** It makes, alters or drops a table, a view or an aggregate, and needs the role writer. */
+    sealed interface Defines extends Change {}
+
+    /** It needs the role admin, except for a user's own password and queries. */
+    sealed interface Administers extends Change {}
+
+    record Empty() implements SessionCommand {}
 
     /**
      * SELECT, VALUES or WITH. Immutable, so it may be planned many times, by many threads.
      *
      * @param parameters the {@code n} of each {@code $n}, in order of appearance
      */
-    record Query(QueryNode tree, List<Integer> parameters) implements Statement {
+    record Query(QueryNode tree, List<Integer> parameters) implements ReturnsRows {
         static Query read(Tokens tokens) {
             return new Query(QueryGrammar.query(tokens), tokens.parameters());
         }
@@ -38,46 +60,46 @@ public sealed interface Statement {
     }
 
     /** @param witness whether each barrier is to be shown with rows that make an early result false */
-    record Explain(Statement subject, boolean json, boolean analyze, boolean witness) implements Statement {}
+    record Explain(Statement subject, boolean json, boolean analyze, boolean witness) implements ReturnsRows {}
 
     /** Without a PARTITION BY clause the key is empty and {@code partitions} is zero. */
     record CreateTable(
             String name, boolean ifNotExists, List<Column> columns, List<Integer> partitionKey, int partitions)
-            implements Statement {}
+            implements Defines {}
 
     /** As {@link CreateTable}, but the key names columns of the query. */
     record CreateTableAs(String name, boolean ifNotExists, List<String> partitionKey, int partitions, Query query)
-            implements Statement {}
+            implements WritesRows {}
 
     /** {@code ALTER TABLE t ALTER c TYPE DECIMAL(p,s)}. */
-    record AlterColumnType(String table, String column, Type type) implements Statement {}
+    record AlterColumnType(String table, String column, Type type) implements Defines {}
 
-    record DropTable(List<String> names, boolean ifExists, boolean cascade) implements Statement {}
+    record DropTable(List<String> names, boolean ifExists, boolean cascade) implements Defines {}
 
     /** @param columns new names for the query's first few columns */
     record CreateView(String name, boolean replace, List<String> columns, Query query, String queryText)
-            implements Statement {}
+            implements Defines {}
 
-    record DropView(List<String> names, boolean ifExists, boolean cascade) implements Statement {}
+    record DropView(List<String> names, boolean ifExists, boolean cascade) implements Defines {}
 
-    record CreateAggregate(Definition definition) implements Statement {}
+    record CreateAggregate(Definition definition) implements Defines {}
 
-    record DropAggregate(String name, boolean ifExists) implements Statement {}
+    record DropAggregate(String name, boolean ifExists) implements Defines {}
 
     /** {@code ALTER NODE 3 DRAIN}, or {@code RESUME} to take it back into service. */
-    record AlterNode(int node, boolean drain) implements Statement {}
+    record AlterNode(int node, boolean drain) implements Administers {}
 
     /** An empty list of columns means all of them. */
-    record Insert(String table, List<String> columns, Query source) implements Statement {}
+    record Insert(String table, List<String> columns, Query source) implements WritesRows {}
 
     /** COPY FROM STDIN. An empty list of columns means all of them. */
-    record CopyFrom(String table, List<String> columns, CopyFormat format) implements Statement {}
+    record CopyFrom(String table, List<String> columns, CopyFormat format) implements WritesRows {}
 
     /** COPY FROM STDIN (FORMAT batches): whole rows in Tideline's own columnar form, as its loader sends them. */
-    record CopyBatches(String table) implements Statement {}
+    record CopyBatches(String table) implements WritesRows {}
 
     /** COPY TO STDOUT, of a query or a table. */
-    record CopyTo(Query query, CopyFormat format) implements Statement {}
+    record CopyTo(Query query, CopyFormat format) implements SessionCommand {}
 
     /**
      * The options of COPY, with the defaults of its format filled in.
@@ -101,27 +123,27 @@ public sealed interface Statement {
     }
 
     /** SET. Several values are joined by commas. A local one lasts until its transaction ends. */
-    record SetSetting(String name, String value, boolean local) implements Statement {
+    record SetSetting(String name, String value, boolean local) implements SessionCommand {
         public SetSetting(String name, String value) {
             this(name, value, false);
         }
     }
 
     /** RESET, or SET to DEFAULT. The name may be "all". */
-    record ResetSetting(String name, boolean local) implements Statement {
+    record ResetSetting(String name, boolean local) implements SessionCommand {
         public ResetSetting(String name) {
             this(name, false);
         }
     }
 
     /** SHOW. The name may be "all". */
-    record ShowSetting(String name) implements Statement {}
+    record ShowSetting(String name) implements ReturnsRows {}
 
     /** SET TRANSACTION or SET SESSION CHARACTERISTICS, as the settings that they stand for. */
-    record SetModes(List<SetSetting> modes) implements Statement {}
+    record SetModes(List<SetSetting> modes) implements SessionCommand {}
 
     /** A statement that begins or ends a transaction block, or a part of one. */
-    sealed interface TransactionControl extends Statement {}
+    sealed interface TransactionControl extends SessionCommand {}
 
     record Begin(String tag, List<SetSetting> modes) implements TransactionControl {}
 
@@ -136,22 +158,22 @@ public sealed interface Statement {
 
     record RollbackTo(String savepoint) implements TransactionControl {}
 
-    record Declare(String cursor, Query query) implements Statement {}
+    record Declare(String cursor, Query query) implements SessionCommand {}
 
-    record Fetch(String cursor, long count) implements Statement {
+    record Fetch(String cursor, long count) implements ReturnsRows {
         public static final long ALL = Long.MAX_VALUE;
     }
 
     /** Without a name, it closes every cursor. */
-    record Close(Optional<String> cursor) implements Statement {}
+    record Close(Optional<String> cursor) implements SessionCommand {}
 
     /** Without a name, it forgets every prepared statement. */
-    record Deallocate(Optional<String> name) implements Statement {}
+    record Deallocate(Optional<String> name) implements SessionCommand {}
 
-    record DiscardAll() implements Statement {}
+    record DiscardAll() implements SessionCommand {}
 
     /** A statement about users. ROLE is another word for USER, as in PostgreSQL. */
-    sealed interface AboutUsers extends Statement {
+    sealed interface AboutUsers extends Administers {
         /** Wrapped, so that printing a statement cannot show it. */
         record Password(String text) {
             @Override

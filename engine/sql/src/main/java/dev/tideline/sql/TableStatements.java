@@ -84,20 +84,20 @@ final class TableStatements {
         }
     }
 
-    static Statement createView(Tokens tokens, boolean replace, String text) {
+    static Statement createView(Tokens tokens, boolean replace) {
         String name = TableNames.of(tokens.dottedName());
         List<String> columns = tokens.list(tokens::name);
         if (name.contains(".") || tokens.sees("with")) {
             throw SqlException.notSupported("A view outside the schema public, or with options,");
         }
         tokens.expect("as");
-        int start = tokens.peek().offset();
+        String text = tokens.rest();
         Statement.Query query = Statement.Query.read(tokens);
         tokens.refuse("%s", "with check option", "with local check option", "with cascaded check option");
         if (query.parameterCount() > 0) {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, "a view cannot have parameters");
         }
-        return new Statement.CreateView(name, replace, columns, query, text.substring(start));
+        return new Statement.CreateView(name, replace, columns, query, text);
     }
 
     static Statement alter(Tokens tokens) {

@@ -44,7 +44,7 @@ class StoredViewsTest {
         VALUES 1, (2) + 3, ROW(4), (SELECT 5); VALUES (1), (2 + 3), (4), ((SELECT 5))
         """)
     void anOldViewIsReadAsItsReleaseReadIt(String old, String today) {
-        assertThat(Statements.parseStored(old)).isEqualTo(Statements.parse(today));
+        assertThat(Statements.parseOldView(old)).isEqualTo(Statements.parse(today));
     }
 
     @Test

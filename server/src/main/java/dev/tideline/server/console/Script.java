@@ -109,7 +109,7 @@ final class Script {
     private Request parse(Statements.Part part) {
         offset = part.offset();
         String text = part.text();
-        Statement statement = Statements.parse(text);
+        Statement statement = part.parse();
         if (mode == Mode.RUN || statement instanceof Statement.SetSetting) {
             return new Request(text, statement, List.of());
         }

@@ -32,7 +32,7 @@ final class AccessControl implements Transaction {
     static Rights toWrite(Statement statement, Caller caller) {
         boolean isOwnPassword = statement instanceof AboutUsers.SetPassword change
                 && change.name().map(caller.account().name()::equals).orElse(true);
-        return caller.account().rights(isOwnPassword ? Optional.empty() : Optional.of(needed(statement)));
+        return caller.account().rights(isOwnPassword ? Optional.empty() : Optional.of(needed((Statement.Change) statement)));
     }
 
     @Override
@@ -78,23 +78,10 @@ final class AccessControl implements Transaction {
         transaction.close();
     }
 
-    /** A statement that is not listed is for admins, so forgetting one here opens nothing. */
-    private static Role needed(Statement statement) {
-        return switch (statement) {
-            case Statement.Insert _,
-                    Statement.CopyFrom _,
-                    Statement.CopyBatches _,
-                    Statement.CreateTable _,
-                    Statement.CreateTableAs _,
-                    Statement.DropTable _,
-                    Statement.AlterColumnType _,
-                    Statement.CreateView _,
-                    Statement.DropView _,
-                    Statement.CreateAggregate _,
-                    Statement.DropAggregate _ -> Role.WRITER;
-            case AboutUsers.CancelQuery _ -> Role.READER;
-            default -> Role.ADMIN;
-        };
+    private static Role needed(Statement.Change statement) { return switch (statement) {
+ case Statement.WritesRows _, Statement.Defines _ -> Role.WRITER;
+ case AboutUsers.CancelQuery _ -> Role.READER;
+ case Statement.Administers _ -> Role.ADMIN; };
     }
 
     /**

@@ -167,7 +167,7 @@ public final class Gateway implements Database {
             case Statement.CreateTableAs create -> planner.plan(create.query(), view.context(request));
             default -> planner.plan((Statement.Query) explain.subject(), view.context(request));
         };
-        Optional<Table> target = writes.targetOf(explain.subject(), planned, view);
+        Optional<Table> target = writes.tables().targetOf(explain.subject(), planned, view);
         Plan plan = queries.filledIn(planned, view, caller);
         Function<Plan, Certificate> certifier = each -> {
             caller.interruption().check();

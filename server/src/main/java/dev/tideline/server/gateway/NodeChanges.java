@@ -1,5 +1,7 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
@@ -10,9 +12,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** {@code ALTER NODE}. It only records the wish; the maintenance loops and the catalog's leader do the work. */
-record NodeChanges(Catalog catalog, Consumer<Command> submit) {
-    String run(Statement.AlterNode statement) {
-        submit.accept(statement.drain() ? drain(statement.node()) : new Command.Resume(statement.node()));
+record NodeChanges(Catalog catalog) {
+    String run(Statement.AlterNode statement, WriteStatement write) { if (!write.alone().getAsBoolean()) { throw new SqlException(SqlState.ACTIVE_TRANSACTION, "ALTER NODE cannot run inside a transaction block. Send it by itself."); } write.submit(statement.drain() ? drain(statement.node()) : new Command.Resume(statement.node()));
         return "ALTER NODE";
     }
 

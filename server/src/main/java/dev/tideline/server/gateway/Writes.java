@@ -46,23 +46,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
-/** The statements that change something. Each adds to its transaction. */
-final class Writes {
-    private static final int KEYLESS_PARTITIONS_PER_NODE = 4;
-    private static final Duration PROOF_LIMIT = Duration.ofSeconds(30);
+/** Hands each statement that changes something to its handler, which adds to the transaction. */
+final class Writes { private final Catalog catalog; private final QueryLog log; private final RowWrites rows; private final TableChanges tables; private final ViewChanges views;
 
-    private final Catalog catalog;
-    private final Planner planner;
-    private final Queries queries;
-    private final QueryLog log;
-    private final CopyMemory copyMemory;
-
-    Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log, SpillSpace disk) {
-        this.copyMemory = new CopyMemory(Runtime.getRuntime().maxMemory() / 4, disk);
-        this.catalog = catalog;
-        this.planner = planner;
-        this.queries = queries;
-        this.log = log;
+ Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log, SpillSpace disk) { this.catalog = catalog; this.log = log; this.rows = new RowWrites(planner, queries, disk); this.tables = new TableChanges(catalog, planner, rows); this.views = new ViewChanges(planner);
     }
 
     /** Returns the command tag. */
@@ -84,55 +71,22 @@ final class Writes {
         }
     }
 
-    /** For EXPLAIN: the table in which a statement would store this plan's rows. It changes nothing. */
-    Optional<Table> targetOf(Statement statement, Plan plan, StatementSnapshot view) {
-        if (statement instanceof Statement.CreateTableAs create) {
-            Command.CreateTable made = definition(
-                    create, plan.columns().stream().map(Column::orNull).toList());
-            return Optional.of(new Table(0, made.name(), made.columns(), made.partitionKey(), made.partitions()));
-        }
-        return statement instanceof Statement.Insert insert
-                ? Optional.of(target(insert.table(), view.state()).table())
-                : Optional.empty();
-    }
+    TableChanges tables() { return tables; }
 
-    private String run(Request request, WriteStatement write) throws IOException {
-        return switch (request.statement()) {
-            case Statement.CreateTable create -> createTable(create, write);
-            case Statement.CreateTableAs create -> createTableAs(create, request, write);
-            case Statement.DropTable(List<String> names, boolean ifExists, boolean cascade) -> {
-                write.define(new Command.DropTable(names, ifExists, cascade));
-                yield "DROP TABLE";
-            }
-            case Statement.AlterColumnType(String table, String column, Type type) -> {
-                write.define(new Command.DeclareScale(table, column, type));
-                yield "ALTER TABLE";
-            }
-            case Statement.CreateView create -> createView(create, request, write);
-            case Statement.DropView(List<String> names, boolean ifExists, boolean cascade) -> {
-                write.define(new Command.DropView(names, ifExists, cascade));
-                yield "DROP VIEW";
-            }
-            case Statement.CreateAggregate create -> createAggregate(create.definition(), request.text(), write);
-            case Statement.DropAggregate(String name, boolean ifExists) -> {
-                write.define(new Command.DropAggregate(name, ifExists));
-                yield "DROP AGGREGATE";
-            }
-            case AboutUsers statement ->
-                run(statement, new UserChanges(write::define), write.caller().account());
-            case Statement.AlterNode alter -> {
-                if (!write.alone().getAsBoolean()) {
-                    throw new SqlException(
-                            SqlState.ACTIVE_TRANSACTION,
-                            "ALTER NODE cannot run inside a transaction block. Send it by itself.");
-                }
-                yield new NodeChanges(catalog, write::submit).run(alter);
-            }
-            case Statement.Insert insert -> "INSERT 0 " + insert(insert, request, write);
-            case Statement.CopyFrom copy -> "COPY " + copyText(copy, write);
-            case Statement.CopyBatches(String name) -> "COPY " + copyBatches(name, write);
-            default -> throw SqlException.notSupported("This statement");
-        };
+ private String run(Request request, WriteStatement write) throws IOException { return switch ((Statement.Change) request.statement()) {
+ case Statement.CreateTable create -> tables.create(create, write);
+ case Statement.CreateTableAs create -> tables.create(create, request, write);
+ case Statement.AlterColumnType alter -> tables.alter(alter, write);
+ case Statement.DropTable drop -> tables.drop(drop, write);
+ case Statement.CreateView create -> views.create(create, request, write);
+ case Statement.DropView drop -> views.drop(drop, write);
+ case Statement.CreateAggregate create -> AggregateChanges.create(create.definition(), request.text(), write);
+ case Statement.DropAggregate drop -> AggregateChanges.drop(drop, write);
+ case Statement.Insert insert -> "INSERT 0 " + rows.insert(insert, request, write);
+ case Statement.CopyFrom copy -> "COPY " + rows.copyText(copy, write);
+ case Statement.CopyBatches copy -> "COPY " + rows.copyBatches(copy.table(), write);
+ case Statement.AlterNode alter -> new NodeChanges(catalog).run(alter, write);
+ case AboutUsers statement -> run(statement, new UserChanges(write::define), write.caller().account()); };
     }
 
     private String run(AboutUsers statement, UserChanges users, Account by) {
@@ -162,172 +116,5 @@ final class Writes {
                 yield "CANCEL QUERY";
             }
         };
-    }
-
-    private static String createAggregate(Definition definition, String text, WriteStatement write) {
-        Caller caller = write.caller();
-        Defined function = ProverProcess.prove(definition, PROOF_LIMIT, caller.interruption()::beforeWaiting);
-        SavedAggregate saved = new SavedAggregate(text, function);
-        write.define(new Command.CreateAggregate(definition.name(), saved.encode()));
-        caller.client().notice(saved.verdict());
-        return "CREATE AGGREGATE";
-    }
-
-    private String createView(Statement.CreateView create, Request request, WriteStatement write) {
-        checkUnreserved(create.name());
-        write.define(definition(create, request, write.view()));
-        return "CREATE VIEW";
-    }
-
-    private Command.CreateView definition(Statement.CreateView create, Request request, StatementSnapshot view) {
-        long version = view.committed().version();
-        Planner.ViewDescription checked = planner.describe(create, view.context(request));
-        StoredView stored = new StoredView(
-                create.name(),
-                create.queryText(),
-                asRecorded(checked.columns(), view.storedView(create.name())),
-                checked.relations(),
-                checked.aggregates(),
-                Dialects.CURRENT);
-        return new Command.CreateView(stored, create.replace(), version);
-    }
-
-    /** A view that is replaced must keep its types, but the zeros that a NUMERIC is printed with do not count. */
-    private static List<Column> asRecorded(List<Column> columns, Optional<StoredView> old) {
-        List<Column> recorded = old.map(StoredView::columns).orElse(List.of());
-        List<Column> kept = new ArrayList<>(columns);
-        for (int index = 0; index < Math.min(kept.size(), recorded.size()); index++) {
-
-            Type before = recorded.get(index).type();
-            if (before.isNumeric() && kept.get(index).type().isNumeric()) {
-                kept.set(index, new Column(kept.get(index).name(), before, true));
-            }
-        }
-        return kept;
-    }
-
-    private String createTable(Statement.CreateTable create, WriteStatement write) {
-        try {
-            write.define(definition(create.name(), create.columns(), create.partitionKey(), create.partitions()));
-        } catch (SqlException e) {
-            if (e.state() != SqlState.DUPLICATE_TABLE || !create.ifNotExists()) {
-                throw e;
-            }
-        }
-        return "CREATE TABLE";
-    }
-
-    private String createTableAs(Statement.CreateTableAs create, Request request, WriteStatement write)
-            throws IOException {
-        StatementSnapshot view = write.view();
-        try {
-            if (view.table(create.name()).isPresent()) {
-                throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
-            }
-            Plan plan = planner.plan(create.query(), view.context(request));
-            view.changes().define(definition(create, planner.columns(create, view.context(request))), view.committed());
-            return "SELECT " + addResult(view.state().table(create.name()).orElseThrow(), request, plan, write);
-        } catch (SqlException e) {
-            if (e.state() == SqlState.DUPLICATE_TABLE && create.ifNotExists()) {
-                return "CREATE TABLE AS";
-            }
-            throw e;
-        }
-    }
-
-    /** A query would find the catalog's relation, and never this one. */
-    private static void checkUnreserved(String name) {
-        if (PostgresCatalog.view(name).isPresent()) {
-            throw SqlException.notSupported("A relation named like the catalog's \"" + name + "\"");
-        }
-    }
-
-    private Command.CreateTable definition(Statement.CreateTableAs create, List<Column> columns) {
-        if (new HashSet<>(columns.stream().map(Column::name).toList()).size() < columns.size()) {
-            throw new SqlException(SqlState.DUPLICATE_COLUMN, "the query has two columns of the same name");
-        }
-        List<Integer> key = ColumnLists.positions(create.partitionKey(), columns, create.name());
-        return definition(create.name(), columns, key, create.partitions());
-    }
-
-    private Command.CreateTable definition(String name, List<Column> columns, List<Integer> key, int partitions) {
-        checkUnreserved(name);
-        if (name.contains(".")) {
-            throw SqlException.notSupported("A table outside the schema public, or with a dot in its name,");
-        }
-        ColumnLists.checkWidth(columns);
-        int nodes = (int)
-                catalog.local().members().stream().filter(Member::isActive).count();
-        int spread = KEYLESS_PARTITIONS_PER_NODE * nodes;
-        return new Command.CreateTable(name, columns, key, key.isEmpty() ? spread : partitions);
-    }
-
-    private long insert(Statement.Insert insert, Request request, WriteStatement write) throws IOException {
-        TableSnapshot target = target(insert.table(), write.view().state());
-        return addResult(target, request, planner.plan(insert, write.view().context(request)), write);
-    }
-
-    private long copyText(Statement.CopyFrom copy, WriteStatement write) throws IOException {
-        write.view().takeUnhurried();
-        TableSnapshot target = target(copy.table(), write.view().state());
-        Table table = target.table();
-        ColumnMapping mapping = ColumnMapping.of(table.name(), table.columns(), copy.columns());
-        return write.addRows(target, out -> {
-            InputStream data = data(mapping.given().size(), false, write);
-            try (CopyMemory.Grant grant = grantFor(write.caller())) {
-                new PacedRecords(
-                                data,
-                                copy.format(),
-                                mapping,
-                                "COPY " + table.name(),
-                                write.caller().settings().timeZone(),
-                                grant,
-                                out)
-                        .readAll();
-            }
-            return WriteStatement.Stored.NONE;
-        });
-    }
-
-    private long copyBatches(String name, WriteStatement write) throws IOException {
-        write.view().takeUnhurried();
-        TableSnapshot target = target(name, write.view().state());
-        List<Column> columns = target.table().columns();
-        return write.addRows(target, out -> {
-            BatchFrames.read(data(columns.size(), true, write), columns, grantFor(write.caller()), out);
-            return WriteStatement.Stored.NONE;
-        });
-    }
-
-    private CopyMemory.Grant grantFor(Caller caller) {
-        return copyMemory.grantFor(caller.account().id(), caller.interruption()::check);
-    }
-
-    private static InputStream data(int columns, boolean binary, WriteStatement write) {
-        return write.caller().client().copyIn(columns, binary, write.caller().interruption());
-    }
-
-    private long addResult(TableSnapshot target, Request request, Plan plan, WriteStatement write) throws IOException {
-        return write.addRows(target, out -> {
-            try (Rows rows = queries.startInto(target.table(), request.text(), plan, write.view(), write.caller())
-                    .rows()) {
-                for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
-                    out.accept(batch);
-                }
-                RunningQuery query = rows.running().orElseThrow().query();
-                return new WriteStatement.Stored(query.written(), query.writtenChecksum());
-            }
-        });
-    }
-
-    private static TableSnapshot target(String name, CatalogState state) {
-        if (SystemTables.find(name).isPresent()
-                || PostgresCatalog.view(name).isPresent()
-                || state.views().containsKey(name)) {
-            throw SqlException.notSupported("Writing to a system table or a view");
-        }
-        return state.table(name)
-                .orElseThrow(
-                        () -> new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
     }
 }

@@ -10,11 +10,4 @@ public record Request(String text, Statement statement, List<Parameter> paramete
     public Request part(Statement inner) {
         return new Request(text, inner, parameters);
     }
-
-    boolean writesRows() {
-        return statement instanceof Statement.Insert
-                || statement instanceof Statement.CopyFrom
-                || statement instanceof Statement.CopyBatches
-                || statement instanceof Statement.CreateTableAs;
-    }
 }

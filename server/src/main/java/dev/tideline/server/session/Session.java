@@ -91,7 +91,8 @@ public final class Session implements AutoCloseable {
                 describe(request.part(declare.query())).returning(Optional.empty());
             case Statement.CreateTableAs create ->
                 describe(request.part(create.query())).returning(Optional.empty());
-            default -> new Signature(List.of(), open(request).map(Rows::columns));
+            case Statement.Fetch _, Statement.ShowSetting _ -> new Signature(List.of(), open(request).map(Rows::columns));
+ case Statement.CopyFrom _, Statement.CopyBatches _, Statement.Defines _, Statement.Administers _, Statement.SessionCommand _ -> new Signature(List.of(), Optional.empty());
         };
     }
 
@@ -103,7 +104,7 @@ public final class Session implements AutoCloseable {
             case Statement.Fetch(String cursor, long count) ->
                 Optional.of(cursor(cursor).fetch(count));
             case Statement.ShowSetting(String name) -> Optional.of(show(name));
-            default -> Optional.empty();
+            case Statement.SessionCommand _, Statement.Change _ -> Optional.empty();
         };
     }
 
@@ -151,7 +152,9 @@ public final class Session implements AutoCloseable {
                     yield "COPY " + caller.client().copyOut(rows, format);
                 }
             }
-            default -> block.write(request, isLast);
+            case Statement.Empty _ -> "";
+ case Statement.Change _ -> block.write(request, isLast);
+ case Statement.ReturnsRows _ -> throw new IllegalArgumentException("A statement that returns rows must be opened");
         };
     }
 

@@ -92,7 +92,7 @@ final class TransactionBlock {
         }
         boolean mayBeAlone = !explicit && !hasWritten;
         hasWritten = true;
-        if (request.writesRows()) {
+        if (request.statement() instanceof Statement.WritesRows) {
             loadId.beforeRows();
         }
         return transaction.write(request, () -> mayBeAlone && isLast.getAsBoolean(), caller);

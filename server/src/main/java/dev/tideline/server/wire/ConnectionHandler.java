@@ -235,8 +235,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     private void simpleQuery(String text) throws IOException {
         // As in PostgreSQL, a syntax error anywhere means that nothing runs.
         List<Prepared> all = new ArrayList<>();
-        for (Excerpt part : split(text)) {
-            current = part;
+        for (Excerpt.Lexed part : split(text)) { current = part.source();
             all.add(new Prepared(part));
         }
         if (all.isEmpty()) {
@@ -253,7 +252,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         }
     }
 
-    private List<Excerpt> split(String text) {
+    private List<Excerpt.Lexed> split(String text) {
         current = new Excerpt(text, 0);
         beforeParsing(text);
         return Excerpt.split(text);
@@ -266,7 +265,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
 
     private void parse(WireMessage message) {
         String name = message.string();
-        List<Excerpt> parts = split(message.string());
+        List<Excerpt.Lexed> parts = split(message.string());
         if (parts.size() > 1) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
@@ -278,9 +277,9 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         if (!name.equals(UNNAMED) && statements.get(name) instanceof Prepared former && former.holdsItsName()) {
             throw new SqlException(SqlState.DUPLICATE_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
-        current = parts.isEmpty() ? Excerpt.NONE : parts.getFirst();
+        Excerpt.Lexed lexed = parts.isEmpty() ? Excerpt.ours("") : parts.getFirst(); current = lexed.source();
         Held held = new Held(Kind.STATEMENT, name);
-        Prepared prepared = new Prepared(current, types, bytes -> memory.chargeMore(held, bytes));
+        Prepared prepared = new Prepared(lexed, types, bytes -> memory.chargeMore(held, bytes));
         memory.charge(held, 2L * message.length() + BYTES_PER_OBJECT);
         statements.put(name, prepared);
         out.begin('1').end();
@@ -347,7 +346,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             if (sent == limit) {
                 out.begin('s').end();
             } else {
-                complete(rowsTag(statement, sent), endsQuery);
+                complete(rowsTag((Statement.ReturnsRows) statement, sent), endsQuery);
             }
         } else if (statement instanceof Statement.Empty) {
             out.begin('I').end();
@@ -396,12 +395,12 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         }
     }
 
-    private static String rowsTag(Statement statement, long rows) {
+    private static String rowsTag(Statement.ReturnsRows statement, long rows) {
         return switch (statement) {
             case Statement.Fetch _ -> "FETCH " + rows;
             case Statement.Explain _ -> "EXPLAIN";
             case Statement.ShowSetting _ -> "SHOW";
-            default -> "SELECT " + rows;
+            case Statement.Query _ -> "SELECT " + rows;
         };
     }
 

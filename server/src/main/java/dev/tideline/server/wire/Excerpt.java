@@ -8,26 +8,27 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One statement out of what a client sent, ready to parse.
+ * One statement out of what a client sent.
  *
  * @param before how many characters of the client's text precede it, or -1 if it is not in the client's words
  */
 record Excerpt(String text, int before) {
-    static final Excerpt NONE = ours("");
+    static final Excerpt NONE = new Excerpt("", -1);
 
-    static Excerpt ours(String text) {
-        return new Excerpt(text, -1);
-    }
+    /** An excerpt with its tokens, which are kept only until it is parsed. */
+    record Lexed(Excerpt source, Statements.Part part) {}
 
-    static List<Excerpt> split(String sent) {
-        List<Excerpt> excerpts = new ArrayList<>();
+    static Lexed ours(String text) { return new Lexed(new Excerpt(text, -1), Statements.Part.of(text)); }
+
+    static List<Lexed> split(String sent) {
+        List<Lexed> excerpts = new ArrayList<>();
         int counted = 0;
         int before = 0;
         for (Statements.Part part : Statements.locate(sent)) {
             before += sent.codePointCount(counted, part.offset());
             counted = part.offset();
             String translated = DriverQueries.translate(PsqlQueries.translate(part.text()));
-            excerpts.add(translated.equals(part.text()) ? new Excerpt(translated, before) : ours(translated));
+            excerpts.add(translated.equals(part.text()) ? new Lexed(new Excerpt(translated, before), part) : ours(translated));
         }
         return excerpts;
     }

@@ -42,21 +42,21 @@ final class Prepared {
     /** Whether a parameter's value may decide a decimal's precision and scale, which then differ from run to run. */
     private final boolean hasOpenDigits;
 
-    private List<WireType> inferredTypes;
+    private final int highestParameter;
+
+ private List<WireType> inferredTypes;
     private List<Heading> result;
-    private int highestParameter = -1;
+    
     private boolean hasFailed;
 
     /** One that is not kept once it has run. */
-    Prepared(Excerpt source) {
-        this(source, List.of(), _ -> {});
+    Prepared(Excerpt.Lexed lexed) { this(lexed, List.of(), _ -> {});
     }
 
     /** @param charge is told first of what more it will keep. A short text can have many columns and parameters. */
-    Prepared(Excerpt source, List<WireType> declaredTypes, LongConsumer charge) {
+    Prepared(Excerpt.Lexed lexed, List<WireType> declaredTypes, LongConsumer charge) {
         this.charge = charge;
-        this.source = source;
-        Statement statement = Statements.parse(source.text());
+        this.source = lexed.source(); Statement statement = lexed.part().parse(); this.highestParameter = lexed.part().highestParameter();
         this.parsed = new WeakReference<>(statement);
         this.hasOpenDigits = statement instanceof Statement.Query query && query.computesFromParameters();
         this.declaredTypes = declaredTypes;
@@ -103,11 +103,11 @@ final class Prepared {
 
     /** A value that nothing uses is a mistake in the client, which may have meant it for another place. */
     void checkParameterCount(int given) {
-        if (given > declaredTypes.size() && given > highestParameter()) {
+        if (given > declaredTypes.size() && given > highestParameter) {
             throw new SqlException(
                     SqlState.PROTOCOL_VIOLATION,
                     "bind message supplies %d parameters, but the prepared statement requires %d"
-                            .formatted(given, Math.max(declaredTypes.size(), highestParameter())));
+                            .formatted(given, Math.max(declaredTypes.size(), highestParameter)));
         }
     }
 
@@ -145,17 +145,6 @@ final class Prepared {
         } else if (!result.equals(now)) {
             throw new SqlException(SqlState.NOT_SUPPORTED, RESULT_CHANGED);
         }
-    }
-
-    private int highestParameter() {
-        if (highestParameter < 0) {
-            highestParameter = Lexer.tokens(source.text()).stream()
-                    .filter(token -> token.kind() == Token.Kind.PARAMETER)
-                    .mapToInt(token -> (int) Double.parseDouble(token.text()))
-                    .max()
-                    .orElse(0);
-        }
-        return highestParameter;
     }
 
     private WireType declared(int parameter) {

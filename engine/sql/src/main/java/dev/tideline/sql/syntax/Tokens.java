@@ -25,7 +25,7 @@ public final class Tokens {
 
     private static final Comparator<Token> BY_OFFSET = Comparator.comparingInt(Token::offset);
 
- private final List<Token> tokens;
+ private final String text; private final List<Token> tokens;
     private final boolean ofOldView;
     private final List<Integer> parameters = new ArrayList<>();
     private int at;
@@ -33,11 +33,11 @@ public final class Tokens {
     private int looks;
 
     public Tokens(String text) {
-        this(Lexer.tokens(text), false);
+        this(text, Lexer.tokens(text), false);
     }
 
-    /** Takes tokens that end with an END token. */
-    public Tokens(List<Token> tokens, boolean ofOldView) {
+    /** Takes the text's tokens, which end with an END token. */
+    public Tokens(String text, List<Token> tokens, boolean ofOldView) { this.text = text;
         this.tokens = tokens;
         this.ofOldView = ofOldView;
     }
@@ -70,7 +70,10 @@ public final class Tokens {
         return token;
     }
 
-    public boolean atEnd() {
+    /** The text from the next token to the end. */
+ public String rest() { return text.substring(peek().offset()); }
+
+ public boolean atEnd() {
         return peek().kind() == Kind.END;
     }
 

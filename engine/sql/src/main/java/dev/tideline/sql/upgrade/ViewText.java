@@ -142,7 +142,7 @@ final class ViewText {
         }
         Span first = arguments.getFirst();
         try {
-            Statements.parseStored(source(0, first.from()) + "0 " + source(first.to(), tokens.size() - 1));
+            Statements.parseOldView(source(0, first.from()) + "0 " + source(first.to(), tokens.size() - 1));
             return false;
         } catch (SqlException error) {
             if (!Binding.mayBeOfTypes(error)) {

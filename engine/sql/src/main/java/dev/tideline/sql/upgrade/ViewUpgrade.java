@@ -161,7 +161,7 @@ public final class ViewUpgrade {
                 return calls.call(call, written);
             }
         });
-        Statement.Query query = (Statement.Query) Statements.parseStored(probing);
+        Statement.Query query = (Statement.Query) Statements.parseOldView(probing);
         Map<Span, Type> types = new HashMap<>();
         Trial.rehearse(probing, context, folder)
                 .forEach((occurrence, type) ->

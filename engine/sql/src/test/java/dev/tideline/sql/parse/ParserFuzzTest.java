@@ -49,7 +49,7 @@ class ParserFuzzTest {
     @Test
     void aDamagedQueryIsBoundOrRefused() {
         forEach(ParserFuzzTest::damaged, query -> {
-            for (Function<String, Statement> parser : List.<Function<String, Statement>>of(Statements::parse, Statements::parseStored)) {
+            for (Function<String, Statement> parser : List.<Function<String, Statement>>of(Statements::parse, Statements::parseOldView)) {
                 try {
                     assertThat(parser.apply(query)).isNotNull();
                 } catch (SqlException error) {

@@ -1,0 +1,102 @@
+package dev.tideline.sql;
+
+import dev.tideline.columns.DeepStack;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.sql.Statement.AboutUsers;
+import dev.tideline.sql.parse.QueryGrammar;
+import dev.tideline.sql.syntax.Lexer;
+import dev.tideline.sql.syntax.Token;
+import dev.tideline.sql.syntax.Tokens;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Parses the statements about a session's settings, cursors and prepared statements. */
+final class SessionStatements { private SessionStatements() {}
+
+    static Statement set(Tokens tokens) {
+        boolean local = !tokens.accept("session") && tokens.accept("local");
+        if (!tokens.peek(1).is("=")
+                && !tokens.peek(1).is("to")
+                && !tokens.peek(1).is(".")) {
+            tokens.refuse("SET %s", "role", "authorization", "session authorization", "schema", "names", "constraints");
+        }
+        String name = settingName(tokens);
+        if (!tokens.accept("=") && !tokens.accept("to") && !name.equals("timezone")) {
+            throw tokens.peek().syntaxError();
+        }
+        if (tokens.accept("default") || (name.equals("timezone") && tokens.accept("local"))) {
+            return new Statement.ResetSetting(name, local);
+        }
+        if (name.equals("timezone") && tokens.accept("interval")) {
+            String offset = tokens.string();
+            String unit = !tokens.accept("hour", "to", "minute") && tokens.accept("hour") ? " hours" : "";
+            return new Statement.SetSetting(name, "INTERVAL " + offset + unit, local);
+        }
+        List<String> values = new ArrayList<>();
+        do {
+            values.add(Option.value(tokens));
+        } while (tokens.accept(","));
+        return new Statement.SetSetting(name, String.join(", ", values), local);
+    }
+
+    static Statement declare(Tokens tokens) {
+        String cursor = tokens.name();
+        tokens.accept("insensitive");
+        tokens.accept("no", "scroll");
+        if (!tokens.accept("cursor", "for") && !tokens.accept("cursor", "without", "hold", "for")) {
+            throw SqlException.notSupported("A binary, scrolling or held cursor");
+        }
+        return new Statement.Declare(cursor, Statement.Query.read(tokens));
+    }
+
+    static Statement fetch(Tokens tokens) {
+        long count = 1;
+        tokens.accept("forward");
+        if (tokens.accept("all")) {
+            count = Statement.Fetch.ALL;
+        } else if (tokens.peek().kind() == Token.Kind.NUMBER) {
+            count = tokens.integer();
+            if (count == 0) {
+                throw SqlException.notSupported("Fetching the current row again");
+            }
+        } else if (Stream.of("prior", "first", "last", "absolute", "relative", "backward", "-")
+                .anyMatch(tokens::sees)) {
+            throw SqlException.notSupported("Fetching in any direction but forward");
+        } else {
+            tokens.accept("next");
+        }
+        if (!tokens.accept("from")) {
+            tokens.accept("in");
+        }
+        return new Statement.Fetch(tokens.name(), count);
+    }
+
+ static Statement reset(Tokens tokens) { return new Statement.ResetSetting(settingName(tokens)); }
+
+ static Statement show(Tokens tokens) { return new Statement.ShowSetting(settingName(tokens)); }
+
+ static Statement close(Tokens tokens) { return new Statement.Close(nameOrAll(tokens)); }
+
+ static Statement deallocate(Tokens tokens) { tokens.accept("prepare"); return new Statement.Deallocate(nameOrAll(tokens)); }
+
+ static Statement discard(Tokens tokens) { tokens.refuse("DISCARD %s", "plans", "sequences", "temp", "temporary"); tokens.expect("all"); return new Statement.DiscardAll(); }
+
+    private static String settingName(Tokens tokens) {
+        if (tokens.accept("time", "zone")) {
+            return "timezone";
+        }
+        if (tokens.accept("transaction", "isolation", "level")) {
+            return "transaction_isolation";
+        }
+        return String.join(".", tokens.dottedName()).toLowerCase(Locale.ROOT);
+    }
+
+    private static Optional<String> nameOrAll(Tokens tokens) {
+        return tokens.accept("all") ? Optional.empty() : Optional.of(tokens.name());
+    }
+}
