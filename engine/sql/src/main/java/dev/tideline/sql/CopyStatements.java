@@ -1,5 +1,9 @@
 package dev.tideline.sql;
 
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.sql.syntax.TableNames;
+import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.ColumnName;
 import dev.tideline.sql.tree.ExpressionNode.Star;
@@ -7,11 +11,6 @@ import dev.tideline.sql.tree.FromNode.TableName;
 import dev.tideline.sql.tree.QueryNode.Select;
 import dev.tideline.sql.tree.SelectItem;
 import dev.tideline.sql.tree.Span;
-import java.util.stream.Stream;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import dev.tideline.sql.syntax.TableNames;
-import dev.tideline.sql.syntax.Tokens;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,7 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Parses COPY, with its options in parentheses or in the older form that psql still sends. */
 final class CopyStatements {
@@ -157,8 +156,12 @@ final class CopyStatements {
     }
 
     /** An empty list of columns means all of them. */
- private static Statement.Query rowsOf(String table, List<String> columns) {
- Stream<ExpressionNode> values = columns.isEmpty() ? Stream.of(new Star(List.of(), Span.NONE)) : columns.stream().map(name -> new ColumnName(List.of(name), Span.NONE));
- List<SelectItem> items = values.map(value -> new SelectItem(value, null, Span.NONE)).toList();
- return new Statement.Query(new Select(items, new TableName(List.of(table), Span.NONE), Span.NONE), List.of()); }
+    private static Statement.Query rowsOf(String table, List<String> columns) {
+        Stream<ExpressionNode> values = columns.isEmpty()
+                ? Stream.of(new Star(List.of(), Span.NONE))
+                : columns.stream().map(name -> new ColumnName(List.of(name), Span.NONE));
+        List<SelectItem> items =
+                values.map(value -> new SelectItem(value, null, Span.NONE)).toList();
+        return new Statement.Query(new Select(items, new TableName(List.of(table), Span.NONE), Span.NONE), List.of());
+    }
 }

@@ -9,7 +9,10 @@ import dev.tideline.sql.syntax.Tokens;
 /** An option of COPY or EXPLAIN. One that was given no value has the value "true". */
 record Option(String name, String value) {
     static Option read(Tokens tokens) {
-        String name = tokens.name(); if (tokens.sees("(") || tokens.sees("*")) { throw SqlException.notSupported("The option " + name + " with a list of columns"); }
+        String name = tokens.name();
+        if (tokens.sees("(") || tokens.sees("*")) {
+            throw SqlException.notSupported("The option " + name + " with a list of columns");
+        }
         return new Option(name, tokens.sees(",") || tokens.sees(")") ? "true" : value(tokens));
     }
 

@@ -47,7 +47,9 @@ public final class Planner {
      * @param hasOldGrammar whether an earlier release stored it, whose parser took more than PostgreSQL's
      */
     public record View(String query, List<String> columns, boolean hasOldGrammar) {
-        public View(String query, List<String> columns) { this(query, columns, false); }
+        public View(String query, List<String> columns) {
+            this(query, columns, false);
+        }
 
         private Lookups.View parsed() {
             Statement statement = hasOldGrammar ? Statements.parseOldView(query) : Statements.parse(query);
@@ -233,11 +235,7 @@ public final class Planner {
             Optional<DeclaredScales> scales,
             NaturalOrders natural) {
         Lookups lookups = new Lookups(
-                context.tables(),
-                name -> context.views()
-                        .apply(name)
-                        .map(View::parsed),
-                context.aggregates());
+                context.tables(), name -> context.views().apply(name).map(View::parsed), context.aggregates());
         return new Binding(
                 lookups,
                 parameters,

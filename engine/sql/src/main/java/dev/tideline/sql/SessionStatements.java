@@ -1,22 +1,17 @@
 package dev.tideline.sql;
 
-import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import dev.tideline.sql.Statement.AboutUsers;
-import dev.tideline.sql.parse.QueryGrammar;
-import dev.tideline.sql.syntax.Lexer;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** Parses the statements about a session's settings, cursors and prepared statements. */
-final class SessionStatements { private SessionStatements() {}
+final class SessionStatements {
+    private SessionStatements() {}
 
     static Statement set(Tokens tokens) {
         boolean local = !tokens.accept("session") && tokens.accept("local");
@@ -76,15 +71,28 @@ final class SessionStatements { private SessionStatements() {}
         return new Statement.Fetch(tokens.name(), count);
     }
 
- static Statement reset(Tokens tokens) { return new Statement.ResetSetting(settingName(tokens)); }
+    static Statement reset(Tokens tokens) {
+        return new Statement.ResetSetting(settingName(tokens));
+    }
 
- static Statement show(Tokens tokens) { return new Statement.ShowSetting(settingName(tokens)); }
+    static Statement show(Tokens tokens) {
+        return new Statement.ShowSetting(settingName(tokens));
+    }
 
- static Statement close(Tokens tokens) { return new Statement.Close(nameOrAll(tokens)); }
+    static Statement close(Tokens tokens) {
+        return new Statement.Close(nameOrAll(tokens));
+    }
 
- static Statement deallocate(Tokens tokens) { tokens.accept("prepare"); return new Statement.Deallocate(nameOrAll(tokens)); }
+    static Statement deallocate(Tokens tokens) {
+        tokens.accept("prepare");
+        return new Statement.Deallocate(nameOrAll(tokens));
+    }
 
- static Statement discard(Tokens tokens) { tokens.refuse("DISCARD %s", "plans", "sequences", "temp", "temporary"); tokens.expect("all"); return new Statement.DiscardAll(); }
+    static Statement discard(Tokens tokens) {
+        tokens.refuse("DISCARD %s", "plans", "sequences", "temp", "temporary");
+        tokens.expect("all");
+        return new Statement.DiscardAll();
+    }
 
     private static String settingName(Tokens tokens) {
         if (tokens.accept("time", "zone")) {

@@ -2,11 +2,10 @@ package dev.tideline.sql;
 
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
 import dev.tideline.sql.parse.QueryGrammar;
 import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.tree.QueryNode;
-import dev.tideline.columns.Type;
-import dev.tideline.sql.syntax.Token;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;

@@ -1,69 +1,74 @@
 package dev.tideline.sql;
 
-import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import dev.tideline.sql.Statement.AboutUsers;
 import dev.tideline.sql.parse.QueryGrammar;
-import dev.tideline.sql.syntax.Lexer;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
-import java.util.Locale;
-import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.Function;
 
 /** Tells the statements apart by their first words. */
 final class StatementGrammar {
- /** @param rest reads what follows the words */
- private record Form(List<String> words, Function<Tokens, Statement> rest) {
-   Form(String words, Function<Tokens, Statement> rest) { this(List.of(words.split(" ")), rest); }
- }
+    /** @param rest reads what follows the words */
+    private record Form(List<String> words, Function<Tokens, Statement> rest) {
+        Form(String words, Function<Tokens, Statement> rest) {
+            this(List.of(words.split(" ")), rest);
+        }
+    }
 
- private static final List<Form> FORMS = List.of(
-   new Form("alter node", StatementGrammar::alterNode),
-   new Form("alter table", TableStatements::alter),
-   new Form("close", SessionStatements::close),
-   new Form("copy", CopyStatements::read),
-   new Form("create aggregate", AggregateStatements::create),
-   new Form("create or replace view", tokens -> TableStatements.createView(tokens, true)),
-   new Form("create table", TableStatements::create),
-   new Form("create view", tokens -> TableStatements.createView(tokens, false)),
-   new Form("deallocate", SessionStatements::deallocate),
-   new Form("declare", SessionStatements::declare),
-   new Form("discard", SessionStatements::discard),
-   new Form("drop aggregate", AggregateStatements::drop),
-   new Form("drop table", tokens -> TableStatements.drop(tokens, false)),
-   new Form("drop view", tokens -> TableStatements.drop(tokens, true)),
-   new Form("explain", StatementGrammar::explain),
-   new Form("fetch", SessionStatements::fetch),
-   new Form("insert", TableStatements::insert),
-   new Form("reset", SessionStatements::reset),
-   new Form("set", SessionStatements::set),
-   new Form("show", SessionStatements::show));
+    private static final List<Form> FORMS = List.of(
+            new Form("alter node", StatementGrammar::alterNode),
+            new Form("alter table", TableStatements::alter),
+            new Form("close", SessionStatements::close),
+            new Form("copy", CopyStatements::read),
+            new Form("create aggregate", AggregateStatements::create),
+            new Form("create or replace view", tokens -> TableStatements.createView(tokens, true)),
+            new Form("create table", TableStatements::create),
+            new Form("create view", tokens -> TableStatements.createView(tokens, false)),
+            new Form("deallocate", SessionStatements::deallocate),
+            new Form("declare", SessionStatements::declare),
+            new Form("discard", SessionStatements::discard),
+            new Form("drop aggregate", AggregateStatements::drop),
+            new Form("drop table", tokens -> TableStatements.drop(tokens, false)),
+            new Form("drop view", tokens -> TableStatements.drop(tokens, true)),
+            new Form("explain", StatementGrammar::explain),
+            new Form("fetch", SessionStatements::fetch),
+            new Form("insert", TableStatements::insert),
+            new Form("reset", SessionStatements::reset),
+            new Form("set", SessionStatements::set),
+            new Form("show", SessionStatements::show));
 
- /** PostgreSQL has these, and we do not. */
+    /** PostgreSQL has these, and we do not. */
     private static final Set<String> OTHER_COMMANDS = Set.of("""
             alter analyse analyze call checkpoint cluster comment create delete do drop execute import listen load lock \
             merge move notify prepare reassign refresh reindex security truncate unlisten update vacuum""".split(" "));
 
- private StatementGrammar() {}
+    private StatementGrammar() {}
 
- static Statement read(Tokens tokens) {
-   if (QueryGrammar.startsQuery(tokens.peek())) { return Statement.Query.read(tokens); }
-   return TransactionStatements.read(tokens).or(() -> UserStatements.read(tokens)).orElseGet(() -> byFirstWords(tokens));
- }
+    static Statement read(Tokens tokens) {
+        if (QueryGrammar.startsQuery(tokens.peek())) {
+            return Statement.Query.read(tokens);
+        }
+        return TransactionStatements.read(tokens)
+                .or(() -> UserStatements.read(tokens))
+                .orElseGet(() -> byFirstWords(tokens));
+    }
 
- private static Statement byFirstWords(Tokens tokens) {
-   for (Form form : FORMS) { if (tokens.accept(form.words().toArray(String[]::new))) { return form.rest().apply(tokens); } }
-   Token first = tokens.next();
-   if (!first.isOneOf(OTHER_COMMANDS)) { throw first.syntaxError(); }
-   boolean needsObject = first.is("create") || first.is("drop") || first.is("alter");
-   throw first.notSupported(needsObject ? first.keyword() + " " + tokens.peek().keyword() : first.keyword());
- }
+    private static Statement byFirstWords(Tokens tokens) {
+        for (Form form : FORMS) {
+            if (tokens.accept(form.words().toArray(String[]::new))) {
+                return form.rest().apply(tokens);
+            }
+        }
+        Token first = tokens.next();
+        if (!first.isOneOf(OTHER_COMMANDS)) {
+            throw first.syntaxError();
+        }
+        boolean needsObject = first.is("create") || first.is("drop") || first.is("alter");
+        throw first.notSupported(
+                needsObject ? first.keyword() + " " + tokens.peek().keyword() : first.keyword());
+    }
 
     private static Statement alterNode(Tokens tokens) {
         Token number = tokens.next();

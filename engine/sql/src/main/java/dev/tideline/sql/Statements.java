@@ -3,17 +3,11 @@ package dev.tideline.sql;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.sql.Statement.AboutUsers;
-import dev.tideline.sql.parse.QueryGrammar;
 import dev.tideline.sql.syntax.Lexer;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Stream;
 
 /** Splits text into statements, and parses them. {@link StatementGrammar} is where the grammar starts. */
 public final class Statements {
@@ -28,20 +22,30 @@ public final class Statements {
         /** A whole text as one statement, which may end in semicolons. */
         public static Part of(String text) {
             List<Token> tokens = Lexer.tokens(text);
-            while (tokens.size() > 1 && tokens.get(tokens.size() - 2).is(";")) { tokens.remove(tokens.size() - 2); }
+            while (tokens.size() > 1 && tokens.get(tokens.size() - 2).is(";")) {
+                tokens.remove(tokens.size() - 2);
+            }
             return new Part(text, 0, tokens);
         }
 
-        public Statement parse() { return DeepStack.call(() -> read(new Tokens(text, tokens, false))); }
+        public Statement parse() {
+            return DeepStack.call(() -> read(new Tokens(text, tokens, false)));
+        }
 
         /** The highest {@code n} of any {@code $n}, or zero. */
         public int highestParameter() {
-            return tokens.stream().filter(token -> token.kind() == Token.Kind.PARAMETER).mapToInt(token -> (int) Double.parseDouble(token.text())).max().orElse(0);
+            return tokens.stream()
+                    .filter(token -> token.kind() == Token.Kind.PARAMETER)
+                    .mapToInt(token -> (int) Double.parseDouble(token.text()))
+                    .max()
+                    .orElse(0);
         }
     }
 
     /** The statements between semicolons, leaving out empty ones. */
-    public static List<String> split(String text) { return locate(text).stream().map(Part::text).toList(); }
+    public static List<String> split(String text) {
+        return locate(text).stream().map(Part::text).toList();
+    }
 
     public static List<Part> locate(String text) {
         List<Token> tokens = Lexer.tokens(text);
@@ -50,7 +54,9 @@ public final class Statements {
         for (int index = 0; index < tokens.size(); index++) {
             Token token = tokens.get(index);
             if (token.is(";") || token.kind() == Token.Kind.END) {
-                if (first < index) { statements.add(part(text, tokens.subList(first, index + 1))); }
+                if (first < index) {
+                    statements.add(part(text, tokens.subList(first, index + 1)));
+                }
                 first = index + 1;
             }
         }
@@ -61,14 +67,21 @@ public final class Statements {
     private static Part part(String whole, List<Token> tokens) {
         int start = tokens.getFirst().offset();
         int lastEnd = tokens.get(tokens.size() - 2).end();
-        int end = lastEnd + whole.substring(lastEnd, tokens.getLast().offset()).stripTrailing().length();
+        int end = lastEnd
+                + whole.substring(lastEnd, tokens.getLast().offset())
+                        .stripTrailing()
+                        .length();
         tokens.set(tokens.size() - 1, new Token(Token.Kind.END, "", end, end));
-        for (int index = 0; index < tokens.size(); index++) { tokens.set(index, tokens.get(index).countedFrom(start)); }
+        for (int index = 0; index < tokens.size(); index++) {
+            tokens.set(index, tokens.get(index).countedFrom(start));
+        }
         return new Part(whole.substring(start, end), start, tokens);
     }
 
     /** Parses one statement, which may end in a semicolon. */
-    public static Statement parse(String text) { return Part.of(text).parse(); }
+    public static Statement parse(String text) {
+        return Part.of(text).parse();
+    }
 
     /** For a view that an earlier release stored, whose parser took more than this one does. */
     public static Statement parseOldView(String text) {
@@ -90,6 +103,4 @@ public final class Statements {
             throw failure;
         }
     }
-
-    
 }

@@ -251,9 +251,15 @@ class PlannerTest {
         assertRefused(doubling, "53200");
     }
 
-    @Test void norCanTheOperandsOfNestedCases() { assertRefused("SELECT " + "CASE ".repeat(40) + "i" + " WHEN 1 THEN 2 WHEN 3 THEN 4 END".repeat(40) + " FROM t", "53200"); }
+    @Test
+    void norCanTheOperandsOfNestedCases() {
+        assertRefused(
+                "SELECT " + "CASE ".repeat(40) + "i" + " WHEN 1 THEN 2 WHEN 3 THEN 4 END".repeat(40) + " FROM t",
+                "53200");
+    }
 
- @Test void groupingSetsShareOneReadingButAStatementMayNotHaveOverTenThousand() {
+    @Test
+    void groupingSetsShareOneReadingButAStatementMayNotHaveOverTenThousand() {
         assertThat(steps(plan("SELECT count(*) FROM t GROUP BY k, CUBE (i, s, d, f, day, at)"))
                         .filter(Plan.Scan.class::isInstance))
                 .hasSize(1);

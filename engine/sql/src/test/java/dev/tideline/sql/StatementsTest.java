@@ -1,6 +1,5 @@
 package dev.tideline.sql;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,15 +23,20 @@ class StatementsTest {
         assertThat(Statements.parse(" -- nothing\n;")).isEqualTo(new Statement.Empty());
     }
 
-    @Test void aPartIsParsedFromItsOwnTokensAndCountsFromItsOwnStart() {
- List<Statements.Part> parts = Statements.locate("SHOW x;  CREATE VIEW v AS SELECT 1 -- one\n; SELECT $2 + ;");
- assertThat(((Statement.CreateView) parts.get(1).parse()).queryText()).isEqualTo("SELECT 1 -- one");
- assertThat(parts).extracting(Statements.Part::highestParameter).containsExactly(0, 0, 2);
- assertThatThrownBy(parts.get(2)::parse).hasMessageContaining("end of input").hasFieldOrPropertyWithValue("position", 12); }
+    @Test
+    void aPartIsParsedFromItsOwnTokensAndCountsFromItsOwnStart() {
+        List<Statements.Part> parts = Statements.locate("SHOW x;  CREATE VIEW v AS SELECT 1 -- one\n; SELECT $2 + ;");
+        assertThat(((Statement.CreateView) parts.get(1).parse()).queryText()).isEqualTo("SELECT 1 -- one");
+        assertThat(parts).extracting(Statements.Part::highestParameter).containsExactly(0, 0, 2);
+        assertThatThrownBy(parts.get(2)::parse)
+                .hasMessageContaining("end of input")
+                .hasFieldOrPropertyWithValue("position", 12);
+    }
 
- /** The compiler finds a statement that has no handler. This finds one that has no grammar. */
- @Test void everyStatementCanBeWritten() {
- String examples = """
+    /** The compiler finds a statement that has no handler. This finds one that has no grammar. */
+    @Test
+    void everyStatementCanBeWritten() {
+        String examples = """
                 SELECT 1; EXPLAIN SELECT 1; SHOW x; FETCH c; COPY t TO STDOUT; SET x = 1; RESET x; SET TRANSACTION READ ONLY;
                 DECLARE c CURSOR FOR SELECT 1; CLOSE c; DEALLOCATE p; DISCARD ALL;
                 BEGIN; COMMIT; ROLLBACK; SAVEPOINT s; RELEASE s; ROLLBACK TO s;
@@ -41,12 +46,21 @@ class StatementsTest {
                 CREATE AGGREGATE f (x int) RETURNS int STATE (s int) LIFT (x) MERGE (a.s + b.s) FINALIZE (s);
                 ALTER NODE 1 DRAIN; CREATE USER u; ALTER USER u PASSWORD NULL; DROP USER u; GRANT reader TO u;
                 CANCEL QUERY 1 ON NODE 2; ALTER SYSTEM SET seats = 1""";
- assertThat(Statements.locate(examples)).<Class<?>>extracting(part -> part.parse().getClass())
-   .containsExactlyInAnyOrderElementsOf(records(Statement.class).filter(type -> type != Statement.Empty.class).toList()); }
+        assertThat(Statements.locate(examples))
+                .<Class<?>>extracting(part -> part.parse().getClass())
+                .containsExactlyInAnyOrderElementsOf(records(Statement.class)
+                        .filter(type -> type != Statement.Empty.class)
+                        .toList());
+    }
 
- private static Stream<Class<?>> records(Class<?> type) { return type.isSealed() ? Stream.of(type.getPermittedSubclasses()).flatMap(StatementsTest::records) : Stream.of(type); }
+    private static Stream<Class<?>> records(Class<?> type) {
+        return type.isSealed()
+                ? Stream.of(type.getPermittedSubclasses()).flatMap(StatementsTest::records)
+                : Stream.of(type);
+    }
 
- @Test void createTable() {
+    @Test
+    void createTable() {
         assertThat(Statements.parse("""
                 CREATE TABLE IF NOT EXISTS public.Legs (Src int8 NOT NULL, "Cost" DECIMAL(12, 2) NULL, at TIMESTAMP)
                 PARTITION BY HASH (at, src) PARTITIONS 8;"""))
@@ -138,7 +152,9 @@ class StatementsTest {
                         "too deeply",
                         "SELECT 1" + " UNION SELECT 1".repeat(400_000),
                         "too deeply",
-                        "SELECT 1 " + "+-".repeat(300_000) + "1", "too deeply", "EXPLAIN ".repeat(200_000) + "SELECT 1",
+                        "SELECT 1 " + "+-".repeat(300_000) + "1",
+                        "too deeply",
+                        "EXPLAIN ".repeat(200_000) + "SELECT 1",
                         "syntax error")
                 .forEach((statement, message) -> assertThatThrownBy(() -> Statements.parse(statement))
                         .isInstanceOf(SqlException.class)

@@ -1,6 +1,5 @@
 package dev.tideline.sql;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import dev.tideline.plan.Plan;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,7 +50,8 @@ class StoredViewsTest {
     @Test
     void anOldViewMayListValuesAfterWhen() {
         String view = "SELECT CASE %s THEN 3 END FROM generate_series(1, 3) n";
-        assertThat(plan("TABLE saved", view.formatted("n WHEN 1, 2"))).isEqualTo(plan("TABLE saved", view.formatted("WHEN n IN (1, 2)")));
+        assertThat(plan("TABLE saved", view.formatted("n WHEN 1, 2")))
+                .isEqualTo(plan("TABLE saved", view.formatted("WHEN n IN (1, 2)")));
     }
 
     private static Plan plan(String query, String view) {

@@ -1,18 +1,19 @@
 package dev.tideline.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Table;
+import dev.tideline.operators.expression.Evaluator;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.tideline.columns.Column;
-import dev.tideline.columns.Type;
-import dev.tideline.columns.table.Table;
-import dev.tideline.operators.expression.Evaluator;
 
 /** What the parser reads and the binder cannot bind. None of it may be ignored. */
 class UnsupportedSyntaxTest {
@@ -57,10 +58,11 @@ class UnsupportedSyntaxTest {
     void itIsRefusedByNameAndPlace(String marked, String name) {
         Statement.Query query = (Statement.Query) Statements.parse(marked.replace("»", ""));
         Planner.Context context = new Planner.Context(_ -> Optional.of(TABLE), List.of(), Instant.EPOCH);
-        assertThatThrownBy(() -> new Planner(Evaluator::fold).plan(query, context)).isInstanceOfSatisfying(SqlException.class, error -> {
-            assertThat(error.state()).isEqualTo(SqlState.NOT_SUPPORTED);
-            assertThat(error.getMessage()).contains(name);
-            assertThat(error.position()).isEqualTo(marked.indexOf('»') + 1);
-        });
+        assertThatThrownBy(() -> new Planner(Evaluator::fold).plan(query, context))
+                .isInstanceOfSatisfying(SqlException.class, error -> {
+                    assertThat(error.state()).isEqualTo(SqlState.NOT_SUPPORTED);
+                    assertThat(error.getMessage()).contains(name);
+                    assertThat(error.position()).isEqualTo(marked.indexOf('»') + 1);
+                });
     }
 }

@@ -32,7 +32,8 @@ final class AccessControl implements Transaction {
     static Rights toWrite(Statement statement, Caller caller) {
         boolean isOwnPassword = statement instanceof AboutUsers.SetPassword change
                 && change.name().map(caller.account().name()::equals).orElse(true);
-        return caller.account().rights(isOwnPassword ? Optional.empty() : Optional.of(needed((Statement.Change) statement)));
+        return caller.account()
+                .rights(isOwnPassword ? Optional.empty() : Optional.of(needed((Statement.Change) statement)));
     }
 
     @Override
@@ -78,10 +79,12 @@ final class AccessControl implements Transaction {
         transaction.close();
     }
 
-    private static Role needed(Statement.Change statement) { return switch (statement) {
- case Statement.WritesRows _, Statement.Defines _ -> Role.WRITER;
- case AboutUsers.CancelQuery _ -> Role.READER;
- case Statement.Administers _ -> Role.ADMIN; };
+    private static Role needed(Statement.Change statement) {
+        return switch (statement) {
+            case Statement.WritesRows _, Statement.Defines _ -> Role.WRITER;
+            case AboutUsers.CancelQuery _ -> Role.READER;
+            case Statement.Administers _ -> Role.ADMIN;
+        };
     }
 
     /**

@@ -1,19 +1,24 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Revisions;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.sql.Statement;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** {@code ALTER NODE}. It only records the wish; the maintenance loops and the catalog's leader do the work. */
 record NodeChanges(Catalog catalog) {
-    String run(Statement.AlterNode statement, WriteStatement write) { if (!write.alone().getAsBoolean()) { throw new SqlException(SqlState.ACTIVE_TRANSACTION, "ALTER NODE cannot run inside a transaction block. Send it by itself."); } write.submit(statement.drain() ? drain(statement.node()) : new Command.Resume(statement.node()));
+    String run(Statement.AlterNode statement, WriteStatement write) {
+        if (!write.alone().getAsBoolean()) {
+            throw new SqlException(
+                    SqlState.ACTIVE_TRANSACTION,
+                    "ALTER NODE cannot run inside a transaction block. Send it by itself.");
+        }
+        write.submit(statement.drain() ? drain(statement.node()) : new Command.Resume(statement.node()));
         return "ALTER NODE";
     }
 

@@ -1,55 +1,35 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.algebra.AggregateFunction.Defined;
-import dev.tideline.algebra.defined.Definition;
 import dev.tideline.catalog.Catalog;
-import dev.tideline.catalog.state.CatalogState;
-import dev.tideline.catalog.state.Command;
-import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Rights;
-import dev.tideline.catalog.state.StoredView;
-import dev.tideline.columns.Batch;
-import dev.tideline.columns.Column;
 import dev.tideline.columns.SpillSpace;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.Type;
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.table.TableSnapshot;
-import dev.tideline.columns.wire.Dialects;
-import dev.tideline.dataflow.gateway.RunningQuery;
-import dev.tideline.plan.Plan;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.UserChanges;
-import dev.tideline.server.copy.BatchFrames;
-import dev.tideline.server.copy.ColumnMapping;
-import dev.tideline.server.copy.CopyMemory;
-import dev.tideline.server.copy.PacedRecords;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
-import dev.tideline.server.session.Rows;
-import dev.tideline.server.system.PostgresCatalog;
 import dev.tideline.server.system.QueryLog;
-import dev.tideline.server.system.SavedAggregate;
-import dev.tideline.server.system.SystemTables;
-import dev.tideline.solver.ProverProcess;
-import dev.tideline.sql.ColumnLists;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statement.AboutUsers;
 import java.io.IOException;
-import java.io.InputStream;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /** Hands each statement that changes something to its handler, which adds to the transaction. */
-final class Writes { private final Catalog catalog; private final QueryLog log; private final RowWrites rows; private final TableChanges tables; private final ViewChanges views;
+final class Writes {
+    private final Catalog catalog;
+    private final QueryLog log;
+    private final RowWrites rows;
+    private final TableChanges tables;
+    private final ViewChanges views;
 
- Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log, SpillSpace disk) { this.catalog = catalog; this.log = log; this.rows = new RowWrites(planner, queries, disk); this.tables = new TableChanges(catalog, planner, rows); this.views = new ViewChanges(planner);
+    Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log, SpillSpace disk) {
+        this.catalog = catalog;
+        this.log = log;
+        this.rows = new RowWrites(planner, queries, disk);
+        this.tables = new TableChanges(catalog, planner, rows);
+        this.views = new ViewChanges(planner);
     }
 
     /** Returns the command tag. */
@@ -71,22 +51,28 @@ final class Writes { private final Catalog catalog; private final QueryLog log; 
         }
     }
 
-    TableChanges tables() { return tables; }
+    TableChanges tables() {
+        return tables;
+    }
 
- private String run(Request request, WriteStatement write) throws IOException { return switch ((Statement.Change) request.statement()) {
- case Statement.CreateTable create -> tables.create(create, write);
- case Statement.CreateTableAs create -> tables.create(create, request, write);
- case Statement.AlterColumnType alter -> tables.alter(alter, write);
- case Statement.DropTable drop -> tables.drop(drop, write);
- case Statement.CreateView create -> views.create(create, request, write);
- case Statement.DropView drop -> views.drop(drop, write);
- case Statement.CreateAggregate create -> AggregateChanges.create(create.definition(), request.text(), write);
- case Statement.DropAggregate drop -> AggregateChanges.drop(drop, write);
- case Statement.Insert insert -> "INSERT 0 " + rows.insert(insert, request, write);
- case Statement.CopyFrom copy -> "COPY " + rows.copyText(copy, write);
- case Statement.CopyBatches copy -> "COPY " + rows.copyBatches(copy.table(), write);
- case Statement.AlterNode alter -> new NodeChanges(catalog).run(alter, write);
- case AboutUsers statement -> run(statement, new UserChanges(write::define), write.caller().account()); };
+    private String run(Request request, WriteStatement write) throws IOException {
+        return switch ((Statement.Change) request.statement()) {
+            case Statement.CreateTable create -> tables.create(create, write);
+            case Statement.CreateTableAs create -> tables.create(create, request, write);
+            case Statement.AlterColumnType alter -> tables.alter(alter, write);
+            case Statement.DropTable drop -> tables.drop(drop, write);
+            case Statement.CreateView create -> views.create(create, request, write);
+            case Statement.DropView drop -> views.drop(drop, write);
+            case Statement.CreateAggregate create ->
+                AggregateChanges.create(create.definition(), request.text(), write);
+            case Statement.DropAggregate drop -> AggregateChanges.drop(drop, write);
+            case Statement.Insert insert -> "INSERT 0 " + rows.insert(insert, request, write);
+            case Statement.CopyFrom copy -> "COPY " + rows.copyText(copy, write);
+            case Statement.CopyBatches copy -> "COPY " + rows.copyBatches(copy.table(), write);
+            case Statement.AlterNode alter -> new NodeChanges(catalog).run(alter, write);
+            case AboutUsers statement ->
+                run(statement, new UserChanges(write::define), write.caller().account());
+        };
     }
 
     private String run(AboutUsers statement, UserChanges users, Account by) {

@@ -91,8 +91,13 @@ public final class Session implements AutoCloseable {
                 describe(request.part(declare.query())).returning(Optional.empty());
             case Statement.CreateTableAs create ->
                 describe(request.part(create.query())).returning(Optional.empty());
-            case Statement.Fetch _, Statement.ShowSetting _ -> new Signature(List.of(), open(request).map(Rows::columns));
- case Statement.CopyFrom _, Statement.CopyBatches _, Statement.Defines _, Statement.Administers _, Statement.SessionCommand _ -> new Signature(List.of(), Optional.empty());
+            case Statement.Fetch _, Statement.ShowSetting _ ->
+                new Signature(List.of(), open(request).map(Rows::columns));
+            case Statement.CopyFrom _,
+                    Statement.CopyBatches _,
+                    Statement.Defines _,
+                    Statement.Administers _,
+                    Statement.SessionCommand _ -> new Signature(List.of(), Optional.empty());
         };
     }
 
@@ -153,8 +158,9 @@ public final class Session implements AutoCloseable {
                 }
             }
             case Statement.Empty _ -> "";
- case Statement.Change _ -> block.write(request, isLast);
- case Statement.ReturnsRows _ -> throw new IllegalArgumentException("A statement that returns rows must be opened");
+            case Statement.Change _ -> block.write(request, isLast);
+            case Statement.ReturnsRows _ ->
+                throw new IllegalArgumentException("A statement that returns rows must be opened");
         };
     }
 

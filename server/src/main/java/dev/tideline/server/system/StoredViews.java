@@ -42,7 +42,9 @@ public final class StoredViews {
         return switch (translate(view, state)) {
             case Kept kept ->
                 new Planner.View(
-                        kept.query(), view.columns().stream().map(Column::name).toList(), view.dialect() <= Dialects.IMITATED_ZONES);
+                        kept.query(),
+                        view.columns().stream().map(Column::name).toList(),
+                        view.dialect() <= Dialects.IMITATED_ZONES);
             case Lost lost -> throw new SqlException(SqlState.WRONG_STATE, message(view, lost));
         };
     }

@@ -235,7 +235,8 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     private void simpleQuery(String text) throws IOException {
         // As in PostgreSQL, a syntax error anywhere means that nothing runs.
         List<Prepared> all = new ArrayList<>();
-        for (Excerpt.Lexed part : split(text)) { current = part.source();
+        for (Excerpt.Lexed part : split(text)) {
+            current = part.source();
             all.add(new Prepared(part));
         }
         if (all.isEmpty()) {
@@ -277,7 +278,8 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         if (!name.equals(UNNAMED) && statements.get(name) instanceof Prepared former && former.holdsItsName()) {
             throw new SqlException(SqlState.DUPLICATE_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
-        Excerpt.Lexed lexed = parts.isEmpty() ? Excerpt.ours("") : parts.getFirst(); current = lexed.source();
+        Excerpt.Lexed lexed = parts.isEmpty() ? Excerpt.ours("") : parts.getFirst();
+        current = lexed.source();
         Held held = new Held(Kind.STATEMENT, name);
         Prepared prepared = new Prepared(lexed, types, bytes -> memory.chargeMore(held, bytes));
         memory.charge(held, 2L * message.length() + BYTES_PER_OBJECT);

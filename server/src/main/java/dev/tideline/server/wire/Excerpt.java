@@ -18,7 +18,9 @@ record Excerpt(String text, int before) {
     /** An excerpt with its tokens, which are kept only until it is parsed. */
     record Lexed(Excerpt source, Statements.Part part) {}
 
-    static Lexed ours(String text) { return new Lexed(new Excerpt(text, -1), Statements.Part.of(text)); }
+    static Lexed ours(String text) {
+        return new Lexed(new Excerpt(text, -1), Statements.Part.of(text));
+    }
 
     static List<Lexed> split(String sent) {
         List<Lexed> excerpts = new ArrayList<>();
@@ -28,7 +30,10 @@ record Excerpt(String text, int before) {
             before += sent.codePointCount(counted, part.offset());
             counted = part.offset();
             String translated = DriverQueries.translate(PsqlQueries.translate(part.text()));
-            excerpts.add(translated.equals(part.text()) ? new Lexed(new Excerpt(translated, before), part) : ours(translated));
+            excerpts.add(
+                    translated.equals(part.text())
+                            ? new Lexed(new Excerpt(translated, before), part)
+                            : ours(translated));
         }
         return excerpts;
     }

@@ -11,8 +11,6 @@ import dev.tideline.server.session.Signature;
 import dev.tideline.sql.Planner.Parameter;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
-import dev.tideline.sql.syntax.Lexer;
-import dev.tideline.sql.syntax.Token;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,19 +42,22 @@ final class Prepared {
 
     private final int highestParameter;
 
- private List<WireType> inferredTypes;
+    private List<WireType> inferredTypes;
     private List<Heading> result;
-    
+
     private boolean hasFailed;
 
     /** One that is not kept once it has run. */
-    Prepared(Excerpt.Lexed lexed) { this(lexed, List.of(), _ -> {});
+    Prepared(Excerpt.Lexed lexed) {
+        this(lexed, List.of(), _ -> {});
     }
 
     /** @param charge is told first of what more it will keep. A short text can have many columns and parameters. */
     Prepared(Excerpt.Lexed lexed, List<WireType> declaredTypes, LongConsumer charge) {
         this.charge = charge;
-        this.source = lexed.source(); Statement statement = lexed.part().parse(); this.highestParameter = lexed.part().highestParameter();
+        this.source = lexed.source();
+        Statement statement = lexed.part().parse();
+        this.highestParameter = lexed.part().highestParameter();
         this.parsed = new WeakReference<>(statement);
         this.hasOpenDigits = statement instanceof Statement.Query query && query.computesFromParameters();
         this.declaredTypes = declaredTypes;

@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.tree.SortItem;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -15,6 +14,7 @@ import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.FromNode.TableName;
 import dev.tideline.sql.tree.QueryNode.SetOperation;
 import dev.tideline.sql.tree.QueryNode.With;
+import dev.tideline.sql.tree.SortItem;
 import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.TypedExpression;
@@ -32,7 +32,7 @@ final class CommonTables {
     private CommonTables() {}
 
     /** @param outerOrder an ORDER BY outside the query's parentheses, which sees the tables too */
- static Scope declare(Scope outer, With with, List<SortItem> outerOrder) {
+    static Scope declare(Scope outer, With with, List<SortItem> outerOrder) {
         Scope scope = outer;
         for (CommonTable item : with.tables()) {
             if (with.recursive()) {
@@ -51,7 +51,9 @@ final class CommonTables {
             }
             Scope before = scope;
             // Another table that is used twice settles the copy inside itself.
-            int usesInOrder = outerOrder.stream().mapToInt(key -> uses(key, name)).sum(); boolean usedTwice = uses(with, name) + usesInOrder - uses(item, name) > 1;
+            int usesInOrder =
+                    outerOrder.stream().mapToInt(key -> uses(key, name)).sum();
+            boolean usedTwice = uses(with, name) + usesInOrder - uses(item, name) > 1;
             scope = scope.withTable(name, () -> {
                 RandomDraws draws = before.binding().draws();
                 Result result = draws.once(() -> draws.unlessCorrelated(() -> bind(before, item, with.recursive())))
@@ -153,8 +155,7 @@ final class CommonTables {
                 .columns();
         for (int attempt = 0; attempt < MOST_WIDENINGS; attempt++) {
             Plan found = new Plan.WorkTable(id, columns);
-            Result step = QueryBinder.bind(
-                    scope.withTable(name, () -> Result.of(binding, found)), union.right());
+            Result step = QueryBinder.bind(scope.withTable(name, () -> Result.of(binding, found)), union.right());
             if (Linearity.reads(step.relation().plan(), id) == 0) {
                 return union.all() ? OrderedUnion.of(union, start, step) : SetOperations.of(union, start, step);
             }

@@ -7,7 +7,6 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
-import dev.tideline.sql.syntax.TypeName;
 import dev.tideline.sql.tree.ComparisonOperator;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.ArraySubquery;
@@ -51,7 +50,6 @@ import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +61,7 @@ final class ExpressionBinder {
 
     private static final int MAX_CASE_SIZE = 2_000_000;
 
- private final Scope scope;
+    private final Scope scope;
     private final SubqueryGuard guard;
 
     /**
@@ -110,7 +108,7 @@ final class ExpressionBinder {
         if (known.isPresent()) {
             return TypedExpression.of(known.get());
         }
-        
+
         Cancellation.check();
         try {
             return meaning(node);
@@ -178,15 +176,19 @@ final class ExpressionBinder {
             case JsonPathCall call -> throw SqlException.notSupported("The function " + call.function());
             case Collate _ -> throw SqlException.notSupported("COLLATE");
             case AtTimeZone at when at.zone() == null -> throw SqlException.notSupported("AT LOCAL");
-case AtTimeZone at -> binding.library().call("timezone", all(List.of(at.zone(), at.value())));
+            case AtTimeZone at -> binding.library().call("timezone", all(List.of(at.zone(), at.value())));
         };
     }
 
     private TypedExpression cast(Cast cast) {
         Library library = scope.binding().library();
         TypeNode type = cast.type();
-        if (type.isPlain()) { return library.cast(bind(cast.value()), type.name()); }
- if (type.dimensions() > 0 || !(cast.value() instanceof StringLiteral text)) { throw Syntax.unsupported(type.span(), "The type " + type); }
+        if (type.isPlain()) {
+            return library.cast(bind(cast.value()), type.name());
+        }
+        if (type.dimensions() > 0 || !(cast.value() instanceof StringLiteral text)) {
+            throw Syntax.unsupported(type.span(), "The type " + type);
+        }
         if (!text.value().strip().matches("[+-]?\\d+") || type.intervalFields().contains(" to ")) {
             throw SqlException.notSupported("An interval qualifier on anything but a whole number, or with TO,");
         }
@@ -205,7 +207,7 @@ case AtTimeZone at -> binding.library().call("timezone", all(List.of(at.zone(), 
         }
         List<TypedExpression> terms =
                 call.name().equals("coalesce") ? fallbacks(call.arguments()) : all(call.arguments());
-        return scope.binding().library().call( call.name(), terms);
+        return scope.binding().library().call(call.name(), terms);
     }
 
     private Expression comparison(Comparison comparison) {
@@ -239,7 +241,10 @@ case AtTimeZone at -> binding.library().call("timezone", all(List.of(at.zone(), 
                 .toList());
     }
 
-    private Expression choice(Case choice) { if (choice.operand() != null && Syntax.sizeWrittenOut(choice) > MAX_CASE_SIZE) { throw new SqlException(SqlState.RESOURCE_LIMIT, "The statement is too complex"); }
+    private Expression choice(Case choice) {
+        if (choice.operand() != null && Syntax.sizeWrittenOut(choice) > MAX_CASE_SIZE) {
+            throw new SqlException(SqlState.RESOURCE_LIMIT, "The statement is too complex");
+        }
         List<TypedExpression> operand = choice.operand() == null ? List.of() : row(choice.operand());
         List<Expression> conditions = new ArrayList<>();
         List<TypedExpression> branches = new ArrayList<>();

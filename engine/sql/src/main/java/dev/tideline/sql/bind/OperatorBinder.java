@@ -35,7 +35,7 @@ final class OperatorBinder {
             case "%" -> Arithmetic.apply(Function.MODULO, left, right);
             case "^" -> binding.library().call("power", List.of(left, right));
             case "+", "-", "||", "&", "|", "#", "~", "~*", "!~", "!~*" ->
-                binding.library().call( operator, List.of(left, right));
+                binding.library().call(operator, List.of(left, right));
             default -> throw SqlException.notSupported("The operator " + operator);
         };
     }

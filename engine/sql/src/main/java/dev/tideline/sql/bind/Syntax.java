@@ -1,11 +1,11 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.tree.ExpressionNode.Case;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.BooleanLiteral;
+import dev.tideline.sql.tree.ExpressionNode.Case;
 import dev.tideline.sql.tree.ExpressionNode.ColumnName;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.ExpressionNode.Logical;
@@ -66,15 +66,19 @@ final class Syntax {
     }
 
     /** How many nodes a tree has if the operand of each CASE is written out for every WHEN, as it is in a plan. */
- static double sizeWrittenOut(SyntaxNode tree) {
-   List<SyntaxNode> children = tree.children();
-   int copiesOfFirst = tree instanceof Case choice && choice.operand() != null ? choice.branches().size() : 1;
-   double size = 1;
-   for (int index = 0; index < children.size(); index++) { size += (index == 0 ? copiesOfFirst : 1) * sizeWrittenOut(children.get(index)); }
-   return size;
- }
+    static double sizeWrittenOut(SyntaxNode tree) {
+        List<SyntaxNode> children = tree.children();
+        int copiesOfFirst = tree instanceof Case choice && choice.operand() != null
+                ? choice.branches().size()
+                : 1;
+        double size = 1;
+        for (int index = 0; index < children.size(); index++) {
+            size += (index == 0 ? copiesOfFirst : 1) * sizeWrittenOut(children.get(index));
+        }
+        return size;
+    }
 
- /** The operands of a chain of AND or of OR, in order, through any parentheses. */
+    /** The operands of a chain of AND or of OR, in order, through any parentheses. */
     static List<ExpressionNode> flatten(ExpressionNode node, Logical.Connective connective) {
         List<ExpressionNode> operands = new ArrayList<>();
         Deque<ExpressionNode> pending = new ArrayDeque<>(List.of(node));

@@ -83,7 +83,6 @@ public final class ExpressionGrammar {
     private static Precedence next(boolean mayHaveAlias, Tokens tokens) {
         boolean isAlias = mayHaveAlias
                 && Keywords.isBareAlias(tokens.peek())
-                
                 && (tokens.peek(1).is(",") || Keywords.endsSelectList(tokens.peek(1)));
         return isAlias ? Precedence.NONE : Precedence.ofNext(tokens);
     }
@@ -195,6 +194,10 @@ public final class ExpressionGrammar {
 
     /** Most errors of a cast are about the value, so they point at that. */
     private static ExpressionNode cast(ExpressionNode value, Tokens tokens) {
-        Token operator = tokens.next(); TypeNode type = TypeGrammar.type(tokens); Span whole = Spans.from(value, operator, tokens); return new Cast(value, type, new Span(whole.start(), whole.end(), value.span().start()));
+        Token operator = tokens.next();
+        TypeNode type = TypeGrammar.type(tokens);
+        Span whole = Spans.from(value, operator, tokens);
+        return new Cast(
+                value, type, new Span(whole.start(), whole.end(), value.span().start()));
     }
 }

@@ -54,7 +54,13 @@ final class KeywordCallGrammar {
 
     private static ExpressionNode cast(Token first, Tokens tokens) {
         ExpressionNode value = ExpressionGrammar.expression(tokens);
-        TypeNode type; if (OldViewGrammar.acceptSeparator(tokens, ",")) { type = TypeGrammar.type(new Tokens(tokens.string())); } else { tokens.expect("as"); type = TypeGrammar.type(tokens); }
+        TypeNode type;
+        if (OldViewGrammar.acceptSeparator(tokens, ",")) {
+            type = TypeGrammar.type(new Tokens(tokens.string()));
+        } else {
+            tokens.expect("as");
+            type = TypeGrammar.type(tokens);
+        }
         tokens.expect(")");
         return new Cast(value, type, Spans.from(first, tokens));
     }
@@ -63,7 +69,12 @@ final class KeywordCallGrammar {
     private static List<ExpressionNode> extract(Tokens tokens) {
         Token field = tokens.peek();
         if (!tokens.peek(1).is("from") || !(field.isName() || field.kind() == Token.Kind.STRING)) {
-            ExpressionNode first = CallGrammar.argument(tokens); return OldViewGrammar.acceptSeparator(tokens, "from") ? List.of(first, CallGrammar.argument(tokens)) : plain(first, tokens); } ExpressionNode name = new StringLiteral(tokens.next().text(), Spans.from(field, tokens));
+            ExpressionNode first = CallGrammar.argument(tokens);
+            return OldViewGrammar.acceptSeparator(tokens, "from")
+                    ? List.of(first, CallGrammar.argument(tokens))
+                    : plain(first, tokens);
+        }
+        ExpressionNode name = new StringLiteral(tokens.next().text(), Spans.from(field, tokens));
         tokens.expect("from");
         return List.of(name, ExpressionGrammar.expression(tokens));
     }
@@ -82,7 +93,9 @@ final class KeywordCallGrammar {
         }
         if (tokens.sees("from")) {
             ExpressionNode start = after("from", tokens);
-            return tokens.accept("for") || OldViewGrammar.acceptSeparator(tokens, ",") ? List.of(text, start, ExpressionGrammar.expression(tokens)) : List.of(text, start);
+            return tokens.accept("for") || OldViewGrammar.acceptSeparator(tokens, ",")
+                    ? List.of(text, start, ExpressionGrammar.expression(tokens))
+                    : List.of(text, start);
         }
         if (tokens.sees("for")) {
             ExpressionNode length = after("for", tokens);

@@ -77,7 +77,9 @@ final class LiteralGrammar {
                 && tokens.peek(ahead + 1).is("time")) {
             ahead += 3;
         }
-        return tokens.peek(ahead).kind() == Token.Kind.STRING && Keywords.seesFunctionName(tokens) && !OldViewGrammar.seesValueBeforeAlias(tokens);
+        return tokens.peek(ahead).kind() == Token.Kind.STRING
+                && Keywords.seesFunctionName(tokens)
+                && !OldViewGrammar.seesValueBeforeAlias(tokens);
     }
 
     static Cast typedString(Tokens tokens) {

@@ -39,9 +39,12 @@ final class OldViewGrammar {
     }
 
     /** In {@code t.a 'one'} and {@code abs(1) 'one'}, what comes before the string is no type. */
- static boolean seesValueBeforeAlias(Tokens tokens) { return tokens.areOfOldView() && (tokens.peek(1).is("(") || (tokens.peek(1).is(".") && !tokens.sees("pg_catalog"))); }
+    static boolean seesValueBeforeAlias(Tokens tokens) {
+        return tokens.areOfOldView()
+                && (tokens.peek(1).is("(") || (tokens.peek(1).is(".") && !tokens.sees("pg_catalog")));
+    }
 
- /** {@code FROM t AS order}. */
+    /** {@code FROM t AS order}. */
     static boolean takesAnyWordAfterAs(Tokens tokens) {
         return tokens.areOfOldView();
     }
@@ -52,17 +55,21 @@ final class OldViewGrammar {
     }
 
     /** {@code a = b = ANY (query)}, where the second comparison came first. */
- static boolean seesQuantifiedComparison(Tokens tokens) { return tokens.areOfOldView() && tokens.peek(1).isOneOf(ExpressionGrammar.QUANTIFIERS); }
+    static boolean seesQuantifiedComparison(Tokens tokens) {
+        return tokens.areOfOldView() && tokens.peek(1).isOneOf(ExpressionGrammar.QUANTIFIERS);
+    }
 
- /** {@code VALUES 1, 2} and {@code VALUES ROW(1, 2)}. */
+    /** {@code VALUES 1, 2} and {@code VALUES ROW(1, 2)}. */
     static boolean takesBareValues(Tokens tokens) {
         return tokens.areOfOldView();
     }
 
     /** {@code cast(a, 'int')}, {@code substring(a FROM 1, 2)} and {@code extract(('day') FROM a)}. */
- static boolean acceptSeparator(Tokens tokens, String separator) { return tokens.areOfOldView() && tokens.accept(separator); }
+    static boolean acceptSeparator(Tokens tokens, String separator) {
+        return tokens.areOfOldView() && tokens.accept(separator);
+    }
 
- /** {@code abs(SELECT 1)}. */
+    /** {@code abs(SELECT 1)}. */
     static boolean seesBareSubquery(Tokens tokens) {
         return tokens.areOfOldView() && QueryGrammar.seesQueryKeyword(tokens);
     }

@@ -7,9 +7,7 @@ import dev.tideline.sql.tree.ExpressionNode.NumberLiteral;
 import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.tree.QueryNode.Locking;
 import dev.tideline.sql.tree.QueryNode.Ordered;
-import dev.tideline.sql.tree.QueryNode.With;
 import dev.tideline.sql.tree.SortItem;
-import dev.tideline.sql.tree.Span;
 import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +21,7 @@ final class OrderGrammar {
 
     /** The query, with any such clauses that come next. */
     static QueryNode clausesAfter(QueryNode query, Tokens tokens) {
-        
+
         Token first = tokens.peek();
         List<SortItem> keys = orderBy(tokens);
         if (tokens.sees("for")) {
@@ -41,7 +39,8 @@ final class OrderGrammar {
         return tokens.separated(() -> key(tokens));
     }
 
-    private static SortItem key(Tokens tokens) { Token first = tokens.peek();
+    private static SortItem key(Tokens tokens) {
+        Token first = tokens.peek();
         ExpressionNode value = ExpressionGrammar.expression(tokens);
         Token direction = tokens.peek();
         String operator = tokens.accept("using") ? ExpressionGrammar.operator(tokens) : null;

@@ -14,8 +14,8 @@ enum Precedence {
     IS,
     COMPARISON,
     /** {@code = ANY} and its kin, in the view of an earlier release. */
- OLD_QUANTIFIED,
- /** BETWEEN, IN, LIKE, ILIKE and SIMILAR TO. */
+    OLD_QUANTIFIED,
+    /** BETWEEN, IN, LIKE, ILIKE and SIMILAR TO. */
     MEMBERSHIP,
     /** Every symbol that has no level of its own, such as {@code ||} and {@code ->}. */
     OTHER,
@@ -31,7 +31,8 @@ enum Precedence {
     static Precedence ofNext(Tokens tokens) {
         Token token = tokens.peek();
         if (token.kind() == Token.Kind.SYMBOL) {
-            Precedence level = ofSymbol(token.text()); return level == COMPARISON && OldViewGrammar.seesQuantifiedComparison(tokens) ? OLD_QUANTIFIED : level;
+            Precedence level = ofSymbol(token.text());
+            return level == COMPARISON && OldViewGrammar.seesQuantifiedComparison(tokens) ? OLD_QUANTIFIED : level;
         }
         if (token.kind() != Token.Kind.WORD) {
             return NONE;

@@ -15,7 +15,8 @@ final class Spans {
 
     /** For a node that starts with its left operand, and so with any parentheses that close between that and the operator. */
     static Span from(SyntaxNode left, Token operator, Tokens tokens) {
-        int parentheses = tokens.distanceTo(operator.offset()) - tokens.distanceTo(left.span().end());
+        int parentheses = tokens.distanceTo(operator.offset())
+                - tokens.distanceTo(left.span().end());
         Token first = tokens.peek(tokens.distanceTo(left.span().start()) - parentheses);
         return new Span(first.offset(), tokens.peek(-1).end(), operator.offset());
     }

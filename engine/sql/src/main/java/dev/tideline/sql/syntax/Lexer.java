@@ -29,8 +29,8 @@ public final class Lexer {
     private int depth;
     private int at;
 
- /** The end of the last run of marks. What is left of that is signs, which need not be looked through again. */
- private int signsEnd;
+    /** The end of the last run of marks. What is left of that is signs, which need not be looked through again. */
+    private int signsEnd;
 
     private Lexer(String text) {
         this.text = text;
@@ -115,16 +115,23 @@ public final class Lexer {
     }
 
     /** The longest run of marks. Signs at its end belong to the operand, unless it has a mark that the standard lacks. */
-    private void skipOperator() { if (at < signsEnd) { at++; return; }
+    private void skipOperator() {
+        if (at < signsEnd) {
+            at++;
+            return;
+        }
         int end = at + 1;
         boolean standard = true;
         while (isOperator(peek(0)) && !text.startsWith("--", at) && !text.startsWith("/*", at)) {
             standard &= STANDARD_MARKS.indexOf(peek(0)) >= 0;
             end = standard && (peek(0) == '+' || peek(0) == '-') ? end : at + 1;
             at++;
-        } signsEnd = at; at = end; }
+        }
+        signsEnd = at;
+        at = end;
+    }
 
- public static boolean isOperator(char mark) {
+    public static boolean isOperator(char mark) {
         return STANDARD_MARKS.indexOf(mark) >= 0 || OTHER_MARKS.indexOf(mark) >= 0;
     }
 
@@ -145,7 +152,8 @@ public final class Lexer {
     }
 
     private void skipComment() {
-        int start = at; int open = 0;
+        int start = at;
+        int open = 0;
         do {
             if (at >= text.length()) {
                 throw unterminated("comment").at(start + 1);

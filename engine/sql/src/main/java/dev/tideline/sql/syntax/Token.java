@@ -48,9 +48,11 @@ public record Token(Kind kind, String text, int offset, int end) {
     }
 
     /** The same token, in a text that starts at this offset of the one that it was read from. */
- public Token countedFrom(int start) { return start == 0 ? this : new Token(kind, text, offset - start, end - start); }
+    public Token countedFrom(int start) {
+        return start == 0 ? this : new Token(kind, text, offset - start, end - start);
+    }
 
- /** The same error, saying that it is here. */
+    /** The same error, saying that it is here. */
     public SqlException place(SqlException error) {
         return error.at(offset + 1);
     }

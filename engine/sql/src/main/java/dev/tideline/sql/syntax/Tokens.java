@@ -1,11 +1,11 @@
 package dev.tideline.sql.syntax;
 
-import java.util.Collections;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.Token.Kind;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -25,7 +25,8 @@ public final class Tokens {
 
     private static final Comparator<Token> BY_OFFSET = Comparator.comparingInt(Token::offset);
 
- private final String text; private final List<Token> tokens;
+    private final String text;
+    private final List<Token> tokens;
     private final boolean ofOldView;
     private final List<Integer> parameters = new ArrayList<>();
     private int at;
@@ -37,7 +38,8 @@ public final class Tokens {
     }
 
     /** Takes the text's tokens, which end with an END token. */
-    public Tokens(String text, List<Token> tokens, boolean ofOldView) { this.text = text;
+    public Tokens(String text, List<Token> tokens, boolean ofOldView) {
+        this.text = text;
         this.tokens = tokens;
         this.ofOldView = ofOldView;
     }
@@ -71,9 +73,11 @@ public final class Tokens {
     }
 
     /** The text from the next token to the end. */
- public String rest() { return text.substring(peek().offset()); }
+    public String rest() {
+        return text.substring(peek().offset());
+    }
 
- public boolean atEnd() {
+    public boolean atEnd() {
         return peek().kind() == Kind.END;
     }
 

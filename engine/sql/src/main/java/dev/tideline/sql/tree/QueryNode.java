@@ -41,7 +41,6 @@ public sealed interface QueryNode extends SyntaxNode {
         }
     }
 
-    
     record With(boolean recursive, List<CommonTable> tables, QueryNode body, Span span) implements QueryNode {}
 
     /** A query with ORDER BY, OFFSET, or a limit, which LIMIT or FETCH FIRST gives. */

@@ -11,14 +11,20 @@ import dev.tideline.sql.syntax.TypeName;
  */
 public record TypeNode(TypeName name, String intervalFields, int dimensions, Span span) {
     /** Whether the name is all of the type. */
-    public boolean isPlain() { return dimensions == 0 && intervalFields.isEmpty(); }
+    public boolean isPlain() {
+        return dimensions == 0 && intervalFields.isEmpty();
+    }
 
     /** The name of a plain type. Any other is refused. */
     public TypeName plain() {
-        if (!isPlain()) { throw span.place(SqlException.notSupported("The type " + this)); }
+        if (!isPlain()) {
+            throw span.place(SqlException.notSupported("The type " + this));
+        }
         return name;
     }
 
     @Override
-    public String toString() { return (name + " " + intervalFields).strip() + (dimensions > 0 ? "[]" : ""); }
+    public String toString() {
+        return (name + " " + intervalFields).strip() + (dimensions > 0 ? "[]" : "");
+    }
 }

@@ -1,6 +1,13 @@
 package dev.tideline.sql.parse;
 
+import static dev.tideline.sql.parse.QueryGrammarTest.tree;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Table;
+import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
@@ -16,24 +23,27 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.tideline.sql.parse.QueryGrammarTest.tree;
-import dev.tideline.columns.Column;
-import dev.tideline.columns.Type;
-import dev.tideline.columns.table.Table;
-import dev.tideline.operators.expression.Evaluator;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 
 /** Random and damaged queries, for the parser and the binder. {@code -Dfuzz.count} and {@code -Dfuzz.firstSeed} choose others. */
 class ParserFuzzTest {
     private static final int COUNT = Integer.getInteger("fuzz.count", 10_000);
     private static final long FIRST_SEED = Long.getLong("fuzz.firstSeed", 0);
-    private static final List<String> SCRAPS = List.of("'", "\"", "$", "$a$", "/*", "--", "\\", "E'\\", "U&'\\", "1e", ".", ":", ";", "\n", "𝄞", "1e9999999999");
-    private static final Table TABLE = new Table(1, "t",
-            List.of(new Column("a", Type.INTEGER, true), new Column("b", Type.BIGINT, false), new Column("s", Type.TEXT, true)), List.of(), 1);
-    private static final Planner.Context CONTEXT = new Planner.Context(_ -> Optional.of(TABLE), List.of(), Instant.EPOCH);
+    private static final List<String> SCRAPS = List.of(
+            "'", "\"", "$", "$a$", "/*", "--", "\\", "E'\\", "U&'\\", "1e", ".", ":", ";", "\n", "𝄞", "1e9999999999");
+    private static final Table TABLE = new Table(
+            1,
+            "t",
+            List.of(
+                    new Column("a", Type.INTEGER, true),
+                    new Column("b", Type.BIGINT, false),
+                    new Column("s", Type.TEXT, true)),
+            List.of(),
+            1);
+    private static final Planner.Context CONTEXT =
+            new Planner.Context(_ -> Optional.of(TABLE), List.of(), Instant.EPOCH);
 
     private int bound;
 
@@ -49,7 +59,8 @@ class ParserFuzzTest {
     @Test
     void aDamagedQueryIsBoundOrRefused() {
         forEach(ParserFuzzTest::damaged, query -> {
-            for (Function<String, Statement> parser : List.<Function<String, Statement>>of(Statements::parse, Statements::parseOldView)) {
+            for (Function<String, Statement> parser :
+                    List.<Function<String, Statement>>of(Statements::parse, Statements::parseOldView)) {
                 try {
                     assertThat(parser.apply(query)).isNotNull();
                 } catch (SqlException error) {
@@ -67,7 +78,9 @@ class ParserFuzzTest {
             int at = 1 + random.nextInt(words.size() - 1);
             String other = others.get(random.nextInt(others.size()));
             switch (random.nextInt(5)) {
-                case 0 -> words.subList(at, Math.min(words.size(), at + 1 + random.nextInt(4))).clear();
+                case 0 ->
+                    words.subList(at, Math.min(words.size(), at + 1 + random.nextInt(4)))
+                            .clear();
                 case 1 -> words.subList(at, words.size()).clear();
                 case 2 -> words.set(at, other);
                 case 3 -> words.add(at, other);
@@ -82,11 +95,17 @@ class ParserFuzzTest {
         String text = query.substring(span.start(), span.end());
         assertThat(span.caret()).isBetween(span.start(), span.end() - 1);
         // Alone, a parameter would be another occurrence. The others cannot stand alone.
-        boolean standsAlone = !text.contains("$1") && !text.startsWith("[") && !(node instanceof Star || node instanceof NamedArgument || node instanceof VariadicArgument);
+        boolean standsAlone = !text.contains("$1")
+                && !text.startsWith("[")
+                && !(node instanceof Star || node instanceof NamedArgument || node instanceof VariadicArgument);
         if (standsAlone && node instanceof QueryNode) {
             assertThat(tree(text)).isEqualTo(node);
         } else if (standsAlone && node instanceof ExpressionNode) {
-            assertThat(((Select) tree("SELECT (" + text + ")")).items().getFirst().value()).isEqualTo(node);
+            assertThat(((Select) tree("SELECT (" + text + ")"))
+                            .items()
+                            .getFirst()
+                            .value())
+                    .isEqualTo(node);
         }
         for (SyntaxNode child : node.children()) {
             assertThat(child.span().start()).isGreaterThanOrEqualTo(span.start());
@@ -98,7 +117,8 @@ class ParserFuzzTest {
     private void bindOrRefuse(String text) {
         try {
             if (Statements.parse(text) instanceof Statement.Query query) {
-                assertThat(new Planner(Evaluator::fold).describe(query, CONTEXT).columns()).isNotEmpty();
+                assertThat(new Planner(Evaluator::fold).describe(query, CONTEXT).columns())
+                        .isNotEmpty();
                 bound++;
             }
         } catch (SqlException error) {

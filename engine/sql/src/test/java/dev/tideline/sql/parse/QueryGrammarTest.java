@@ -1,5 +1,8 @@
 package dev.tideline.sql.parse;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.Statement;
@@ -11,8 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** Trees are equal when they say the same, so most cases pair a form with a plainer way to write it. */
 class QueryGrammarTest {
@@ -97,12 +98,30 @@ class QueryGrammarTest {
 
     /** The mark stands where the error is. */
     @ParameterizedTest
-    @ValueSource(strings = {
-        "SELECT a, »FROM t", "SELECT a FROM t WHERE a AND»", "SELECT a < b »< c", "SELECT a LIKE b »LIKE c",
-        "SELECT a IS DISTINCT FROM b »IS NULL", "SELECT a, »check FROM t", "SELECT a FROM t AS »order", "SELECT 1 FROM a JOIN b »WHERE p",
-        "SELECT 1 FROM a CROSS JOIN b »ON p", "SELECT 1 FROM (t»)", "SELECT abs(»SELECT 1)", "VALUES »1", "SELECT CASE a »END",
-        "SELECT 1 LIMIT 1 »LIMIT 2", "SELECT 1 ORDER BY 1 »UNION SELECT 2", "SELECT 'a' »'b'", "SELECT 1, »'open", "SELECT 1 AS »\"\"",
-        "SELECT »U&'\\D834'", "SELECT sum(a) OVER (ROWS 1»)", "SELECT 1 »/* open"})
+    @ValueSource(
+            strings = {
+                "SELECT a, »FROM t",
+                "SELECT a FROM t WHERE a AND»",
+                "SELECT a < b »< c",
+                "SELECT a LIKE b »LIKE c",
+                "SELECT a IS DISTINCT FROM b »IS NULL",
+                "SELECT a, »check FROM t",
+                "SELECT a FROM t AS »order",
+                "SELECT 1 FROM a JOIN b »WHERE p",
+                "SELECT 1 FROM a CROSS JOIN b »ON p",
+                "SELECT 1 FROM (t»)",
+                "SELECT abs(»SELECT 1)",
+                "VALUES »1",
+                "SELECT CASE a »END",
+                "SELECT 1 LIMIT 1 »LIMIT 2",
+                "SELECT 1 ORDER BY 1 »UNION SELECT 2",
+                "SELECT 'a' »'b'",
+                "SELECT 1, »'open",
+                "SELECT 1 AS »\"\"",
+                "SELECT »U&'\\D834'",
+                "SELECT sum(a) OVER (ROWS 1»)",
+                "SELECT 1 »/* open"
+            })
     void aSyntaxErrorSaysWhereItIs(String marked) {
         assertThatThrownBy(() -> tree(marked.replace("»", ""))).isInstanceOfSatisfying(SqlException.class, error -> {
             assertThat(error.state()).isEqualTo(SqlState.SYNTAX_ERROR);

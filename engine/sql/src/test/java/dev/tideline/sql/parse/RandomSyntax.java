@@ -14,7 +14,9 @@ final class RandomSyntax {
                 <set> ORDER BY <key> , <key> FETCH NEXT 1 ROW WITH TIES; <set> FOR NO KEY UPDATE OF t SKIP LOCKED
                 WITH w AS ( <query> ) <set>; WITH RECURSIVE w ( a , b ) USING KEY ( a , min ( b ) ) AS ( <select> UNION <select> ) <set>
                 WITH RECURSIVE w AS ( <query> ) SEARCH DEPTH FIRST BY a SET o CYCLE a , b SET m TO 1 DEFAULT 0 USING p <set>"""),
-            rule("<set>", "<select>; <select>; <select>; <set> UNION ALL <select>; <set> INTERSECT <select>; <set> EXCEPT <select>"),
+            rule(
+                    "<set>",
+                    "<select>; <select>; <select>; <set> UNION ALL <select>; <set> INTERSECT <select>; <set> EXCEPT <select>"),
             rule("<select>", """
                 SELECT <test> FROM t; SELECT <test> AS c FROM <from> WHERE <test>; SELECT <value>; TABLE t; ( <query> )
                 VALUES ( <test> ) , ( <value> ); SELECT DISTINCT ON ( <value> ) t . * , <value> c FROM <from> , <from>
@@ -25,7 +27,9 @@ final class RandomSyntax {
                 t; t AS u ( c ); w; ( <query> ) q; LATERAL ( <query> ) AS l; ( <from> CROSS JOIN <table> ) j
                 generate_series ( 1 , <value> ) g; t TABLESAMPLE system ( 1 ) REPEATABLE ( <value> )
                 ROWS FROM ( f ( ) AS ( c <type> ) , f ( <value> ) ) WITH ORDINALITY; f ( ) r ( c <type> )"""),
-            rule("<group>", "a; <value>; ( ); ROLLUP ( a , ( b , <value> ) ); CUBE ( <value> ); GROUPING SETS ( <group> , <group> )"),
+            rule(
+                    "<group>",
+                    "a; <value>; ( ); ROLLUP ( a , ( b , <value> ) ); CUBE ( <value> ); GROUPING SETS ( <group> , <group> )"),
             rule("<key>", "1; <test> DESC NULLS LAST; <value> USING <"),
             rule("<window>", """
                 ORDER BY a; PARTITION BY <test> ORDER BY <key>; ORDER BY a RANGE BETWEEN <value> PRECEDING AND CURRENT ROW
