@@ -123,6 +123,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 ### SQL and clients
 - [A queue without a keeper](a-queue-without-a-keeper.md): fair seats for 400 clients, with no coordinator to wait for.
 - [A parser of our own](a-parser-of-our-own.md): recursive descent with no backtracking, compared with libpg_query and with the old plans, and what old views could say.
+- [A statement has one handler](a-statement-has-one-handler.md): sealed families decide its role and its load id, and the compiler finds the rest.
 - [How much of Calcite](how-much-of-calcite.md): it parses, and our own binder does the rest.
 - [Testing against PostgreSQL](testing-sql-against-postgresql.md): a real server as the oracle, for written and random queries.
 - [Fuzzing queries](fuzzing-queries.md): an exact reference, shrunken nodes, five bugs, and the planted ones that it missed.
