@@ -42,7 +42,7 @@ Times are a thread's CPU time, old and new in turn, as the range of three runs o
 | an `INSERT` of 20,000 rows | 407 to 478 ms | 52 to 98 ms |
 
 Of the 491 that do not parse, 389 are in the files on XML, the standard's JSON constructors and `JSON_TABLE`. All get `0A000` but for 44, whose numbers, such as `1_000`, PostgreSQL 15 refuses too.
-The first version reached 95.7%. Escapes in strings gave 0.3 more, and `JSON_VALUE` with its two kin 1.4.
+The first version reached 95.7%. Escapes in strings gave 0.4 more, and `JSON_VALUE` with its two kin 1.4.
 
 ## How we know that no answer changed
 Both front ends were loaded into one JVM, and their bound plans or SQLSTATEs compared.
@@ -65,7 +65,7 @@ We also compared trees with libpg_query's on 50,000 random chains of two to six 
 ## Wrong guesses
 - **"The old parser was right wherever it answered."** Its test tried two operators side by side. With three, `a IS NULL BETWEEN b AND c = d` took `c = d` for the upper bound.
   And Calcite stores `ROWS 1 FOLLOWING` as a frame's end, which the binder took for no frame at all. Both are mended, in old views too.
-- **"A stricter grammar is safe for stored views."** The old one took 38 of PostgreSQL's reserved words for names, and much else: `VALUES 1, 2`, `abs(SELECT 1)`, `AS 'name'`.
+- **"A stricter grammar is safe for stored views."** The old one took 39 of PostgreSQL's reserved words for names, and much else: `VALUES 1, 2`, `abs(SELECT 1)`, `AS 'name'`.
   Reading the code found most of that. Damaging 400,000 short queries, and comparing whatever the old front end still bound, found the rest: `x desc` as an alias, and `t.a 'name'`.
   Chains of operators showed that `a = b = ANY (...)` grouped to the right. `OldViewGrammar` holds all of it, for views of an earlier dialect only.
   To read every view leniently would not do: `localtime` was a column's name, and is a function's.
