@@ -64,19 +64,25 @@ final class LocalNodes {
                         build == null ? "" : ", of the build " + build.getFileName());
     }
 
-    /** Starts and loads the nodes, and uses them. Afterwards, or if the program is ended, only their logs are left. */
+    /** Starts and loads the nodes, and uses them. However the program ends, only their logs are left. */
     DayRecord with(Workload workload, Path logs, Use use) throws Exception {
         long megabytes = new LocalCluster.Settings(nodes, port, memory, cores, firstCpu).memoryBytes() >> 20;
         Path folder = Files.createTempDirectory(Files.createDirectories(parent), "tideline-day-");
         Testbed testbed =
                 new Testbed(build, folder, port, firstCpu, new Testbed.Layout(nodes, cores, megabytes, Map.of()));
-        Runnable cleanUp = () -> {
-            testbed.close();
-            LocalCluster.open(testbed.folder()).ifPresent(cluster -> keepLogs(cluster, logs));
-            Venue.delete(folder);
-        };
-        Thread onExit = new Thread(cleanUp);
-        Runtime.getRuntime().addShutdownHook(onExit);
+        // Small commits can leave a million files, so those are deleted while the answers are checked.
+        CompletableFuture<Boolean> over = new CompletableFuture<>();
+        CompletableFuture<Void> deleted = over.thenRunAsync(
+                () -> {
+                    testbed.close();
+                    LocalCluster.open(testbed.folder()).ifPresent(cluster -> keepLogs(cluster, logs));
+                    Venue.delete(folder);
+                },
+                Thread.ofPlatform()::start);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            over.complete(true);
+            deleted.join();
+        }));
         try {
             if (!testbed.fits(testbed.layout())) {
                 throw new IllegalStateException(
@@ -88,8 +94,7 @@ final class LocalNodes {
                 return use.run(testbed);
             }
         } finally {
-            Runtime.getRuntime().removeShutdownHook(onExit);
-            cleanUp.run();
+            over.complete(true);
         }
     }
 

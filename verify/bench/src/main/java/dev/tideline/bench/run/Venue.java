@@ -157,8 +157,12 @@ public final class Venue {
 
     public static void delete(Path folder) {
         try (Stream<Path> files = Files.walk(folder)) {
-            for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-                Files.delete(file);
+            List<Path> all = files.sorted(Comparator.reverseOrder()).toList();
+            all.parallelStream()
+                    .filter(Files::isRegularFile)
+                    .forEach(file -> file.toFile().delete());
+            for (Path left : all) {
+                Files.deleteIfExists(left);
             }
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
