@@ -1,5 +1,7 @@
 # A series of dates ignored the time zone
 
+Replaced by [A moment is a type](a-moment-is-a-type.md).
+
 2027-01-06. [The narrow cure](#the-narrow-cure) has replaced most of the refusals that are described first.
 
 **How it showed.** Found by an independent tester of the clients, under the zone that JDBC sets by itself. In `Europe/London`, an hourly series over 29 March 2020 had 25 rows where PostgreSQL has 24, and the
