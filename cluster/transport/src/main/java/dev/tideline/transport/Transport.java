@@ -52,6 +52,7 @@ public final class Transport implements AutoCloseable {
     private final long incarnation = ThreadLocalRandom.current().nextLong();
     private final Sockets sockets;
     private final EventLoop loop;
+    private final LoopLag lag = new LoopLag();
     private final ExecutorService resolver = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("resolver").daemon().factory());
     private final Map<Integer, Address> addresses = new ConcurrentHashMap<>();
@@ -81,6 +82,7 @@ public final class Transport implements AutoCloseable {
         this.loop = sockets.loop();
         this.cluster = cluster;
         this.self = self;
+        lag.watch(loop);
         try {
             sockets.listen(address.resolve(), () -> new Connection(this, null));
         } catch (IOException e) {
@@ -190,6 +192,10 @@ public final class Transport implements AutoCloseable {
     /** The network thread. Its timers are good to well under a millisecond. */
     public ScheduledExecutorService loop() {
         return loop;
+    }
+
+    public LoopLag lag() {
+        return lag;
     }
 
     public boolean inLoop() {

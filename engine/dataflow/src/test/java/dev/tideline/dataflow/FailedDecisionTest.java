@@ -19,12 +19,14 @@ class FailedDecisionTest {
     void aPieceThatIsCountedAndThenLostIsNeverLeftOutOfAFinalAnswer() {
         Trial trial = new Trial().table("t", 1000, 10).on(Trial.BROADCAST);
         AtomicBoolean spoilt = new AtomicBoolean();
-        trial.cluster.rewriteMessages(bytes -> Outbox.MESSAGES.decode(bytes)
-                                instanceof Message.Delivered(var job, var piece)
-                        && !spoilt.getAndSet(true)
-                ? Outbox.MESSAGES.encode(new Message.Delivered(
-                        job, new TaskOutput(piece.splits(), new TaskOutput.Written(List.of()), piece.readings())))
-                : bytes);
+        trial.cluster.rewriteMessages(bytes ->
+                Outbox.MESSAGES.decode(bytes) instanceof Message.Delivered(var job, var piece, long nanos)
+                                && !spoilt.getAndSet(true)
+                        ? Outbox.MESSAGES.encode(new Message.Delivered(
+                                job,
+                                new TaskOutput(piece.splits(), new TaskOutput.Written(List.of()), piece.readings()),
+                                nanos))
+                        : bytes);
 
         assertInternalError(trial, trial.run("SELECT sum(x) FROM t"));
     }

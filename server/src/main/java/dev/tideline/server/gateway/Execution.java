@@ -11,8 +11,8 @@ import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.queue.QueryCost;
 import dev.tideline.server.queue.QueryQueue;
-import dev.tideline.server.queue.QuerySize;
 import dev.tideline.server.queue.Slot;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** One query from its planning to its end. The session's thread drives it; the query log reads it from others. */
-final class Execution {
+final class Execution implements Slot.Occupant {
     private static final int MAX_LOGGED_CHARACTERS = 2000;
 
     private final String text;
@@ -68,20 +68,30 @@ final class Execution {
     }
 
     /** Returns once the queue lets it start. */
-    void awaitTurn(QuerySize size) {
+    void awaitTurn(QueryCost cost) {
         snapshot = view.taken().version();
         planningMillis = elapsedMillis();
-        slot = new Slot(
-                id,
-                account.id(),
-                size,
-                () -> running instanceof RunningQuery query && query.isReady(),
-                () -> running instanceof RunningQuery query && query.isStranded());
+        slot = new Slot(id, account.id(), cost, this);
         queue.join(slot);
         for (Duration patience = Duration.ZERO; !slot.await(patience); patience = interruption.beforeWaiting()) {
             reports.queued();
             checkCancelled();
         }
+    }
+
+    @Override
+    public boolean waitsForClient() {
+        return running instanceof RunningQuery query && query.isReady();
+    }
+
+    @Override
+    public boolean isStranded() {
+        return running instanceof RunningQuery query && query.isStranded();
+    }
+
+    @Override
+    public long processorNanos() {
+        return running instanceof RunningQuery query ? query.counts().processorNanos() : 0;
     }
 
     /** Once it has been planned, it may have to wait again. */

@@ -12,8 +12,8 @@ import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.explain.Explain;
 import dev.tideline.plan.rewrite.Horizons;
+import dev.tideline.server.queue.QueryCost;
 import dev.tideline.server.queue.QueryQueue;
-import dev.tideline.server.queue.QuerySize;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Settings;
 import dev.tideline.server.system.QueryLog;
@@ -139,7 +139,7 @@ final class Queries {
             Snapshot snapshot = view.taken();
 
             execution.awaitTurn(
-                    DeepStack.call(() -> QuerySize.of(whole.certificate().plan(), snapshot)));
+                    DeepStack.call(() -> QueryCost.of(whole.certificate().plan(), snapshot, queue.nodeCount())));
             MemoryAdmission admission =
                     caller.settings().waitsForMemory() ? execution::roomFor : MemoryAdmission.AT_ONCE;
             Plan bounded = Horizons.set(plan, steps -> {

@@ -1,61 +1,142 @@
 package dev.tideline.server.queue;
 
 import dev.tideline.catalog.state.Users;
+import dev.tideline.server.queue.Note.Inquiry;
+import dev.tideline.server.queue.Note.Report;
+import dev.tideline.server.queue.Note.Ruling;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Sees the claims of all gateways, and says whose turn it is. It needs nothing but each gateway's latest
- * report, so any node can take over at once, and a lost message is made good by the next.
+ * Sees the claims of all gateways, and says whose turn it is. It needs little but each gateway's latest report, so any node
+ * can take over at once, and a lost message is made good by the next. The {@link QueryQueue}'s lock guards it.
  */
 final class AdmissionController {
-    /** A gateway that has been silent this long has lost its seats. */
-    static final long MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
+    /**
+     * Controllers may choose different queries for the same free seats, and each is obeyed. So each admits only a few before
+     * it hears that they have started, which bounds how far they can overfill the seats together.
+     */
+    static final int MAX_UNCONFIRMED = 2;
 
-    private record Report(List<Claim> claims, long heardNanos) {}
+    private static final long MAX_STEP_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long INQUIRY_NANOS = Duration.ofMillis(500).toNanos();
 
-    private final Map<Integer, Report> reports = new HashMap<>();
-    private final Map<Long, Long> lastStarts = new HashMap<>();
+    private final QueueHost host;
+    private final Gateways gateways = new Gateways();
+    private final RecentUsage usage = new RecentUsage();
+    private final OpenSeats openSeats = new OpenSeats();
 
-    /** Those that it has admitted, and still hears of as waiting. A claim that passed one in line would get its room again. */
-    private final Set<Claim> granted = new LinkedHashSet<>();
+    /** When it admitted each claim that it still hears of as waiting. */
+    private final Map<Claim.Id, Long> unconfirmed = new LinkedHashMap<>();
 
-    private long starts;
+    private final Set<Integer> owedRuling = new TreeSet<>();
 
-    void hear(int gateway, List<Claim> claims, long nanos) {
-        Report before = claims.isEmpty() ? reports.remove(gateway) : reports.put(gateway, new Report(claims, nanos));
-        Set<Long> wereRunning = before == null
-                ? Set.of()
-                : before.claims().stream()
-                        .filter(claim -> claim.state() != Claim.State.WAITING)
-                        .map(Claim::query)
-                        .collect(Collectors.toSet());
-        for (Claim claim : claims) {
-            if (claim.state() != Claim.State.WAITING && !wereRunning.contains(claim.query())) {
-                lastStarts.put(claim.user(), ++starts);
+    /** Its own clock, which stands still while this node does. Its pause is not the gateways' silence. */
+    private long nanos;
+
+    private long hostNanos;
+    private long inquiredNanos;
+    private boolean isIdle = true;
+
+    AdmissionController(QueueHost host) {
+        this.host = host;
+        this.hostNanos = host.nanos();
+    }
+
+    void hear(int gateway, Report report) {
+        advanceClock();
+        gateways.hear(gateway, report, nanos);
+        report.usedMicros().forEach(usage::charge);
+        for (Claim claim : report.claims()) {
+            if (claim.isWaiting()) {
+                owedRuling.add(gateway);
+            } else if (unconfirmed.remove(claim.id()) instanceof Long admittedNanos) {
+                gateways.tookUpAfter(gateway, nanos - admittedNanos);
             }
         }
     }
 
-    SlotAssignment decide(Users limits, long nanos) {
-        reports.values().removeIf(report -> nanos - report.heardNanos() > MEMORY_NANOS);
-        List<Claim> claims = reports.values().stream()
-                .flatMap(report -> report.claims().stream())
-                .toList();
-        granted.retainAll(new HashSet<>(claims));
-        SlotAssignment more = SlotAssignment.of(
+    /** Call after reports, and every so often unless it {@linkplain #isIdle is idle}. */
+    void rule() {
+        advanceClock();
+        gateways.forgetSilent(host::presence, nanos);
+        List<Claim> claims = gateways.claims();
+        isIdle = claims.isEmpty();
+        unconfirmed.keySet().retainAll(claims.stream().map(Claim::id).collect(Collectors.toSet()));
+
+        Users limits = host.limits();
+        Set<Integer> slow = slowGateways();
+        Seating seating = new Seating(limits.seats(), openSeats.of(limits.seats()), slow);
+        SlotAssignment assignment = SlotAssignment.of(
                 claims.stream()
-                        .map(claim -> granted.contains(claim) ? claim.started() : claim)
+                        .map(claim -> unconfirmed.containsKey(claim.id()) ? claim.started() : claim)
                         .toList(),
                 limits,
-                lastStarts);
-        granted.addAll(more.admitted());
-        return new SlotAssignment(List.copyOf(granted), more.refused());
+                usage,
+                seating);
+        openSeats.adapt(gateways.usualLagNanos(host.lagNanos()), seating.wantsMoreOpen(), nanos);
+        admit(assignment.admitted(), slow);
+        announce(assignment.refused());
+        inquire();
+    }
+
+    boolean isIdle() {
+        return isIdle;
+    }
+
+    private void advanceClock() {
+        long now = host.nanos();
+        nanos += isIdle ? now - hostNanos : Math.min(now - hostNanos, MAX_STEP_NANOS);
+        hostNanos = now;
+        usage.fade(nanos);
+    }
+
+    private Set<Integer> slowGateways() {
+        Map<Integer, Long> oldest = new HashMap<>();
+        unconfirmed.forEach((claim, admittedNanos) -> oldest.merge(claim.node(), nanos - admittedNanos, Math::max));
+        return gateways.slow(oldest, host.lagNanos(), nanos);
+    }
+
+    /** Nobody waits for a slow gateway to confirm. */
+    private void admit(List<Claim> claims, Set<Integer> slow) {
+        long awaited = unconfirmed.keySet().stream()
+                .filter(claim -> !slow.contains(claim.node()))
+                .count();
+        for (Claim claim : claims) {
+            if (slow.contains(claim.node()) || awaited++ < MAX_UNCONFIRMED) {
+                unconfirmed.put(claim.id(), nanos);
+                owedRuling.add(claim.node());
+            }
+        }
+    }
+
+    private void announce(List<Claim> refused) {
+        for (int node : owedRuling) {
+            host.send(
+                    node,
+                    new Ruling(
+                            of(node, unconfirmed.keySet().stream()),
+                            of(node, refused.stream().map(Claim::id)),
+                            gateways.reportNanos(node)));
+        }
+        owedRuling.clear();
+    }
+
+    private void inquire() {
+        if (nanos - inquiredNanos >= INQUIRY_NANOS) {
+            inquiredNanos = nanos;
+            gateways.overdue(nanos).forEach(node -> host.send(node, new Inquiry()));
+        }
+    }
+
+    private static List<Claim.Id> of(int node, Stream<Claim.Id> claims) {
+        return claims.filter(claim -> claim.node() == node).toList();
     }
 }

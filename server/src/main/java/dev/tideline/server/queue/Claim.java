@@ -1,27 +1,31 @@
 package dev.tideline.server.queue;
 
-import dev.tideline.columns.wire.Ignorable;
-
 /**
  * A large query, as its gateway describes it to the admission controllers.
  *
  * @param sinceMicros when it arrived, by its gateway's clock. A wrong clock changes only the order among equals
  * @param poolPercent how much of each node's pool it is expected to hold, which may be more than all; zero if that does not count
+ * @param costMicros the processor time that it is expected to take, or has taken if that is more
  */
-record Claim(
-        int node,
-        long query,
-        long user,
-        long sinceMicros,
-        Claim.State state,
-        @Ignorable int poolPercent) {
+record Claim(int node, long query, long user, long sinceMicros, Claim.State state, int poolPercent, long costMicros) {
     enum State {
         WAITING,
         RUNNING,
         RUNNING_LONG
     }
 
+    /** The time is part of it, since query numbers start again after a restart. */
+    record Id(int node, long query, long sinceMicros) {}
+
+    Id id() {
+        return new Id(node, query, sinceMicros);
+    }
+
+    boolean isWaiting() {
+        return state == State.WAITING;
+    }
+
     Claim started() {
-        return new Claim(node, query, user, sinceMicros, State.RUNNING, poolPercent);
+        return new Claim(node, query, user, sinceMicros, State.RUNNING, poolPercent, costMicros);
     }
 }

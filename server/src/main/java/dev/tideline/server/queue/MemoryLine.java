@@ -20,15 +20,8 @@ final class MemoryLine {
     /** Queries are of about one size if neither is this many times the other. */
     private static final int FAR_LARGER = 8;
 
-    private static final long MICROS_PER_PERCENT = 1_000_000;
-
     private final List<Integer> ahead = new ArrayList<>();
     private long totalPercent;
-
-    /** Orders a user's queries. A smaller one passes those that came a little earlier, but none is passed for ever. */
-    static long place(Claim claim) {
-        return claim.sinceMicros() + MICROS_PER_PERCENT * Math.min(claim.poolPercent(), 100);
-    }
 
     /** Puts a claim behind those that were added before. Returns whether they leave it room. */
     boolean add(Claim claim) {

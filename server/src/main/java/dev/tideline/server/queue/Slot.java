@@ -9,39 +9,62 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** One query's place in the {@link QueryQueue}, and then its seat. */
 public final class Slot {
+    /** What the queue asks of the query, from any thread. */
+    public interface Occupant {
+        /** Whether it has rows, or its end, that the client has not taken. */
+        boolean waitsForClient();
+
+        /** Whether it only waits for a partition that is out of reach. Nobody then waits for its memory. */
+        boolean isStranded();
+
+        /** So far, on all nodes. */
+        long processorNanos();
+    }
+
+    /** How long a query waits while no admission controller says a word. */
+    static final Duration MAX_UNANSWERED = Duration.ofSeconds(30);
+
+    /** A small query that has taken this much was not small. One that is merely held up, as on a slow gateway, takes no seat. */
+    private static final long COSTLY_MICROS = 200_000;
+
     private static final long LONG_NANOS = Duration.ofSeconds(2).toNanos();
     private static final int LOOKS_UNTIL_RESTING = 2;
 
     final long query;
     final long user;
-    private final BooleanSupplier waitsForClient;
-    private final BooleanSupplier isStranded;
+    private final long expectedMicros;
+    private final Occupant occupant;
+    private final LongSupplier clock;
     private volatile CompletableFuture<Void> turn = new CompletableFuture<>();
-    private volatile long waitingSinceNanos = System.nanoTime();
+    private volatile long waitingSinceNanos;
     private volatile long waitedNanos;
 
     // Guarded by the queue.
     QuerySize size;
-    private long sinceMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    private long sinceMicros;
+    private long usedMicros;
     private long admittedNanos;
     private int idleLooks;
     private int poolPercent;
     private Duration longestExpected = Duration.ZERO;
 
-    /**
-     * @param waitsForClient whether the query has rows, or its end, that the client has not taken
-     * @param isStranded whether it only waits for a partition that is out of reach. Nobody then waits for its memory.
-     */
-    public Slot(long query, long user, QuerySize size, BooleanSupplier waitsForClient, BooleanSupplier isStranded) {
-        this.isStranded = isStranded;
+    public Slot(long query, long user, QueryCost cost, Occupant occupant) {
+        this(query, user, cost, occupant, System::nanoTime, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+    }
+
+    Slot(long query, long user, QueryCost cost, Occupant occupant, LongSupplier clock, long sinceMicros) {
         this.query = query;
         this.user = user;
-        this.size = size;
-        this.waitsForClient = waitsForClient;
+        this.size = cost.size();
+        this.expectedMicros = cost.processorMicros();
+        this.occupant = occupant;
+        this.clock = clock;
+        this.sinceMicros = sinceMicros;
+        this.waitingSinceNanos = clock.getAsLong();
     }
 
     /** Whether the query may start. Throws 53200 if it has been turned away. */
@@ -65,7 +88,7 @@ public final class Slot {
 
     /** For a seat and for memory, so far. */
     public Duration waited() {
-        return Duration.ofNanos(isWaiting() ? waitedNanos + System.nanoTime() - waitingSinceNanos : waitedNanos);
+        return Duration.ofNanos(isWaiting() ? waitedNanos + clock.getAsLong() - waitingSinceNanos : waitedNanos);
     }
 
     CompletableFuture<Void> turn() {
@@ -84,14 +107,13 @@ public final class Slot {
             longestExpected = longest;
             // It keeps its place, but a late ruling on its last claim must not pass for one on this.
             sinceMicros++;
-            waitingSinceNanos = System.nanoTime();
+            waitingSinceNanos = clock.getAsLong();
             turn = new CompletableFuture<>();
         }
     }
 
     void decide(boolean admitted) {
-        admittedNanos = System.nanoTime();
-        waitedNanos += admittedNanos - waitingSinceNanos;
+        endWait();
         if (admitted) {
             turn.complete(null);
         } else {
@@ -101,8 +123,38 @@ public final class Slot {
         }
     }
 
+    void giveUpIfUnansweredFor(Duration silence) {
+        if (size == QuerySize.LARGE && isWaiting() && silence.compareTo(MAX_UNANSWERED) > 0) {
+            endWait();
+            turn.completeExceptionally(
+                    new SqlException(
+                            SqlState.UNREACHABLE,
+                            "This node cannot reach any of the voters that admit large queries. Try again through another node."));
+        }
+    }
+
+    private void endWait() {
+        admittedNanos = clock.getAsLong();
+        waitedNanos += admittedNanos - waitingSinceNanos;
+    }
+
+    /** The processor time that it has taken since this was last called. */
+    long takeUsedMicros() {
+        long before = usedMicros;
+        usedMicros = Math.max(before, occupant.processorNanos() / 1000);
+        return usedMicros - before;
+    }
+
+    boolean isStranded() {
+        return occupant.isStranded();
+    }
+
+    boolean needsSeat() {
+        return size == QuerySize.LARGE || (isLong() && occupant.processorNanos() / 1000 > COSTLY_MICROS);
+    }
+
     void look() {
-        idleLooks = waitsForClient.getAsBoolean() ? Math.min(idleLooks + 1, LOOKS_UNTIL_RESTING) : 0;
+        idleLooks = occupant.waitsForClient() ? Math.min(idleLooks + 1, LOOKS_UNTIL_RESTING) : 0;
     }
 
     /** A query that its client holds up has no seat. It goes on without asking again, so cursors cannot deadlock. */
@@ -111,15 +163,21 @@ public final class Slot {
     }
 
     boolean isLong() {
-        return !isWaiting() && System.nanoTime() - admittedNanos > LONG_NANOS;
+        return !isWaiting() && clock.getAsLong() - admittedNanos > LONG_NANOS;
     }
 
     Claim claim(int node) {
         Claim.State state =
                 isWaiting() ? Claim.State.WAITING : isLong() ? Claim.State.RUNNING_LONG : Claim.State.RUNNING;
         boolean isOverdue = isLong()
-                && longestExpected.compareTo(Duration.ofNanos(System.nanoTime() - admittedNanos - LONG_NANOS)) < 0;
+                && longestExpected.compareTo(Duration.ofNanos(clock.getAsLong() - admittedNanos - LONG_NANOS)) < 0;
         return new Claim(
-                node, query, user, sinceMicros, state, isOverdue || isStranded.getAsBoolean() ? 0 : poolPercent);
+                node,
+                query,
+                user,
+                sinceMicros,
+                state,
+                isOverdue || isStranded() ? 0 : poolPercent,
+                Math.max(expectedMicros, usedMicros));
     }
 }

@@ -13,10 +13,13 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.stream.Stream;
 
-/** Which waiting queries start now, and which are turned away. It depends only on its inputs, so admission controllers agree. */
+/**
+ * Which waiting queries start now, and which are turned away. The user who has had least processor time goes first, with
+ * their cheapest query, unless a costlier one came well before it.
+ */
 record SlotAssignment(List<Claim> admitted, List<Claim> refused) {
-    /** How far long queries may push the total past the seats, for users who have nothing running. */
-    private static final int MOST_PER_SEAT = 4;
+    private static final long MICROS_PER_POOL_PERCENT = 1_000_000;
+    private static final long MICROS_PER_DOUBLED_COST = 250_000;
 
     private static final class Party {
         final long user;
@@ -24,46 +27,44 @@ record SlotAssignment(List<Claim> admitted, List<Claim> refused) {
         final List<Claim> passedOver = new ArrayList<>();
         int running;
 
-        Party(long user) {
+        /** Lately, with the cost of the queries that run now. */
+        double usedMicros;
+
+        Party(long user, double usedMicros) {
             this.user = user;
+            this.usedMicros = usedMicros;
+        }
+
+        void run(Claim claim) {
+            running++;
+            usedMicros += (double) claim.costMicros();
         }
     }
 
-    /** @param lastStarts for each user, the later a query of theirs last started, the higher */
-    static SlotAssignment of(Collection<Claim> claims, Users limits, Map<Long, Long> lastStarts) {
+    static SlotAssignment of(Collection<Claim> claims, Users limits, RecentUsage usage, Seating seating) {
         Map<Long, Party> parties = new HashMap<>();
-        MemoryLine memory = new MemoryLine();
-        int running = 0;
-        int young = 0;
         for (Claim claim : claims.stream()
-                .sorted(Comparator.comparingLong(MemoryLine::place).thenComparing(Claim::node))
+                .sorted(Comparator.comparingLong(SlotAssignment::place).thenComparing(Claim::node))
                 .toList()) {
-            Party party = parties.computeIfAbsent(claim.user(), Party::new);
-            if (claim.state() == Claim.State.WAITING) {
+            Party party = parties.computeIfAbsent(claim.user(), user -> new Party(user, usage.micros(user)));
+            if (claim.isWaiting()) {
                 party.waiting.add(claim);
             } else {
-                memory.add(claim);
-                party.running++;
-                running++;
-                young += claim.state() == Claim.State.RUNNING ? 1 : 0;
+                seating.addRunning(claim);
+                party.run(claim);
             }
         }
 
-        Queue<Party> turns = new PriorityQueue<>(Comparator.<Party>comparingInt(party -> party.running)
-                .thenComparingLong(party -> lastStarts.getOrDefault(party.user, 0L))
+        Queue<Party> turns = new PriorityQueue<>(Comparator.<Party>comparingDouble(party -> party.usedMicros)
                 .thenComparingLong(party -> party.waiting.element().sinceMicros()));
         parties.values().stream().filter(party -> !party.waiting.isEmpty()).forEach(turns::add);
-        long seats = limits.seats();
         List<Claim> admitted = new ArrayList<>();
         while (turns.poll() instanceof Party party) {
-            boolean mayStand = party.running == 0 && young < seats && running < MOST_PER_SEAT * seats;
-            if ((running < seats || mayStand) && party.running < limits.limit(Kind.RUNNING_QUERIES, party.user)) {
+            if (party.running < limits.limit(Kind.RUNNING_QUERIES, party.user)) {
                 Claim next = party.waiting.remove();
-                if (memory.add(next)) {
+                if (seating.tryAdmit(next, party.running == 0)) {
                     admitted.add(next);
-                    party.running++;
-                    running++;
-                    young++;
+                    party.run(next);
                 } else {
                     party.passedOver.add(next);
                 }
@@ -74,8 +75,17 @@ record SlotAssignment(List<Claim> admitted, List<Claim> refused) {
         }
         List<Claim> refused = parties.values().stream()
                 .flatMap(party -> Stream.concat(party.passedOver.stream(), party.waiting.stream())
+                        .sorted(Comparator.comparingLong(Claim::sinceMicros))
                         .skip(limits.limit(Kind.QUEUED_QUERIES, party.user)))
                 .toList();
         return new SlotAssignment(admitted, refused);
+    }
+
+    /** Orders a user's queries. A smaller one passes those that came a little earlier, but none is passed for ever. */
+    private static long place(Claim claim) {
+        int doublings = Long.SIZE - Long.numberOfLeadingZeros(claim.costMicros());
+        return claim.sinceMicros()
+                + MICROS_PER_POOL_PERCENT * Math.min(claim.poolPercent(), 100)
+                + MICROS_PER_DOUBLED_COST * doublings;
     }
 }

@@ -34,6 +34,7 @@ public final class Activity {
      * @param messages about queries, from other nodes
      * @param computeMillis the processor time of the threads that work on rows
      * @param queryBytes not a total, but the memory that queries hold now
+     * @param lagMillis not a total either, but how late the network thread has lately run
      */
     public record Usage(
             int node,
@@ -44,7 +45,8 @@ public final class Activity {
             long collectorMillis,
             long diskReadBytes,
             long queryBytes,
-            @Ignorable boolean canVote) {}
+            @Ignorable boolean canVote,
+            double lagMillis) {}
 
     private final ReplicatedCatalog catalog;
     private final Calls calls;
@@ -91,7 +93,8 @@ public final class Activity {
                         .sum(),
                 diskReadBytes(),
                 budget.occupiedOnNode(),
-                catalog.canVote());
+                catalog.canVote(),
+                catalog.transport().lag().meanNanos() / 1000 / 1000.0);
     }
 
     /** Only Linux says; elsewhere it stays 0. */

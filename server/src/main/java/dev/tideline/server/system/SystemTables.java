@@ -85,6 +85,10 @@ public final class SystemTables {
                             .column("user_name", TEXT, QuerySummary::user)
                             .column("queued_ms", DOUBLE, QuerySummary::queuedMillis)
                             .column("tactics", TEXT, QuerySummary::tactics)
+                            .column(
+                                    "processor_ms",
+                                    DOUBLE,
+                                    query -> query.counts().processorNanos() / 1000 / 1000.0)
                             .ownedBy(QuerySummary::userId),
                     new SystemTable<User>("system.users", (_, state) -> state.get().users().byName().values().stream())
                             .column("user_name", TEXT, User::name)
@@ -122,6 +126,7 @@ public final class SystemTables {
                             .column("disk_read_bytes", BIGINT, Activity.Usage::diskReadBytes)
                             .column("query_bytes", BIGINT, Activity.Usage::queryBytes)
                             .column("can_vote", BOOLEAN, Activity.Usage::canVote)
+                            .column("lag_ms", DOUBLE, Activity.Usage::lagMillis)
                             .evenWithoutCatalog(),
                     new SystemTable<Replica>("system.replicas", (_, state) -> replicas(state.get()))
                             .column(

@@ -1,148 +1,211 @@
 package dev.tideline.server.queue;
 
-import static dev.tideline.server.queue.Claim.State.RUNNING;
-import static dev.tideline.server.queue.Claim.State.RUNNING_LONG;
-import static dev.tideline.server.queue.Claim.State.WAITING;
+import static dev.tideline.server.queue.SimulatedQueues.MILLI;
+import static dev.tideline.server.queue.SimulatedQueues.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.catalog.state.Limit;
-import dev.tideline.catalog.state.Limit.Kind;
-import dev.tideline.catalog.state.Users;
+import dev.tideline.server.queue.Gateways.Presence;
+import dev.tideline.server.queue.SimulatedQueues.Node;
+import dev.tideline.server.queue.SimulatedQueues.Query;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** Overload makes queries wait, and nothing else. In simulated time. */
 class AdmissionControllerTest {
     private static final long ADA = 1;
     private static final long BO = 2;
-    private final AdmissionController admissionController = new AdmissionController();
-    private final List<Limit> limits = new ArrayList<>(List.of(new Limit(Kind.SEATS, Limit.EVERYONE, 2)));
-    private long queries;
+    private static final int SEATS = 16;
 
-    @Test
-    void aFloodOverManyGatewaysGetsOnlyItsShare() {
-        IntStream.range(0, 100).forEach(node -> report(node, ADA, WAITING));
-        report(100, BO, WAITING);
-        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(0, 100);
+    /** Two more controllers may each admit other queries than the first. */
+    private static final int RACES = 2 * AdmissionController.MAX_UNCONFIRMED;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void starvedNodesDoNotLetACrowdIn(int seed) {
+        SimulatedQueues cluster = new SimulatedQueues(40, seed);
+        cluster.mostDelayNanos = 1500 * MILLI;
+        cluster.lostShare = 0.05;
+        cluster.nodes.forEach(node -> node.lagNanos = 100 * MILLI);
+        for (int client = 0; client < 400; client++) {
+            cluster.node(client % 40).keepAsking(seed == 1 ? ADA : client, 10 * SECOND);
+        }
+        for (int second = 0; second < 60; second++) {
+            Node victim = cluster.node(cluster.random.nextInt(second % 2 == 0 ? 5 : 40));
+            victim.pausedUntil = victim.nanos() + 4 * SECOND;
+            cluster.runFor(SECOND);
+        }
+
+        assertThat(cluster.mostRunning).isLessThanOrEqualTo(SEATS + RACES + OpenSeats.LEAST);
+        assertThat(cluster.ended).hasSizeGreaterThan(15).allMatch(query -> query.failure.isEmpty());
     }
 
     @Test
-    void whoeverStartedLastGoesLast() {
-        limits.set(0, new Limit(Kind.SEATS, Limit.EVERYONE, 1));
-        report(0, ADA, RUNNING);
-        report(1, ADA, WAITING);
-        report(2, BO, WAITING);
-        assertThat(decide(0).admitted()).isEmpty();
-        admissionController.hear(0, List.of(), 0);
-        assertThat(decide(0).admitted()).extracting(Claim::user).containsExactly(BO);
+    void withNoControllerInReachNothingLargeStartsAndTheClientIsTold() {
+        SimulatedQueues cluster = new SimulatedQueues(8, 1);
+        cluster.lostShare = 1;
+        cluster.node(0).start(ADA, QuerySize.LARGE, MILLI, _ -> {});
+        cluster.runFor(Slot.MAX_UNANSWERED.toNanos() + SECOND);
+
+        assertThat(cluster.mostRunning).isZero();
+        assertThat(cluster.ended).extracting(query -> query.failure).containsExactly("58000");
     }
 
     @Test
-    void longQueriesKeepOutTheirOwnerButNobodyElse() {
-        report(0, ADA, RUNNING_LONG);
-        report(1, ADA, RUNNING_LONG);
-        report(2, ADA, WAITING);
-        report(3, BO, WAITING);
-        report(4, BO, WAITING);
-        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(3);
+    void seatsOpenWhileNodesHaveTimeAndCloseWhenTheyLag() {
+        SimulatedQueues cluster = crowded();
+        assertThat(cluster.mostRunning).isBetween(SEATS, SEATS + RACES);
+
+        cluster.nodes.forEach(node -> node.lagNanos = 50 * MILLI);
+        assertThat(mostRunningOnceSettled(cluster)).isBetween(OpenSeats.LEAST, OpenSeats.LEAST + RACES);
+
+        cluster.nodes.forEach(node -> node.lagNanos = 0);
+        assertThat(mostRunningOnceSettled(cluster)).isBetween(SEATS, SEATS + RACES);
     }
 
-    @Test
-    void aSilentGatewayLosesItsSeats() {
-        report(0, ADA, RUNNING);
-        report(1, ADA, RUNNING);
-        Claim waiting = new Claim(2, 1, BO, 0, WAITING, 0);
-        admissionController.hear(2, List.of(waiting), AdmissionController.MEMORY_NANOS);
-        assertThat(decide(AdmissionController.MEMORY_NANOS).admitted()).isEmpty();
-        assertThat(decide(AdmissionController.MEMORY_NANOS + 1).admitted()).containsExactly(waiting);
+    @ParameterizedTest
+    @ValueSource(ints = {3, 6})
+    void aSlowGatewayKeepsNoOtherNodesClientsWaiting(int slow) {
+        SimulatedQueues cluster = new SimulatedQueues(8, 1);
+        for (int query = 0; query < 2500; query++) {
+            if (query == 500) {
+                cluster.ended.clear();
+                cluster.node(slow).throttled = true;
+            }
+            cluster.node(query % 8).start(ADA, QuerySize.LARGE, 200 * MILLI, _ -> {});
+            cluster.runFor(20 * MILLI);
+        }
+
+        assertThat(cluster.ended)
+                .filteredOn(query -> query.gateway.self() != slow)
+                .hasSizeGreaterThan(1700)
+                .allMatch(query -> query.slot.waited().toMillis() < 100);
+        assertThat(cluster.ended)
+                .filteredOn(query -> query.gateway.self() == slow)
+                .hasSizeGreaterThan(60)
+                .allMatch(query -> query.failure.isEmpty());
     }
 
-    @Test
-    void theNewestPastAUsersLimitsAreRefused() {
-        limits.add(new Limit(Kind.RUNNING_QUERIES, ADA, 1));
-        limits.add(new Limit(Kind.QUEUED_QUERIES, Limit.EVERYONE, 9));
-        limits.add(new Limit(Kind.QUEUED_QUERIES, ADA, 1));
-        IntStream.range(0, 4).forEach(node -> report(node, ADA, WAITING));
-        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(0);
-        assertThat(decide(0).refused()).extracting(Claim::node).containsExactly(2, 3);
+    @ParameterizedTest
+    @CsvSource({"2, 3, DOWN", "3, 4, DOWN", "4, 2, GONE", "6, 4, DOWN", "6, 7, GONE"})
+    void queriesGoOnPromptlyWhenTwoNodesDieWithAllTheSeats(int one, int other, Presence how) {
+        SimulatedQueues cluster = withAllSeatsOn(one);
+        cluster.node(one).presence = how;
+        cluster.node(other).presence = how;
+
+        assertThat(waitOf(cluster, 0, ADA, QuerySize.LARGE)).isLessThan(Duration.ofMillis(500));
     }
 
-    @Test
-    void queriesThatDoNotFitTogetherTakeTurnsAndHoldUpNoOthers() {
-        limits.clear();
-        report(0, ADA, RUNNING, 15);
-        report(1, ADA, WAITING, 10);
-        report(2, ADA, WAITING, 10);
-        report(3, BO, WAITING, 0);
-        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactlyInAnyOrder(1, 3);
-    }
+    @ParameterizedTest
+    @CsvSource({"UP", "DOWN"})
+    void aSilentGatewayLosesItsSeatsWhenItsLeaseEnds(Presence presence) {
+        SimulatedQueues cluster = withAllSeatsOn(6);
+        cluster.node(6).pausedUntil = 1000 * SECOND;
+        cluster.node(6).presence = presence;
+        for (int client = 0; client < SEATS; client++) {
+            cluster.node(0).keepAsking(ADA, 1000 * SECOND);
+        }
+        cluster.runFor(presence.leaseNanos - SECOND);
+        assertThat(cluster.node(0).running).isEqualTo(SEATS / 2);
 
-    @Test
-    void aQueryWaitsForNoneOfAFarOtherSize() {
-        limits.clear();
-        report(0, ADA, RUNNING_LONG, 5000);
-        report(1, ADA, WAITING, 5000);
-        report(2, ADA, WAITING, 40);
-        report(3, ADA, WAITING, 40);
-        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(2);
-
-        report(2, ADA, RUNNING, 40);
-        admissionController.hear(0, List.of(), 0);
-        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(1);
-    }
-
-    @Test
-    void aSmallerQueryPassesOnlyThoseThatCameALittleEarlier() {
-        limits.clear();
-        report(0, ADA, RUNNING, 10);
-        report(1, ADA, WAITING, 60);
-        report(2, ADA, WAITING, 10);
-        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(2);
-
-        long minuteLater = 60_000_000;
-        admissionController.hear(2, List.of(new Claim(2, 9, ADA, minuteLater, WAITING, 10)), 0);
-        assertThat(decide(0).admitted()).isEmpty();
+        cluster.runFor(2 * SECOND);
+        assertThat(cluster.node(0).running).isEqualTo(SEATS);
     }
 
     @Test
     void roomThatHasBeenGrantedIsNotGrantedAgainBeforeItIsTaken() {
-        report(0, ADA, WAITING, 60);
-        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(0);
-        report(1, ADA, WAITING, 20);
-        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(0);
+        SimulatedQueues cluster = new SimulatedQueues(8, 1);
+        cluster.node(0).startHungry(60);
+        cluster.runFor(0);
+        cluster.node(0).pausedUntil = 500 * MILLI;
+        cluster.runFor(10 * MILLI);
+        cluster.node(1).startHungry(20);
+        cluster.runFor(3 * SECOND);
+
+        assertThat(cluster.mostRunning).isOne();
+        assertThat(cluster.ended).extracting(query -> query.gateway.self()).containsExactly(0, 1);
     }
 
     @Test
-    void aFloodOfSmallerQueriesCannotKeepOutAnotherUsersLargeOne() {
-        limits.clear();
-        report(0, ADA, RUNNING, 10);
-        report(1, ADA, WAITING, 10);
-        report(2, BO, WAITING, 60);
-        assertThat(decide(0).admitted()).isEmpty();
-        admissionController.hear(0, List.of(), 0);
-        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(2);
+    void aRestartedGatewayGivesBackItsSeatsWithoutHavingAQuery() {
+        SimulatedQueues cluster = withAllSeatsOn(6);
+        cluster.restart(6);
+        for (int client = 0; client < SEATS; client++) {
+            cluster.node(0).keepAsking(ADA, 1000 * SECOND);
+        }
+        cluster.runFor(SECOND);
+
+        assertThat(cluster.running()).isEqualTo(SEATS);
     }
 
     @Test
-    void thoseThatWaitForMemoryCountAsQueued() {
-        limits.set(0, new Limit(Kind.QUEUED_QUERIES, ADA, 1));
-        IntStream.range(0, 3).forEach(node -> report(node, ADA, WAITING, 60));
-        assertThat(decide(0).admitted()).extracting(Claim::node).containsExactly(0);
-        assertThat(decide(0).refused()).extracting(Claim::node).containsExactly(2);
+    void restartedControllersRuleAtOnceAndLetFewIn() {
+        SimulatedQueues cluster = crowded();
+        List.of(2, 3, 4).forEach(cluster::restart);
+
+        assertThat(waitOf(cluster, 3, BO, QuerySize.LARGE)).isLessThan(Duration.ofMillis(200));
+        assertThat(cluster.mostRunning).isLessThanOrEqualTo(SEATS + RACES + OpenSeats.LEAST);
     }
 
-    private void report(int node, long user, Claim.State state) {
-        report(node, user, state, 0);
+    @Test
+    void usersGetEqualProcessorTimeThoughTheEstimatesAreWrong() {
+        SimulatedQueues cluster = new SimulatedQueues(8, 1);
+        for (int client = 0; client < 24; client++) {
+            cluster.node(client % 8).keepAsking(ADA, SECOND);
+            cluster.node(client % 8).keepAsking(BO, 100 * MILLI);
+        }
+        cluster.runFor(30 * SECOND);
+
+        assertThat(usedBy(cluster, ADA) / usedBy(cluster, BO)).isBetween(0.8, 1.25);
     }
 
-    private void report(int node, long user, Claim.State state, int poolPercent) {
-        queries++;
-        admissionController.hear(node, List.of(new Claim(node, queries, user, queries, state, poolPercent)), 0);
+    @Test
+    void aLookupDoesNotWaitBehindItsUsersScans() {
+        assertThat(waitOf(crowded(), 0, ADA, QuerySize.LOOKUP)).isZero();
     }
 
-    private SlotAssignment decide(long nanos) {
-        return admissionController.decide(new Users(Map.of(), limits), nanos);
+    private static SimulatedQueues crowded() {
+        SimulatedQueues cluster = new SimulatedQueues(8, 1);
+        for (int client = 0; client < 80; client++) {
+            cluster.node(client % 8).keepAsking(ADA, 100 * MILLI);
+        }
+        cluster.runFor(3 * SECOND);
+        return cluster;
+    }
+
+    private static SimulatedQueues withAllSeatsOn(int gateway) {
+        SimulatedQueues cluster = new SimulatedQueues(8, 1);
+        for (int client = 0; client < 2 * SEATS; client++) {
+            cluster.node(gateway).keepAsking(ADA, 1000 * SECOND);
+        }
+        cluster.runFor(3 * SECOND);
+        assertThat(cluster.running()).isEqualTo(SEATS);
+        return cluster;
+    }
+
+    private static int mostRunningOnceSettled(SimulatedQueues cluster) {
+        cluster.runFor(2 * SECOND);
+        cluster.mostRunning = 0;
+        cluster.runFor(SECOND);
+        return cluster.mostRunning;
+    }
+
+    private static Duration waitOf(SimulatedQueues cluster, int gateway, long user, QuerySize size) {
+        List<Query> over = new ArrayList<>();
+        cluster.node(gateway).start(user, size, MILLI, over::add);
+        cluster.runFor(2 * SECOND);
+        assertThat(over).hasSize(1);
+        return over.getFirst().slot.waited();
+    }
+
+    private static double usedBy(SimulatedQueues cluster, long user) {
+        return cluster.ended.stream()
+                .filter(query -> query.user == user)
+                .mapToDouble(query -> (double) query.usedNanos)
+                .sum();
     }
 }

@@ -7,7 +7,22 @@ import org.junit.jupiter.api.Test;
 
 class SlotTest {
     private boolean stranded;
-    private final Slot slot = new Slot(1, 1, QuerySize.SMALL, () -> false, () -> stranded);
+    private final Slot slot = new Slot(1, 1, new QueryCost(QuerySize.SMALL, 1), new Slot.Occupant() {
+        @Override
+        public boolean waitsForClient() {
+            return false;
+        }
+
+        @Override
+        public boolean isStranded() {
+            return stranded;
+        }
+
+        @Override
+        public long processorNanos() {
+            return 0;
+        }
+    });
 
     @Test
     void aQueryWaitsAgainOnlyForMoreMemoryThanItWasGiven() {

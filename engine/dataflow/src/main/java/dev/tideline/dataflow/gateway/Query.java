@@ -108,7 +108,7 @@ public final class Query {
         this.unfit = new UnfitNodes(host().self(), nodeCount());
         this.watchdog = new Watchdog(this);
         this.whenOver = whenOver;
-        this.strand = new Strand(host(), results::throwIfFailed, this::recoverOrFail);
+        this.strand = new Strand(host(), results.gatewayMeter(host()), results::throwIfFailed, this::recoverOrFail);
         this.results = results;
         this.startedAt = host().nanos();
         this.progressedAt = startedAt;

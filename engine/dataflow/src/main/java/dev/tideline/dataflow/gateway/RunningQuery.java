@@ -5,6 +5,7 @@ import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.dataflow.host.ProcessorMeter;
 import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.outlook.Outlook;
 import dev.tideline.dataflow.outlook.OutlookKeeper;
@@ -40,7 +41,8 @@ public final class RunningQuery implements AutoCloseable {
     private int unreadBatches;
     private volatile long batchesTaken;
     private volatile long aheadBytes;
-    private volatile Counts counts = Counts.NONE;
+    private Counts counts = Counts.NONE;
+    private ProcessorMeter gatewayMeter;
     private final List<PassProgress> passes = new CopyOnWriteArrayList<>();
     private final Set<Tactic> tactics = new ConcurrentSkipListSet<>();
     private volatile Analysis analysis = Analysis.OFF;
@@ -164,8 +166,17 @@ public final class RunningQuery implements AutoCloseable {
         written = segments;
     }
 
-    public Counts counts() {
+    public synchronized Counts counts() {
+        if (gatewayMeter != null) {
+            count(Counts.ofProcessor(gatewayMeter.takeNanos()));
+        }
         return counts;
+    }
+
+    /** For the operators on this node, in all the query's runs. */
+    synchronized ProcessorMeter gatewayMeter(Host host) {
+        gatewayMeter = gatewayMeter == null ? new ProcessorMeter(host) : gatewayMeter;
+        return gatewayMeter;
     }
 
     public List<Tactic> tactics() {
@@ -265,8 +276,7 @@ public final class RunningQuery implements AutoCloseable {
         return Math.max(0, unread.bytes() - aheadBytes);
     }
 
-    /** Only the control thread counts. */
-    void count(Counts more) {
+    synchronized void count(Counts more) {
         counts = counts.plus(more);
     }
 

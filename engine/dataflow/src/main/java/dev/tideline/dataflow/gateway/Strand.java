@@ -2,6 +2,7 @@ package dev.tideline.dataflow.gateway;
 
 import dev.tideline.columns.Cancellation;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.ProcessorMeter;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
@@ -11,14 +12,16 @@ final class Strand {
     private static final int BURST = 16;
 
     private final Host host;
+    private final ProcessorMeter processor;
     private final Cancellation.Signal signal;
     private final Consumer<Throwable> onFailure;
     private final ArrayDeque<Runnable> events = new ArrayDeque<>();
     private boolean scheduled;
     private boolean stopped;
 
-    Strand(Host host, Cancellation.Signal signal, Consumer<Throwable> onFailure) {
+    Strand(Host host, ProcessorMeter processor, Cancellation.Signal signal, Consumer<Throwable> onFailure) {
         this.host = host;
+        this.processor = processor;
         this.signal = signal;
         this.onFailure = onFailure;
     }
@@ -41,6 +44,7 @@ final class Strand {
 
     private void run() {
         try {
+            processor.begin();
             for (int count = 0; count < BURST; count++) {
                 Runnable event = take();
                 if (event == null) {
@@ -52,6 +56,8 @@ final class Strand {
         } catch (RuntimeException | Error failure) {
             stop();
             onFailure.accept(failure);
+        } finally {
+            processor.end();
         }
     }
 

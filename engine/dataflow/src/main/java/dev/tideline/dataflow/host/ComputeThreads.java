@@ -43,7 +43,7 @@ public final class ComputeThreads {
         RUNNING.remove(Thread.currentThread());
     }
 
-    private static long cpuNanos(Thread thread) {
+    static long cpuNanos(Thread thread) {
         return Math.max(0, CLOCKS.getThreadCpuTime(thread.threadId()));
     }
 }

@@ -32,6 +32,11 @@ public interface Host {
         return nanos();
     }
 
+    /** The processor time that a compute thread has used, or zero if that is not known. */
+    default long processorNanos(Thread thread) {
+        return 0;
+    }
+
     long random();
 
     /** The message may be lost, delayed, reordered or repeated. */

@@ -94,6 +94,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
     }
 
     @Override
+    public long processorNanos(Thread thread) {
+        return ComputeThreads.cpuNanos(thread);
+    }
+
+    @Override
     public long random() {
         return ThreadLocalRandom.current().nextLong();
     }

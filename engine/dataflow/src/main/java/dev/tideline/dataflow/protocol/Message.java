@@ -93,7 +93,11 @@ public sealed interface Message {
     /** A worker is running low, as of the assignment with this sequence number. Rivals are other work waiting there. */
     record Progress(JobId job, int sequence, long remainingWeight, int rivals) implements ToCoordinator {}
 
-    record Delivered(JobId job, TaskOutput piece) implements ToCoordinator {}
+    /** @param processorNanos what the job has taken on this worker since it last said */
+    record Delivered(JobId job, TaskOutput piece, long processorNanos) implements ToCoordinator {}
+
+    /** The answer to a poll: it is still at work, and has taken so much more. */
+    record Working(JobId job, long processorNanos) implements ToCoordinator {}
 
     record Returned(JobId job, int[] splits, Reason reason) implements ToCoordinator {
         public enum Reason {

@@ -165,7 +165,11 @@ public final class Scheduler implements StageScheduler {
                     feed(nodeProgress, true);
                 }
             }
-            case Message.Delivered delivered -> deliver(nodeProgress, delivered.piece());
+            case Message.Delivered delivered -> {
+                client.attempted(Counts.ofProcessor(delivered.processorNanos()));
+                deliver(nodeProgress, delivered.piece());
+            }
+            case Message.Working working -> client.attempted(Counts.ofProcessor(working.processorNanos()));
             case Message.Returned returned -> takeBack(nodeProgress, returned);
             case Message.Recalled recalled -> takeBack(nodeProgress, recalled);
             case Message.Idle idle -> {

@@ -13,6 +13,7 @@ import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.ProcessorMeter;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
@@ -58,6 +59,7 @@ final class TaskQueue {
     private final PartitionPasses passes;
     private final WriteBehind writeBehind;
     private final Siblings siblings;
+    private final ProcessorMeter processor;
     /** A job that halts this node fails its query, or it would halt the other replicas in turn. Made while there is room. */
     private final Consumer<SqlException> lastWords;
 
@@ -97,6 +99,7 @@ final class TaskQueue {
         this.alone = siblings.runAlone();
         this.post = requests.post();
         this.host = post.host();
+        this.processor = new ProcessorMeter(host);
         this.id = id;
         this.definition = definition;
         this.lastWords = error -> post.reply(new Message.Failed(id, error.state(), error.getMessage()));
@@ -194,6 +197,14 @@ final class TaskQueue {
         return fetches.isIdle() && writeBehind.isIdle() && idleDrivers.size() == host.cores();
     }
 
+    /** A task may run for hours before it delivers, and its user is charged meanwhile. */
+    void reportProcessorTime() {
+        long nanos = processor.takeNanos();
+        if (nanos > 0) {
+            post.reply(new Message.Working(id, nanos));
+        }
+    }
+
     int inputsInHand() {
         return fetches.inHand();
     }
@@ -267,7 +278,7 @@ final class TaskQueue {
 
     void deliver(OutputBuffer outputBuffer) {
         TaskOutput piece = outputBuffer.finish(host.self(), nextPieceId::getAndIncrement);
-        post.reply(new Message.Delivered(id, piece));
+        post.reply(new Message.Delivered(id, piece, processor.takeNanos()));
         siblings.delivered();
         if (fragment().job().output().route() instanceof OutputSpec.Route.Send) {
             countSent(piece.content().bytes());
@@ -279,8 +290,8 @@ final class TaskQueue {
         writeBehind.store(
                 route,
                 segments,
-                written -> post.reply(
-                        new Message.Delivered(id, new TaskOutput(new int[] {split}, written, Readings.NONE))),
+                written -> post.reply(new Message.Delivered(
+                        id, new TaskOutput(new int[] {split}, written, Readings.NONE), processor.takeNanos())),
                 failure -> {
                     if (!stopped) {
                         LOG.info("{} must be written by another node: {}", id.query(), failure.getMessage());
@@ -327,6 +338,7 @@ final class TaskQueue {
             return;
         }
         try {
+            processor.begin();
             long startedAt = host.nanos();
             Task next = null;
             do {
@@ -359,6 +371,8 @@ final class TaskQueue {
             }
         } catch (RuntimeException | Error failure) {
             fail(failure);
+        } finally {
+            processor.end();
         }
     }
 

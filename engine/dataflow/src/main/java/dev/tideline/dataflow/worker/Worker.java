@@ -109,6 +109,8 @@ public final class Worker {
                 TaskQueue assignment = assignment(poll.job());
                 if (assignment == null || assignment.isIdle()) {
                     post.reply(new Message.Idle(poll.job(), poll.sequence()));
+                } else {
+                    assignment.reportProcessorTime();
                 }
             }
             case Message.Recall recall -> {

@@ -1,0 +1,116 @@
+package dev.tideline.server.queue;
+
+import dev.tideline.server.queue.Note.Report;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/** What an admission controller knows of each gateway: its latest report, and whether it is slower than its peers. */
+final class Gateways {
+    /** What the rest of the node knows of a gateway, which says for how long its silence keeps its seats. */
+    enum Presence {
+        UP(Duration.ofSeconds(30)),
+
+        /** By then the workers have dropped its queries. */
+        DOWN(Duration.ofSeconds(6)),
+
+        /** Its machine says that nothing listens there. */
+        GONE(Duration.ZERO);
+
+        final long leaseNanos;
+
+        Presence(Duration lease) {
+            this.leaseNanos = lease.toNanos();
+        }
+    }
+
+    private static final long LEAST_SLOW_NANOS = Duration.ofMillis(20).toNanos();
+    private static final int TIMES_USUAL_DELAY = 4;
+
+    /** A gateway looks at its clock only now and then. */
+    private static final long REPORT_SLACK_NANOS = Duration.ofMillis(100).toNanos();
+
+    private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** @param takeUpNanos how long it last took to say that it had started a query that was admitted */
+    private record Heard(Report report, long atNanos, long takeUpNanos) {}
+
+    private final Map<Integer, Heard> heard = new TreeMap<>();
+
+    void hear(int gateway, Report report, long nanos) {
+        long takeUpNanos = heard.get(gateway) instanceof Heard before ? before.takeUpNanos() : 0;
+        heard.put(gateway, new Heard(report, nanos, takeUpNanos));
+    }
+
+    void tookUpAfter(int gateway, long takeUpNanos) {
+        heard.computeIfPresent(gateway, (_, last) -> new Heard(last.report(), last.atNanos(), takeUpNanos));
+    }
+
+    void forgetSilent(IntFunction<Presence> presence, long nanos) {
+        heard.entrySet().removeIf(entry -> {
+            Heard last = entry.getValue();
+            return nanos - last.atNanos()
+                    > (last.report().claims().isEmpty() ? FRESH_NANOS : presence.apply(entry.getKey()).leaseNanos);
+        });
+    }
+
+    List<Claim> claims() {
+        return heard.values().stream()
+                .flatMap(last -> last.report().claims().stream())
+                .toList();
+    }
+
+    /** When it sent its latest report, by its own clock. */
+    long reportNanos(int gateway) {
+        return heard.get(gateway) instanceof Heard last ? last.report().sentNanos() : 0;
+    }
+
+    /** The median, with this node among them. */
+    long usualLagNanos(long ownLagNanos) {
+        return median(
+                ownLagNanos,
+                heard.values().stream().mapToLong(last -> last.report().lagNanos()));
+    }
+
+    List<Integer> overdue(long nanos) {
+        return heard.entrySet().stream()
+                .filter(entry -> overdueNanos(entry.getValue(), nanos) > 0)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /**
+     * Those that lag, are silent or take up their seats late, far more than most do.
+     *
+     * @param untakenNanos by gateway, the age of the oldest admission that it has not yet confirmed
+     */
+    Set<Integer> slow(Map<Integer, Long> untakenNanos, long ownLagNanos, long nanos) {
+        long usual = median(ownLagNanos, heard.values().stream().mapToLong(last -> delayNanos(last, nanos)));
+        long most = LEAST_SLOW_NANOS + TIMES_USUAL_DELAY * usual;
+        return heard.entrySet().stream()
+                .filter(entry -> delayNanos(entry.getValue(), nanos) > most
+                        || untakenNanos.getOrDefault(entry.getKey(), 0L) > most)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    private static long delayNanos(Heard last, long nanos) {
+        return Math.max(Math.max(last.report().lagNanos(), last.takeUpNanos()), overdueNanos(last, nanos));
+    }
+
+    private static long overdueNanos(Heard last, long nanos) {
+        return last.report().claims().isEmpty()
+                ? 0
+                : nanos - last.atNanos() - last.report().intervalNanos() - REPORT_SLACK_NANOS;
+    }
+
+    private static long median(long own, LongStream others) {
+        long[] all = LongStream.concat(LongStream.of(own), others).sorted().toArray();
+        return all[(all.length - 1) / 2];
+    }
+}

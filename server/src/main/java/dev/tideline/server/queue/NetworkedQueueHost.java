@@ -1,0 +1,78 @@
+package dev.tideline.server.queue;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Member;
+import dev.tideline.catalog.state.Users;
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.server.queue.Gateways.Presence;
+import dev.tideline.transport.Channel;
+import dev.tideline.transport.Transport;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The queue's host on a real node. */
+record NetworkedQueueHost(Catalog catalog, Transport transport) implements QueueHost {
+    static final Channel CHANNEL = Channel.urgent(41);
+    static final Codec<Note> NOTES = Codec.of(Note.class);
+
+    private static final int CONTROLLERS = 3;
+
+    @Override
+    public int self() {
+        return catalog.self();
+    }
+
+    @Override
+    public long nanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long lagNanos() {
+        return transport.lag().meanNanos();
+    }
+
+    @Override
+    public Users limits() {
+        return catalog.local().users();
+    }
+
+    /**
+     * The last three voters, up or not, so that false news of a death never splits the gateways between controllers. If all
+     * three are down, so is the catalog. The first node that is up then stands in, for queries that have their snapshots.
+     */
+    @Override
+    public List<Integer> controllers() {
+        List<Member> members = catalog.local().members();
+        List<Integer> voters = members.reversed().stream()
+                .filter(Member::voter)
+                .map(Member::number)
+                .limit(CONTROLLERS)
+                .toList();
+        if (voters.stream().anyMatch(catalog::isUp)) {
+            return voters;
+        }
+        int standIn = members.stream()
+                .map(Member::number)
+                .filter(catalog::isUp)
+                .findFirst()
+                .orElse(self());
+        return Stream.concat(voters.stream(), Stream.of(standIn)).distinct().toList();
+    }
+
+    @Override
+    public Presence presence(int node) {
+        if (node == self()) {
+            return Presence.UP;
+        }
+        if (transport.wasRefusedBy(node, CHANNEL)) {
+            return Presence.GONE;
+        }
+        return catalog.isUp(node) ? Presence.UP : Presence.DOWN;
+    }
+
+    @Override
+    public void send(int node, Note note) {
+        transport.send(node, CHANNEL, NOTES.encode(note));
+    }
+}

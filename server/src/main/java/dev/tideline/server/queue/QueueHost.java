@@ -1,0 +1,24 @@
+package dev.tideline.server.queue;
+
+import dev.tideline.catalog.state.Users;
+import java.util.List;
+
+/** All that admission needs from its node, so that a simulation can supply it. No method blocks. */
+interface QueueHost {
+    int self();
+
+    long nanos();
+
+    /** How late this node's network thread runs. */
+    long lagNanos();
+
+    Users limits();
+
+    /** The nodes to which this one reports its queries. */
+    List<Integer> controllers();
+
+    Gateways.Presence presence(int node);
+
+    /** It arrives later, if at all. */
+    void send(int node, Note note);
+}

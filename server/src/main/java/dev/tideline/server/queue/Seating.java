@@ -1,0 +1,100 @@
+package dev.tideline.server.queue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The seats during one decision. It is told of the running queries, and then asked about the waiting ones in their order.
+ *
+ * <p>All queries count against the admin's seats. Against the open seats, a query counts only those of about its own cost,
+ * so closing seats never puts a quick query behind long ones. Slow gateways share half as many seats again among
+ * themselves, because their queries stay seated for long while they use little of the cluster's processors.
+ */
+final class Seating {
+    /** How far long queries may push the total past the open seats, for users who have nothing running. */
+    private static final int MAX_PER_SEAT = 4;
+
+    /** Queries are of about one cost if neither is this many times the other. */
+    private static final int FAR_COSTLIER = 16;
+
+    private final int seats;
+    private final int open;
+    private final int slowSeats;
+    private final Set<Integer> slowGateways;
+    private final MemoryLine memory = new MemoryLine();
+
+    /** Of prompt gateways: those that run, and those that wait for an open seat, which nothing of their cost may pass. */
+    private final List<Claim> ahead = new ArrayList<>();
+
+    private int prompt;
+    private int slow;
+    private int young;
+    private boolean wantsMoreOpen;
+
+    Seating(int seats, int open, Set<Integer> slowGateways) {
+        this.seats = seats;
+        this.open = open;
+        this.slowSeats = seats / 2;
+        this.slowGateways = slowGateways;
+    }
+
+    void addRunning(Claim claim) {
+        memory.add(claim);
+        seat(claim);
+    }
+
+    /** @param isUsersFirst its user has nothing running */
+    boolean tryAdmit(Claim claim, boolean isUsersFirst) {
+        boolean admitted = hasSeatFor(claim, isUsersFirst) && memory.add(claim);
+        if (admitted) {
+            seat(claim);
+        }
+        return admitted;
+    }
+
+    /** Whether some query was kept waiting only because not all seats are open. */
+    boolean wantsMoreOpen() {
+        return wantsMoreOpen && open < seats;
+    }
+
+    private boolean hasSeatFor(Claim claim, boolean isUsersFirst) {
+        int taken = prompt + Math.max(0, slow - slowSeats);
+        boolean mayStand = isUsersFirst && young < open && taken < (long) MAX_PER_SEAT * open;
+        if (isSlow(claim)) {
+            wantsMoreOpen |= slow >= open && slow < slowSeats;
+            return slow < Math.min(open, slowSeats) && (prompt + slow < (long) seats + slowSeats || mayStand);
+        }
+        if (mayStand) {
+            return true;
+        }
+        if (taken >= seats) {
+            return false;
+        }
+        if (ahead.stream().filter(other -> areAlike(claim, other)).limit(open).count() < open) {
+            return true;
+        }
+        ahead.add(claim);
+        wantsMoreOpen = true;
+        return false;
+    }
+
+    private void seat(Claim claim) {
+        if (isSlow(claim)) {
+            slow++;
+        } else {
+            prompt++;
+            young += claim.state() == Claim.State.RUNNING_LONG ? 0 : 1;
+            ahead.add(claim);
+        }
+    }
+
+    private boolean isSlow(Claim claim) {
+        return slowSeats > 0 && slowGateways.contains(claim.node());
+    }
+
+    private static boolean areAlike(Claim one, Claim other) {
+        return Math.max(one.costMicros(), other.costMicros()) / FAR_COSTLIER
+                <= Math.min(one.costMicros(), other.costMicros());
+    }
+}
