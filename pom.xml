@@ -26,6 +26,7 @@
     <module>verify/fuzz</module>
     <module>verify/acceptance</module>
     <module>verify/lint</module>
+    <module>verify/suite</module>
   </modules>
 
   <properties>
@@ -127,6 +128,12 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <version>1.14.5</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
@@ -154,6 +161,13 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.4.2</version>
+        <configuration>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
@@ -198,7 +212,7 @@
   <profiles>
     <!--
       Adds the long tests: soaks, the full drill, planted faults and the largest models. Off because they are too slow
-      for CI: a whole run took 87 minutes on a very busy machine (docs/evidence/testing.md). Turn it on before a release, and
+      for CI: a whole run took 87 minutes on a very busy machine (journal/runs-under-faults.md). Turn it on before a release, and
       after a change to what they test. Its gain was not measured, and it has no journal entry of its own;
       journal/up-does-not-report-a-missing-voter.md is a bug that it found.
     -->
