@@ -8,7 +8,7 @@ import java.util.Set;
  * The seats during one decision. It is told of the running queries, and then asked about the waiting ones in their order.
  *
  * <p>All queries count against the admin's seats. Against the open seats, a query counts only those of about its own cost,
- * so closing seats never puts a quick query behind long ones. Slow gateways share half as many seats again among
+ * so closing seats never puts a quick query behind long ones. Slow gateways share up to half as many seats again among
  * themselves, because their queries stay seated for long while they use little of the cluster's processors.
  */
 final class Seating {
@@ -30,12 +30,13 @@ final class Seating {
     private int prompt;
     private int slow;
     private int young;
+private int youngSlow;
     private boolean wantsMoreOpen;
 
     Seating(int seats, int open, Set<Integer> slowGateways) {
         this.seats = seats;
         this.open = open;
-        this.slowSeats = seats / 2;
+        this.slowSeats = Math.min(open, seats / 2);
         this.slowGateways = slowGateways;
     }
 
@@ -59,11 +60,12 @@ final class Seating {
     }
 
     private boolean hasSeatFor(Claim claim, boolean isUsersFirst) {
-        int taken = prompt + Math.max(0, slow - slowSeats);
+        int overflow = Math.max(0, slow - slowSeats);
+int taken = prompt + overflow;
         boolean mayStand = isUsersFirst && young < open && taken < (long) MAX_PER_SEAT * open;
         if (isSlow(claim)) {
-            wantsMoreOpen |= slow >= open && slow < slowSeats;
-            return slow < Math.min(open, slowSeats) && (prompt + slow < (long) seats + slowSeats || mayStand);
+            wantsMoreOpen |= slow >= open && open < seats / 2;
+return slow < slowSeats || (mayStand && youngSlow == 0 && overflow < slowSeats);
         }
         if (mayStand) {
             return true;
@@ -71,7 +73,7 @@ final class Seating {
         if (taken >= seats) {
             return false;
         }
-        if (ahead.stream().filter(other -> areAlike(claim, other)).limit(open).count() < open) {
+        if (ahead.stream().filter(other -> areAlike(claim, other)).limit(open).count() + overflow < open) {
             return true;
         }
         ahead.add(claim);
@@ -82,6 +84,7 @@ final class Seating {
     private void seat(Claim claim) {
         if (isSlow(claim)) {
             slow++;
+youngSlow += claim.state() == Claim.State.RUNNING_LONG ? 0 : 1;
         } else {
             prompt++;
             young += claim.state() == Claim.State.RUNNING_LONG ? 0 : 1;
