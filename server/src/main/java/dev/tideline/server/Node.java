@@ -211,7 +211,10 @@ public final class Node {
         }
 
         @Override
-        public void send(int node, byte[] message) {
+public long lagNanos() { return transport.lag().meanNanos(); }
+
+@Override
+public void send(int node, byte[] message) {
             transport.send(node, DATAFLOW, message);
         }
 

@@ -1,5 +1,6 @@
 package dev.tideline.transport;
 
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import java.net.ConnectException;
@@ -23,7 +24,10 @@ final class Link {
     private static final int BOOKKEEPING_BYTES = 64;
     private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private record Outgoing(FrameHeader header, byte[] bytes) {}
+    /** Queries judge a silent node themselves, so their messages outlast so many dials that time out. */
+private static final int MAX_SLOW_DIALS = 3;
+
+private record Outgoing(FrameHeader header, byte[] bytes) {}
 
     private final Transport transport;
     private final Hello hello;
@@ -35,6 +39,7 @@ final class Link {
     private boolean dialling;
     private long nextDialNanos = System.nanoTime();
     private int sentOfFirst;
+private int slowDials;
 
     Link(Transport transport, Hello hello) {
         this.transport = transport;
@@ -155,9 +160,8 @@ final class Link {
                     .addListener(attempt -> {
                         refused = attempt.cause() instanceof ConnectException failure
                                 && String.valueOf(failure.getMessage()).contains("refused");
-                        if (!attempt.isSuccess()) {
-                            dialFailed();
-                        }
+                        if (attempt.cause() instanceof ConnectTimeoutException && hello.lane() == Lane.DATAFLOW && ++slowDials <= MAX_SLOW_DIALS) { connect(address); }
+else if (!attempt.isSuccess()) { dialFailed(); }
                     });
         }
     }
@@ -186,8 +190,7 @@ final class Link {
     /** When both ends dial at once both connections stay, and each end sends on the one that it saw first. */
     private void adopt(Connection opened) {
         if (connection == null) {
-            connection = opened;
-            refused = false;
+            connection = opened; slowDials = 0; refused = false;
             pump();
         }
     }

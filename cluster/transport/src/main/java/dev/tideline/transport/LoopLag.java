@@ -14,7 +14,10 @@ public final class LoopLag {
     /** The mean follows about this many of the latest timers, so one collection is soon forgotten. */
     private static final int SAMPLES = 8;
 
-    private volatile long meanNanos;
+    /** One long pause says little of how the node will run after it. */
+private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+private volatile long meanNanos;
     private volatile long ticks;
 
     LoopLag() {}
@@ -38,7 +41,7 @@ public final class LoopLag {
     }
 
     synchronized void note(long lateNanos) {
-        meanNanos += (Math.max(0, lateNanos) - meanNanos) / SAMPLES;
+        meanNanos += (Math.clamp(lateNanos, 0, MAX_SAMPLE_NANOS) - meanNanos) / SAMPLES;
         ticks++;
     }
 }

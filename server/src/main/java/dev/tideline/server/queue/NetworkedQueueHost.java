@@ -4,7 +4,7 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.wire.Codec;
-import dev.tideline.server.queue.Gateways.Presence;
+import dev.tideline.server.queue.GatewayReports.Presence;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
 import java.util.List;

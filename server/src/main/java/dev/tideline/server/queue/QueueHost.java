@@ -17,7 +17,7 @@ interface QueueHost {
     /** The nodes to which this one reports its queries. */
     List<Integer> controllers();
 
-    Gateways.Presence presence(int node);
+    GatewayReports.Presence presence(int node);
 
     /** It arrives later, if at all. */
     void send(int node, Note note);

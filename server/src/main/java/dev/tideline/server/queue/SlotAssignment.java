@@ -23,14 +23,16 @@ record SlotAssignment(List<Claim> admitted, List<Claim> refused) {
 
     private static final class Party {
         final long user;
-        final Queue<Claim> waiting = new ArrayDeque<>();
+final int maxRunning;
+final Queue<Claim> waiting = new ArrayDeque<>();
         final List<Claim> passedOver = new ArrayList<>();
         int running;
 
         /** Lately, with the cost of the queries that run now. */
         double usedMicros;
 
-        Party(long user, double usedMicros) {
+        Party(long user, int maxRunning, double usedMicros) {
+this.maxRunning = maxRunning;
             this.user = user;
             this.usedMicros = usedMicros;
         }
@@ -46,7 +48,7 @@ record SlotAssignment(List<Claim> admitted, List<Claim> refused) {
         for (Claim claim : claims.stream()
                 .sorted(Comparator.comparingLong(SlotAssignment::place).thenComparing(Claim::node))
                 .toList()) {
-            Party party = parties.computeIfAbsent(claim.user(), user -> new Party(user, usage.micros(user)));
+            Party party = parties.computeIfAbsent(claim.user(), user -> new Party(user, limits.limit(Kind.RUNNING_QUERIES, user), usage.micros(user)));
             if (claim.isWaiting()) {
                 party.waiting.add(claim);
             } else {
@@ -60,7 +62,7 @@ record SlotAssignment(List<Claim> admitted, List<Claim> refused) {
         parties.values().stream().filter(party -> !party.waiting.isEmpty()).forEach(turns::add);
         List<Claim> admitted = new ArrayList<>();
         while (turns.poll() instanceof Party party) {
-            if (party.running < limits.limit(Kind.RUNNING_QUERIES, party.user)) {
+            if (party.running < party.maxRunning) {
                 Claim next = party.waiting.remove();
                 if (seating.tryAdmit(next, party.running == 0)) {
                     admitted.add(next);

@@ -4,7 +4,7 @@ import static dev.tideline.server.queue.SimulatedQueues.MILLI;
 import static dev.tideline.server.queue.SimulatedQueues.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.server.queue.Gateways.Presence;
+import dev.tideline.server.queue.GatewayReports.Presence;
 import dev.tideline.server.queue.SimulatedQueues.Node;
 import dev.tideline.server.queue.SimulatedQueues.Query;
 import java.time.Duration;

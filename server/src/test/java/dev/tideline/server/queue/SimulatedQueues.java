@@ -2,7 +2,7 @@ package dev.tideline.server.queue;
 
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.SqlException;
-import dev.tideline.server.queue.Gateways.Presence;
+import dev.tideline.server.queue.GatewayReports.Presence;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;

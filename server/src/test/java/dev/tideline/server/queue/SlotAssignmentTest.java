@@ -133,7 +133,9 @@ class SlotAssignmentTest {
         report(1, ADA, WAITING, 10);
         report(2, BO, WAITING, 60);
         assertThat(decide().admitted()).isEmpty();
-        claims.remove(0);
+
+claims.remove(0);
+usage.charge(ADA, COST_MICROS);
         assertThat(decide().admitted()).extracting(Claim::node).containsExactly(2);
     }
 

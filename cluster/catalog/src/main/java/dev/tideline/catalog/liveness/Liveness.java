@@ -43,6 +43,9 @@ public final class Liveness {
     private static final Duration JOINER_REMEMBERED = Duration.ofSeconds(30);
     private static final int WITNESSES = 2;
 
+/** A node that is behind with its own messages must not call others down for that. */
+private static final int TIMEOUT_PER_LAG = 16;
+
     /** In a large cluster, how far a node looks for its next live neighbour. */
     private static final int MOST_STEPS = 4;
 
@@ -216,7 +219,7 @@ public final class Liveness {
         if (node == transport.self()) {
             return CompletableFuture.completedFuture(null);
         }
-        return calls.call(node, gossip(node, answered), timeout).thenCompose(bytes -> {
+        return calls.call(node, gossip(node, answered), timeout.plusNanos(TIMEOUT_PER_LAG * transport.lag().meanNanos())).thenCompose(bytes -> {
             Gossip reply = hear(node, bytes);
             return reply.digest() == digest || answered != null
                     ? CompletableFuture.completedFuture(null)

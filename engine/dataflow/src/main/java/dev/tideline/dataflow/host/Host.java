@@ -37,7 +37,10 @@ public interface Host {
         return 0;
     }
 
-    long random();
+    /** How late the control thread has lately run. */
+default long lagNanos() { return 0; }
+
+long random();
 
     /** The message may be lost, delayed, reordered or repeated. */
     void send(int node, byte[] message);

@@ -23,7 +23,9 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
         boolean isLeaving(int node);
 
-        void send(int node, byte[] message);
+default long lagNanos() { return 0; }
+
+void send(int node, byte[] message);
 
         Snapshot latestSnapshot();
 
@@ -99,7 +101,10 @@ public final class ThreadedHost implements Host, AutoCloseable {
     }
 
     @Override
-    public long random() {
+public long lagNanos() { return cluster.lagNanos(); }
+
+@Override
+public long random() {
         return ThreadLocalRandom.current().nextLong();
     }
 

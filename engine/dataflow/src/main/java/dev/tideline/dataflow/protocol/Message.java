@@ -91,7 +91,7 @@ public sealed interface Message {
     record Queued(long request) implements Message {}
 
     /** A worker is running low, as of the assignment with this sequence number. Rivals are other work waiting there. */
-    record Progress(JobId job, int sequence, long remainingWeight, int rivals) implements ToCoordinator {}
+    record Progress(JobId job, int sequence, long remainingWeight, int rivals, Load load) implements ToCoordinator {}
 
     /** @param processorNanos what the job has taken on this worker since it last said */
     record Delivered(JobId job, TaskOutput piece, long processorNanos) implements ToCoordinator {}
@@ -186,5 +186,5 @@ public sealed interface Message {
     record Ping(long sentAt) implements Message {}
 
     /** @param wasStopped the node has just found that it was kept from running */
-    record Pong(long sentAt, @Ignorable boolean wasStopped) implements Message {}
+    record Pong(long sentAt, @Ignorable boolean wasStopped, Load load) implements Message {}
 }

@@ -30,6 +30,7 @@ public final class FailureDetector {
     private static final int AGE_PER_CONFIRMATION = 64;
     private static final int AGE_PER_CALM_INTERVAL = 128;
     private static final int CHALLENGE_PINGS = 3;
+private static final int PINGS_PER_PATIENCE = 4;
     private static final int MOST_DOUBLINGS = 7;
 
     /** A node that is merely starved of time still gets a turn this often. */
@@ -53,6 +54,8 @@ public final class FailureDetector {
 
     private final Host host;
     private final Outbox post;
+private final PeerLoads loads;
+private final HedgeBudget hedgeBudget;
     private final Map<Integer, Opinion> opinions = new HashMap<>();
     private final Map<Integer, Long> messagesHeard = new HashMap<>();
     private final Map<Integer, Long> latestPing = new HashMap<>();
@@ -72,7 +75,13 @@ public final class FailureDetector {
     public FailureDetector(Outbox post) {
         this.host = post.host();
         this.post = post;
-    }
+this.loads = new PeerLoads(host::nanos, host::lagNanos);
+this.hedgeBudget = new HedgeBudget(loads);
+}
+
+PeerLoads loads() { return loads; }
+
+HedgeBudget hedgeBudget() { return hedgeBudget; }
 
     public boolean isDown(int node) {
         Opinion opinion = consult(node);
@@ -118,7 +127,7 @@ public final class FailureDetector {
         return isWatched(node) ? stutters.get(node).silence(silence(node), host.nanos()) : 0;
     }
 
-    /** The nodes that look throttled. */
+    /** The nodes that look throttled. Where most lag, all look so, and it takes more. */
     public Set<Integer> stuttering() {
         long now = host.nanos();
         // Schedulers ask once for every split.
@@ -127,12 +136,12 @@ public final class FailureDetector {
             stutters.forEach((node, stutter) -> {
                 if (stutter.hasPaused()
                         && stutter.isStuttering(silence(node), now)
+&& (loads.extraPatience() == 0 || loads.lagsAlone(node))
                         && (stuttering.containsKey(node) || stutter.hasAdmitted() || arePeersCalm(node))) {
                     nodes.put(node, stuttering.getOrDefault(node, now));
                 }
             });
-            stuttering = nodes;
-            stutteringAsOf = now;
+            stuttering = nodes; stutteringAsOf = host.nanos();
         }
         return stuttering.keySet();
     }
@@ -168,9 +177,9 @@ public final class FailureDetector {
         return stutters.containsKey(node) && host.nanos() - latestPing.get(node) < PROBE_AGAIN;
     }
 
-    /** A wait this long is no sign of trouble. In a young query it is zero: there, a redo is quicker than any pause. */
+    /** A wait this long is no sign of trouble. In a young query among prompt nodes it is zero: there, a redo is quicker than any pause. */
     long excusedNanos(long queryAgeNanos) {
-        return queryAgeNanos < YOUNG_QUERY ? 0 : usualPause.nanos(host.nanos()) * 5 / 4;
+        return Math.max(loads.extraPatience(), queryAgeNanos < YOUNG_QUERY ? 0 : usualPause.nanos(host.nanos()) * 5 / 4);
     }
 
     /** Grows with every message from the node. */
@@ -227,7 +236,7 @@ public final class FailureDetector {
     /** Like {@link #ping}, unless a recent one will do. Many short jobs would otherwise each ask the same. */
     long pingUnlessWithin(int node, long nanos) {
         Long latest = latestPing.get(node);
-        return latest != null && host.nanos() - latest < nanos ? latest : ping(node);
+        return latest != null && host.nanos() - latest < Math.max(nanos, loads.extraPatience() / PINGS_PER_PATIENCE) ? latest : ping(node);
     }
 
     /** Likewise, but if the node has answered all so far, an older one will do for an older query. */
@@ -260,7 +269,8 @@ public final class FailureDetector {
     }
 
     public void answered(int node, Message.Pong pong) {
-        latestPingAnswered.merge(node, pong.sentAt(), Math::max);
+        loads.note(node, pong.load());
+latestPingAnswered.merge(node, pong.sentAt(), Math::max);
         if (silence(node) >= LONG_SILENCE) {
             longSilenceEndedAt.put(node, host.nanos());
         }
@@ -279,14 +289,15 @@ public final class FailureDetector {
         }
         long now = host.nanos();
         opinion.awaitingAnswer = false;
-        if (now - pong.sentAt() > LATE_ANSWER) {
+        if (now - pong.sentAt() > LATE_ANSWER + loads.extraPatience()) {
             opinion.slowUntil = Math.max(opinion.slowUntil, now + LATE_PENALTY);
         } else if (now > opinion.slowUntil || onlyCollected) {
             opinion.slow = false;
         }
     }
 
-    private long silence(int node) {
+    /** For how long a ping has gone unanswered. */
+long silence(int node) {
         return host.nanos() - unansweredSince.getOrDefault(node, host.nanos());
     }
 

@@ -48,7 +48,10 @@ final class NodeProgress {
     /** The client has been told that it is down or throttled. */
     boolean reported;
 
-    long polledAt;
+    /** Since when the budget has refused to have what it owes done twice. The future, if it has not. */
+long hedgeRefusedAt = Long.MAX_VALUE;
+
+long polledAt;
 
     /** Until then it is not asked to give splits back. */
     long recallableAt;

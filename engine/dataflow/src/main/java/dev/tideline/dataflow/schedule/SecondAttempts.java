@@ -14,13 +14,15 @@ final class SecondAttempts {
     private static final long RELUCTANCE = 1L << 50;
 
     private final NodeProgress justFailed;
+private final PeerLoads loads;
     private final Map<Integer, List<Integer>> portions = new TreeMap<>();
     private final Map<Integer, Long> addedWeights = new TreeMap<>();
     private int retries;
     private int hedges;
 
     /** @param justFailed a node to pass over if there is another, or null */
-    SecondAttempts(NodeProgress justFailed) {
+    SecondAttempts(NodeProgress justFailed, PeerLoads loads) {
+this.loads = loads;
         this.justFailed = justFailed;
     }
 
@@ -39,7 +41,8 @@ final class SecondAttempts {
             long cost = inOrder
                     ? itsRank
                     : RELUCTANCE * (2L * itsRank + (replica == justFailed ? 1 : 0))
-                            + replica.remainingWeight()
+                            + (loads.haveSpareTime() || loads.hasSpareTime(replica.node) ? 0 : RELUCTANCE / 2)
++ replica.remainingWeight()
                             + addedWeights.getOrDefault(replica.node, 0L);
             if (itsRank != Rank.UNUSABLE && cost < bestCost) {
                 best = replica;

@@ -83,6 +83,7 @@ final class TaskQueue {
     private long reportBelowWeight;
     private long bytesSinceAsked;
     private long idleSince;
+private boolean isAtWork;
     private volatile boolean lackedCopy;
 
     TaskQueue(
@@ -216,7 +217,8 @@ final class TaskQueue {
 
     void stop() {
         stopped = true;
-        fetches.stop();
+noteWhetherAtWork();
+fetches.stop();
         readAhead.forgetAll();
         budget.close();
     }
@@ -323,9 +325,14 @@ final class TaskQueue {
         // Every core can help with a pass over a partition, however few tasks wait for it.
         for (int wanted = passes.add(task) ? host.cores() : 1; wanted > 0 && !idleDrivers.isEmpty(); wanted--) {
             Driver driver = idleDrivers.remove();
-            host.computeFirst(() -> step(driver, true));
-        }
-    }
+            host.computeFirst(() -> step(driver, true)); }
+noteWhetherAtWork();
+}
+
+private synchronized void noteWhetherAtWork() {
+boolean now = !stopped && idleDrivers.size() < host.cores();
+if (now != isAtWork) { isAtWork = now; siblings.atWork(now); }
+}
 
     /** Runs tasks for one turn. Turns are equal in time, so a light query is not held to the pace of heavy ones. */
     private void step(Driver driver) {
@@ -462,7 +469,7 @@ final class TaskQueue {
             running.incrementAndGet();
             if (queuedWeight <= reportBelowWeight) {
                 reportBelowWeight = 0;
-                post.reply(new Message.Progress(id, sequence, queuedWeight, host.computeBacklog()));
+                post.reply(new Message.Progress(id, sequence, queuedWeight, host.computeBacklog(), siblings.load()));
             }
             queuedWeight -= task.work().weight();
         }
@@ -486,6 +493,8 @@ final class TaskQueue {
 
     private synchronized boolean retire(Driver driver) {
         idleSince = idleDrivers.isEmpty() ? host.nanos() : idleSince;
-        return queue.isEmpty() && idleDrivers.add(driver);
+        boolean retired = queue.isEmpty() && idleDrivers.add(driver);
+noteWhetherAtWork();
+return retired;
     }
 }

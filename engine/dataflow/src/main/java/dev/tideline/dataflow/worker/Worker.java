@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.dataflow.protocol.Load;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.MemoryBudget;
@@ -37,6 +38,7 @@ public final class Worker {
         final Map<JobId, Relay> relays = new LinkedHashMap<>();
         final Map<Integer, IndexCache> indexes = new LinkedHashMap<>();
         final AtomicInteger excuses = new AtomicInteger();
+final AtomicInteger jobsAtWork = new AtomicInteger();
         long vouchedAt = Long.MIN_VALUE;
         int unanswered;
         boolean hasRunShort;
@@ -54,7 +56,10 @@ public final class Worker {
         }
 
         @Override
-        public boolean runAlone() {
+public Load load() { return Worker.this.load(); }
+
+@Override
+public boolean runAlone() {
             return hasRunShort;
         }
 
@@ -65,7 +70,13 @@ public final class Worker {
         }
 
         @Override
-        public boolean excuse() {
+public void atWork(boolean now) {
+if (now && jobsAtWork.getAndIncrement() == 0) { queriesAtWork.incrementAndGet(); }
+else if (!now && jobsAtWork.decrementAndGet() == 0) { queriesAtWork.decrementAndGet(); }
+}
+
+@Override
+public boolean excuse() {
             return excuses.incrementAndGet() <= MOST_EXCUSES;
         }
 
@@ -86,8 +97,9 @@ public final class Worker {
     private final MemoryBudget nodeBudget;
     private final Consumer<QueryId> whenAbandoned;
     private final Map<QueryId, Visit> visits = new LinkedHashMap<>();
+private final AtomicInteger queriesAtWork = new AtomicInteger();
 
-    public Worker(
+public Worker(
             JobRegistry jobRegistry,
             SegmentSource segments,
             SegmentSink sink,
@@ -150,7 +162,10 @@ public final class Worker {
         }
     }
 
-    public void stillRunning(Message.Running news) {
+    /** Any thread may ask. */
+public Load load() { return new Load(queriesAtWork.get(), post.host().lagNanos()); }
+
+public void stillRunning(Message.Running news) {
         Visit visit = visits.get(news.query());
         if (visit != null && news.at() > visit.vouchedAt) {
             visit.vouchedAt = news.at();

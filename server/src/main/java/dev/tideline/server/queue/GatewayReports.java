@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /** What an admission controller knows of each gateway: its latest report, and whether it is slower than its peers. */
-final class Gateways {
+final class GatewayReports {
     /** What the rest of the node knows of a gateway, which says for how long its silence keeps its seats. */
     enum Presence {
         UP(Duration.ofSeconds(30)),
@@ -37,22 +37,25 @@ final class Gateways {
 
     private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** @param takeUpNanos how long it last took to say that it had started a query that was admitted */
-    private record Heard(Report report, long atNanos, long takeUpNanos) {}
+    private record Heard(Report report, long atNanos) {}
+
+/** How long a gateway last took to say that it had started a query that was admitted. */
+private record TakeUp(long tookNanos, long atNanos) {}
 
     private final Map<Integer, Heard> heard = new TreeMap<>();
+private final Map<Integer, TakeUp> takeUps = new TreeMap<>();
 
     void hear(int gateway, Report report, long nanos) {
-        long takeUpNanos = heard.get(gateway) instanceof Heard before ? before.takeUpNanos() : 0;
-        heard.put(gateway, new Heard(report, nanos, takeUpNanos));
+        heard.put(gateway, new Heard(report, nanos));
     }
 
-    void tookUpAfter(int gateway, long takeUpNanos) {
-        heard.computeIfPresent(gateway, (_, last) -> new Heard(last.report(), last.atNanos(), takeUpNanos));
+    void tookUpAfter(int gateway, long tookNanos, long nanos) {
+takeUps.put(gateway, new TakeUp(tookNanos, nanos));
     }
 
     void forgetSilent(IntFunction<Presence> presence, long nanos) {
-        heard.entrySet().removeIf(entry -> {
+takeUps.values().removeIf(last -> nanos - last.atNanos() > FRESH_NANOS);
+heard.entrySet().removeIf(entry -> {
             Heard last = entry.getValue();
             return nanos - last.atNanos()
                     > (last.report().claims().isEmpty() ? FRESH_NANOS : presence.apply(entry.getKey()).leaseNanos);
@@ -91,16 +94,18 @@ final class Gateways {
      */
     Set<Integer> slow(Map<Integer, Long> untakenNanos, long ownLagNanos, long nanos) {
         long usual = median(ownLagNanos, heard.values().stream().mapToLong(last -> delayNanos(last, nanos)));
-        long most = LEAST_SLOW_NANOS + TIMES_USUAL_DELAY * usual;
+        long usualTakeUp = median(0, takeUps.values().stream().mapToLong(TakeUp::tookNanos));
+long most = LEAST_SLOW_NANOS + TIMES_USUAL_DELAY * Math.max(usual, usualTakeUp);
         return heard.entrySet().stream()
                 .filter(entry -> delayNanos(entry.getValue(), nanos) > most
-                        || untakenNanos.getOrDefault(entry.getKey(), 0L) > most)
+                        || (takeUps.get(entry.getKey()) instanceof TakeUp last && last.tookNanos() > most)
+|| untakenNanos.getOrDefault(entry.getKey(), 0L) > most)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
     }
 
     private static long delayNanos(Heard last, long nanos) {
-        return Math.max(Math.max(last.report().lagNanos(), last.takeUpNanos()), overdueNanos(last, nanos));
+        return Math.max(last.report().lagNanos(), overdueNanos(last, nanos));
     }
 
     private static long overdueNanos(Heard last, long nanos) {

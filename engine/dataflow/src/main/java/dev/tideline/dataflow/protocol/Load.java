@@ -1,0 +1,9 @@
+package dev.tideline.dataflow.protocol;
+
+/**
+ * How busy a node says that it is.
+ *
+ * @param queries those that have tasks waiting or running there
+ * @param lagNanos how late its control thread runs
+ */
+public record Load(int queries, long lagNanos) {}

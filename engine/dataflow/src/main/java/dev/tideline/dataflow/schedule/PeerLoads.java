@@ -1,0 +1,99 @@
+package dev.tideline.dataflow.schedule;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+
+import dev.tideline.dataflow.protocol.Load;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * How busy the nodes that this one has lately heard from are. A node is slow only if it is slower than they are: when all
+ * are busy, none is slow. No call costs more in a larger cluster. Lives on the control thread.
+ */
+final class PeerLoads {
+    private static final long SPARE_LAG = 5 * MILLISECOND;
+
+    /** With more queries at work, a core that one of them leaves idle is used by another. */
+    private static final int SPARE_QUERIES = 3;
+
+    /** Lag is a mean, and the longest waits of a node that is no worse than its peers are many times that. */
+    private static final int PATIENCE_PER_LAG = 16;
+
+    private static final long LEAST_SLOW_LAG = 20 * MILLISECOND;
+    private static final int TIMES_USUAL_LAG = 4;
+    private static final int MAX_PEERS = 32;
+    private static final long MEMORY = 5 * SECOND;
+    private static final long SUMMARY_LIFE = 5 * MILLISECOND;
+
+    private record Heard(Load load, long at) {}
+
+    private final LongSupplier clock;
+    private final LongSupplier ownLag;
+
+    /** The latest is last. */
+    private final LinkedHashMap<Integer, Heard> peers = new LinkedHashMap<>();
+
+    private Load usual = new Load(0, 0);
+    private long summarizedAt;
+
+    PeerLoads(LongSupplier clock, LongSupplier ownLag) {
+        this.clock = clock;
+        this.ownLag = ownLag;
+        this.summarizedAt = clock.getAsLong() - SUMMARY_LIFE;
+    }
+
+    void note(int node, Load load) {
+        peers.putLast(node, new Heard(load, clock.getAsLong()));
+        if (peers.size() > MAX_PEERS) {
+            peers.pollFirstEntry();
+        }
+    }
+
+    /** Whether this node and most of its peers have time to spare. */
+    boolean haveSpareTime() {
+        return isLight(usual());
+    }
+
+    boolean hasSpareTime(int node) {
+        return isLight(peers.get(node) instanceof Heard heard ? heard.load() : usual());
+    }
+
+    /** For how much longer than usual a healthy node may now be silent. Zero unless this node or most of its peers lag. */
+    long extraPatience() {
+        return PATIENCE_PER_LAG * Math.max(0, usual().lagNanos() - SPARE_LAG);
+    }
+
+    /** Whether it says that it lags far more than its peers do. */
+    boolean lagsAlone(int node) {
+        long most = LEAST_SLOW_LAG + TIMES_USUAL_LAG * usual().lagNanos();
+        return peers.get(node) instanceof Heard heard && heard.load().lagNanos() > most;
+    }
+
+    /** This node's own lag counts in full, since it delays every answer that it waits for. */
+    private Load usual() {
+        long now = clock.getAsLong();
+        if (now - summarizedAt >= SUMMARY_LIFE) {
+            while (peers.firstEntry() instanceof Map.Entry<Integer, Heard> oldest
+                    && now - oldest.getValue().at() > MEMORY) {
+                peers.pollFirstEntry();
+            }
+            usual = new Load((int) median(Load::queries), Math.max(ownLag.getAsLong(), median(Load::lagNanos)));
+            summarizedAt = now;
+        }
+        return usual;
+    }
+
+    /** Zero for one or two peers, which may have been heard from only because they are suspects. */
+    private long median(ToLongFunction<Load> measure) {
+        long[] all =
+                peers.values().stream().map(Heard::load).mapToLong(measure).sorted().toArray();
+        return all.length <= 2 ? 0 : all[(all.length - 1) / 2];
+    }
+
+    private static boolean isLight(Load load) {
+        return load.queries() <= SPARE_QUERIES && load.lagNanos() <= SPARE_LAG;
+    }
+}
