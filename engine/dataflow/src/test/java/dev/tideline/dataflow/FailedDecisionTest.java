@@ -4,6 +4,7 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.TaskOutput;
@@ -24,8 +25,10 @@ class FailedDecisionTest {
                                 && !spoilt.getAndSet(true)
                         ? Outbox.MESSAGES.encode(new Message.Delivered(
                                 job,
-                                new TaskOutput(piece.splits(), new TaskOutput.Written(List.of()), piece.readings()),
-                                nanos))
+                                new TaskOutput(
+                                        piece.splits(),
+                                        new TaskOutput.Written(List.of(), RowChecksum.EMPTY),
+                                        piece.readings()), nanos))
                         : bytes);
 
         assertInternalError(trial, trial.run("SELECT sum(x) FROM t"));

@@ -3,7 +3,7 @@ package dev.tideline.dataflow.schedule;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
-import dev.tideline.dataflow.protocol.Load;
+import dev.tideline.dataflow.protocol.NodeLoad;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -28,7 +28,7 @@ final class PeerLoads {
     private static final long MEMORY = 5 * SECOND;
     private static final long SUMMARY_LIFE = 5 * MILLISECOND;
 
-    private record Heard(Load load, long at) {}
+    private record Heard(NodeLoad load, long at) {}
 
     private final LongSupplier clock;
     private final LongSupplier ownLag;
@@ -36,7 +36,7 @@ final class PeerLoads {
     /** The latest is last. */
     private final LinkedHashMap<Integer, Heard> peers = new LinkedHashMap<>();
 
-    private Load usual = new Load(0, 0);
+    private NodeLoad usual = new NodeLoad(0, 0);
     private long summarizedAt;
 
     PeerLoads(LongSupplier clock, LongSupplier ownLag) {
@@ -45,7 +45,7 @@ final class PeerLoads {
         this.summarizedAt = clock.getAsLong() - SUMMARY_LIFE;
     }
 
-    void note(int node, Load load) {
+    void note(int node, NodeLoad load) {
         peers.putLast(node, new Heard(load, clock.getAsLong()));
         if (peers.size() > MAX_PEERS) {
             peers.pollFirstEntry();
@@ -73,27 +73,27 @@ final class PeerLoads {
     }
 
     /** This node's own lag counts in full, since it delays every answer that it waits for. */
-    private Load usual() {
+    private NodeLoad usual() {
         long now = clock.getAsLong();
         if (now - summarizedAt >= SUMMARY_LIFE) {
             while (peers.firstEntry() instanceof Map.Entry<Integer, Heard> oldest
                     && now - oldest.getValue().at() > MEMORY) {
                 peers.pollFirstEntry();
             }
-            usual = new Load((int) median(Load::queries), Math.max(ownLag.getAsLong(), median(Load::lagNanos)));
+            usual = new NodeLoad((int) median(NodeLoad::queries), Math.max(ownLag.getAsLong(), median(NodeLoad::lagNanos)));
             summarizedAt = now;
         }
         return usual;
     }
 
     /** Zero for one or two peers, which may have been heard from only because they are suspects. */
-    private long median(ToLongFunction<Load> measure) {
+    private long median(ToLongFunction<NodeLoad> measure) {
         long[] all =
                 peers.values().stream().map(Heard::load).mapToLong(measure).sorted().toArray();
         return all.length <= 2 ? 0 : all[(all.length - 1) / 2];
     }
 
-    private static boolean isLight(Load load) {
+    private static boolean isLight(NodeLoad load) {
         return load.queries() <= SPARE_QUERIES && load.lagNanos() <= SPARE_LAG;
     }
 }

@@ -1,13 +1,13 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.dataflow.protocol.Load;
+import dev.tideline.dataflow.protocol.NodeLoad;
 /** What a job knows of its query's other jobs on this node. For the control thread. */
 interface Siblings {
     /** How many reduce splits of all those jobs are being fetched, or wait with their input in memory. */
     int inputsInHand();
 
 /** Of the whole node. Any thread may ask. */
-Load load();
+NodeLoad load();
 
 /** A job has got tasks, or has none left. Any thread may say. */
 void atWork(boolean now);

@@ -1,6 +1,6 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.dataflow.protocol.Load;
+import dev.tideline.dataflow.protocol.NodeLoad;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.MemoryBudget;
@@ -56,7 +56,7 @@ final AtomicInteger jobsAtWork = new AtomicInteger();
         }
 
         @Override
-public Load load() { return Worker.this.load(); }
+public NodeLoad load() { return Worker.this.load(); }
 
 @Override
 public boolean runAlone() {
@@ -163,7 +163,7 @@ public Worker(
     }
 
     /** Any thread may ask. */
-public Load load() { return new Load(queriesAtWork.get(), post.host().lagNanos()); }
+public NodeLoad load() { return new NodeLoad(queriesAtWork.get(), post.host().lagNanos()); }
 
 public void stillRunning(Message.Running news) {
         Visit visit = visits.get(news.query());
