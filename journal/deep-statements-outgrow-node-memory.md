@@ -15,7 +15,7 @@ An expression too deep for a worker to read gave XX000, and now gives 53200 (`De
 **Cost.** The start of a deep statement's planning is done twice, and it may wait for other deep ones. A thousand sessions can still touch 500 MB together.
 
 **What an independent review found.** Two walks of the plan were left on the small stack, so an INSERT of 300 `SELECT`s joined by UNION ALL got 53200, as did a query of 700.
-One now borrows a stack, and the other does not recurse (`AbsurdStatementsTest.aDeepQueryOfConstantsIsStored`, `QuerySizeTest`).
+One now borrows a stack, and the other does not recurse (`AbsurdStatementsTest.aDeepQueryOfConstantsIsStored`, `QueryCostTest`).
 
 **What PostgreSQL answered and Tideline did not.** Twenty shapes were tried at depths of 400, 1,000 and 3,000. No earlier build had answered more of them.
 

@@ -1,5 +1,6 @@
 package dev.tideline.catalog;
 
+import dev.tideline.transport.LoopLag;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
@@ -29,7 +30,7 @@ record PatientReads(
         QuorumReads reads,
         SharedReads sharedReads,
         Supplier<Tree> tree,
-        IntPredicate isUp,
+        IntPredicate isUp, LoopLag lag,
         BooleanSupplier closed) {
     private static final Logger LOG = LoggerFactory.getLogger(PatientReads.class);
     private static final long POLL_MILLIS = 100;
@@ -81,13 +82,16 @@ record PatientReads(
         return shared != null || (tree.get().isFar(self) && !votersWereUp) ? shared : tryRead(READ_PATIENCE);
     }
 
-    /** Null if it gave up. It waits in slices, so that a pause of this process costs only one of them. */
+    /**
+ * Null if it gave up. It waits in slices, so that a pause of this process costs only one of them. A slice in which the
+ * network thread did not get round to its sockets costs nothing, since the answers may lie there unread.
+ */
     private CatalogState tryRead(Duration patience) throws InterruptedException {
         CompletableFuture<CatalogState> read = reads.read();
         try {
-            for (long waited = 0;
-                    waited < patience.toMillis() && !closed.getAsBoolean() && copy.fork() == null;
-                    waited += POLL_MILLIS) {
+            long waited = 0;
+while (waited < patience.toMillis() && !closed.getAsBoolean() && copy.fork() == null) {
+long ticks = lag.ticks();
                 Cancellation.checkBeforeWaiting();
                 try {
                     CatalogState state = read.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
@@ -97,8 +101,8 @@ record PatientReads(
                     Thread.sleep(POLL_MILLIS);
                     read = reads.read();
                 } catch (TimeoutException stillWaiting) {
-                    LOG.trace("Still waiting for three voters");
-                }
+                    LOG.trace("Still waiting for three voters"); }
+waited += lag.ticks() == ticks ? 0 : POLL_MILLIS;
             }
             return null;
         } catch (ExecutionException e) {

@@ -14,10 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A real spill file. On Unix it loses its name as soon as it is open, so not even a crash leaves it behind. */
 final class TemporaryFile implements SpillFile {
-    /** The disk also holds saved data and the catalog's log, which matter more than any query. */
-    private static final long LEAST_FREE_BYTES = 1L << 30;
-
-    private static final long CHECK_SPACE_EVERY = 32 << 20;
+    
 
     /** Generous, since a busy disk holds writers back for seconds, and a refused write may cost a query its life. */
     private static final DiskWatch DISK = new DiskWatch(Duration.ofSeconds(15));
@@ -29,14 +26,13 @@ final class TemporaryFile implements SpillFile {
      */
     private static final long MOST_BYTES = Long.getLong("tideline.mostSpillBytes", Long.MAX_VALUE);
 
-    private static final AtomicLong BYTES_OF_ALL = new AtomicLong();
+    private static final SpillRoom ROOM = new SpillRoom(MOST_BYTES);
 
     private final AtomicLong countedBytes = new AtomicLong();
     private final Path folder;
     private final FileChannel channel;
     private long size;
-    private long checkSpaceAt;
-    private volatile long roomBytes;
+    
 
     TemporaryFile(Path folder) throws IOException {
         this.folder = folder;
@@ -61,32 +57,28 @@ final class TemporaryFile implements SpillFile {
 
     @Override
     public long roomBytes() {
-        return Math.clamp(MOST_BYTES - BYTES_OF_ALL.get(), 0, roomBytes);
+        return ROOM.bytes();
     }
 
     @Override
     public void delete() {
         DiskWatch.start(() -> {
             channel.close();
-            BYTES_OF_ALL.addAndGet(-countedBytes.getAndSet(0));
+            ROOM.giveBack(countedBytes.getAndSet(0));
             return null;
         });
     }
 
     private long appendNow(byte[] bytes) throws IOException {
-        if (size >= checkSpaceAt) {
-            roomBytes = Math.max(0, folder.toFile().getUsableSpace() - LEAST_FREE_BYTES);
-            checkSpaceAt = roomBytes == 0 ? size : size + CHECK_SPACE_EVERY;
-        }
-        if (roomBytes() == 0) {
+        if (!ROOM.tryTake(bytes.length, folder.toFile()::getUsableSpace)) {
             throw new IOException("the disk is nearly full");
         }
-        long position = size;
+        countedBytes.addAndGet(bytes.length);
+long position = size;
         for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
             size += channel.write(buffer, size);
         }
-        countedBytes.addAndGet(bytes.length);
-        BYTES_OF_ALL.addAndGet(bytes.length);
+        
         if (!channel.isOpen()) {
             delete();
         }
