@@ -3,6 +3,7 @@ package dev.tideline.server;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
+import dev.tideline.catalog.raft.Founding;
 import dev.tideline.catalog.state.BareIds;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.User.Role;
@@ -10,6 +11,7 @@ import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.table.Snapshot;
@@ -59,6 +61,7 @@ public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final Channel DATAFLOW = Channel.dataflow(0);
     private static final Duration STOP_PATIENCE = Duration.ofMinutes(1);
+    private static final String NOT_A_SEED = "This node is waiting for a seed to let it join. " + Founding.ADVICE;
 
     private Node() {}
 
@@ -93,17 +96,25 @@ public final class Node {
 
         Path storageFolder = options.directory().resolve("storage");
         Provenance provenance = new Provenance(options.directory(), Storage.holdsSegments(storageFolder));
+        if (!options.seedTransportAddresses().contains(options.transportAddress())) {
+            listener.explainWait(() -> NOT_A_SEED);
+            listener.foundWith(() -> {
+                throw new SqlException(SqlState.WRONG_STATE, "This node is not a seed. Give init the URL of one.");
+            });
+        }
         ReplicatedCatalog catalog = ReplicatedCatalog.start(
                 new CatalogSettings(
                         options.directory().resolve("catalog"),
                         options.transportAddress(),
                         options.seedTransportAddresses(),
-                        provenance.holdsSegments() || options.joinOnly(),
+                        options.joinOnly(),
+                        provenance.holdsSegments(),
                         provenance.hasServed(),
                         provenance.catalog(),
                         options.trustDisk()),
                 keys.credentials());
         listener.explainWait(catalog::whyNotReady);
+        listener.foundWith(catalog::found);
         catalog.onFork(() -> Runtime.getRuntime().halt(1));
         Transport transport = catalog.transport();
         ChunkCache cache = new ChunkCache(options.cacheBytes());
@@ -143,7 +154,14 @@ public final class Node {
         tellTheCatalog(storage::reconcile);
         logins.findUsersIn(catalog);
         Database database = new Gateway(
-                catalog, storage, engine, new SystemTables(catalog, storage, log, activity), log, queue, budget);
+                catalog,
+                storage,
+                engine,
+                new SystemTables(catalog, storage, log, activity),
+                log,
+                queue,
+                budget,
+                ClusterDisks.own(options.directory().resolve("spill")));
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
         readiness.watch(catalog);
         listener.serve(database);

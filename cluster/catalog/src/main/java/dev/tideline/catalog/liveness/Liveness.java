@@ -40,7 +40,6 @@ public final class Liveness {
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
 
     private static final Duration PATIENT_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration JOINER_REMEMBERED = Duration.ofSeconds(30);
     private static final int WITNESSES = 2;
 
 /** A node that is behind with its own messages must not call others down for that. */
@@ -73,7 +72,7 @@ private static final int TIMEOUT_PER_LAG = 16;
     private final List<IntConsumer> restartListeners = new CopyOnWriteArrayList<>();
     private final Set<Integer> suspects = new HashSet<>();
     private volatile LivenessView view = LivenessView.EMPTY;
-    private volatile long joinerHeardNanos = System.nanoTime() - JOINER_REMEMBERED.toNanos();
+    private volatile boolean joinerHeard;
     private long digest;
     private boolean serving;
     private boolean spreading;
@@ -98,9 +97,9 @@ private static final int TIMEOUT_PER_LAG = 16;
         return view.isUp(node);
     }
 
-    /** Whether a node that is no seed has been heard lately. Only a cluster that exists can have given it its number. */
-    public boolean hearsAJoiner() {
-        return System.nanoTime() - joinerHeardNanos < JOINER_REMEMBERED.toNanos();
+    /** Whether a node that is no seed has been heard. Only a cluster that exists can have given it its number. */
+    public boolean hasHeardAJoiner() {
+        return joinerHeard;
     }
 
     /** The last leader heard of, up or not; -1 if none. */
@@ -250,7 +249,7 @@ private static final int TIMEOUT_PER_LAG = 16;
     private Gossip hear(int from, byte[] bytes) {
         Gossip gossip = Checksummed.decode(GOSSIP, bytes);
         if (from >= seeds) {
-            joinerHeardNanos = System.nanoTime();
+            joinerHeard = true;
         }
         if (copy.isStray(from, gossip.catalog())) {
             return gossip;
