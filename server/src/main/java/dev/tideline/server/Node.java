@@ -229,10 +229,12 @@ public final class Node {
         }
 
         @Override
-public long lagNanos() { return transport.lag().meanNanos(); }
+        public long lagNanos() {
+            return transport.lag().meanNanos();
+        }
 
-@Override
-public void send(int node, byte[] message) {
+        @Override
+        public void send(int node, byte[] message) {
             transport.send(node, DATAFLOW, message);
         }
 

@@ -1,6 +1,5 @@
 package dev.tideline.catalog;
 
-import dev.tideline.transport.LoopLag;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
@@ -10,6 +9,7 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.transport.LoopLag;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.TreeSet;
@@ -30,7 +30,8 @@ record PatientReads(
         QuorumReads reads,
         SharedReads sharedReads,
         Supplier<Tree> tree,
-        IntPredicate isUp, LoopLag lag,
+        IntPredicate isUp,
+        LoopLag lag,
         BooleanSupplier closed) {
     private static final Logger LOG = LoggerFactory.getLogger(PatientReads.class);
     private static final long POLL_MILLIS = 100;
@@ -83,15 +84,15 @@ record PatientReads(
     }
 
     /**
- * Null if it gave up. It waits in slices, so that a pause of this process costs only one of them. A slice in which the
- * network thread did not get round to its sockets costs nothing, since the answers may lie there unread.
- */
+     * Null if it gave up. It waits in slices, so that a pause of this process costs only one of them. A slice in which the
+     * network thread did not get round to its sockets costs nothing, since the answers may lie there unread.
+     */
     private CatalogState tryRead(Duration patience) throws InterruptedException {
         CompletableFuture<CatalogState> read = reads.read();
         try {
             long waited = 0;
-while (waited < patience.toMillis() && !closed.getAsBoolean() && copy.fork() == null) {
-long ticks = lag.ticks();
+            while (waited < patience.toMillis() && !closed.getAsBoolean() && copy.fork() == null) {
+                long ticks = lag.ticks();
                 Cancellation.checkBeforeWaiting();
                 try {
                     CatalogState state = read.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
@@ -101,8 +102,9 @@ long ticks = lag.ticks();
                     Thread.sleep(POLL_MILLIS);
                     read = reads.read();
                 } catch (TimeoutException stillWaiting) {
-                    LOG.trace("Still waiting for three voters"); }
-waited += lag.ticks() == ticks ? 0 : POLL_MILLIS;
+                    LOG.trace("Still waiting for three voters");
+                }
+                waited += lag.ticks() == ticks ? 0 : POLL_MILLIS;
             }
             return null;
         } catch (ExecutionException e) {

@@ -125,7 +125,8 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         voter = new Voter(forVoter, transport, copy, liveness);
         reads = new QuorumReads(transport, copy, catchUp, FOUNDERS);
         var sharedReads = new SharedReads(transport, copy, catchUp, reads, this::tree, liveness::isUp);
-        fresh = new PatientReads(self(), copy, reads, sharedReads, this::tree, liveness::isUp, transport.lag(), () -> closed);
+        fresh = new PatientReads(
+                self(), copy, reads, sharedReads, this::tree, liveness::isUp, transport.lag(), () -> closed);
         spread = new Spread(transport, copy, catchUp, liveness::isUp);
         proposals = new Proposals(transport, copy, catchUp, liveness, voter, this::tree);
         succession = new Succession(voter, copy, liveness, settings.replaceVoterAfter(), this::submit);

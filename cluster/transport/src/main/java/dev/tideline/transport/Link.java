@@ -1,8 +1,8 @@
 package dev.tideline.transport;
 
-import io.netty.channel.ConnectTimeoutException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ConnectTimeoutException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.Queue;
@@ -25,9 +25,9 @@ final class Link {
     private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** Queries judge a silent node themselves, so their messages outlast so many dials that time out. */
-private static final int MAX_SLOW_DIALS = 3;
+    private static final int MAX_SLOW_DIALS = 3;
 
-private record Outgoing(FrameHeader header, byte[] bytes) {}
+    private record Outgoing(FrameHeader header, byte[] bytes) {}
 
     private final Transport transport;
     private final Hello hello;
@@ -39,7 +39,7 @@ private record Outgoing(FrameHeader header, byte[] bytes) {}
     private boolean dialling;
     private long nextDialNanos = System.nanoTime();
     private int sentOfFirst;
-private int slowDials;
+    private int slowDials;
 
     Link(Transport transport, Hello hello) {
         this.transport = transport;
@@ -160,8 +160,13 @@ private int slowDials;
                     .addListener(attempt -> {
                         refused = attempt.cause() instanceof ConnectException failure
                                 && String.valueOf(failure.getMessage()).contains("refused");
-                        if (attempt.cause() instanceof ConnectTimeoutException && hello.lane() == Lane.DATAFLOW && ++slowDials <= MAX_SLOW_DIALS) { connect(address); }
-else if (!attempt.isSuccess()) { dialFailed(); }
+                        if (attempt.cause() instanceof ConnectTimeoutException
+                                && hello.lane() == Lane.DATAFLOW
+                                && ++slowDials <= MAX_SLOW_DIALS) {
+                            connect(address);
+                        } else if (!attempt.isSuccess()) {
+                            dialFailed();
+                        }
                     });
         }
     }
@@ -190,7 +195,9 @@ else if (!attempt.isSuccess()) { dialFailed(); }
     /** When both ends dial at once both connections stay, and each end sends on the one that it saw first. */
     private void adopt(Connection opened) {
         if (connection == null) {
-            connection = opened; slowDials = 0; refused = false;
+            connection = opened;
+            slowDials = 0;
+            refused = false;
             pump();
         }
     }

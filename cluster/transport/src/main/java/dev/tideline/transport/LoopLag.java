@@ -15,9 +15,9 @@ public final class LoopLag {
     private static final int SAMPLES = 8;
 
     /** One long pause says little of how the node will run after it. */
-private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-private volatile long meanNanos;
+    private volatile long meanNanos;
     private volatile long ticks;
 
     LoopLag() {}

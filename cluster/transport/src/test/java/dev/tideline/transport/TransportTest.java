@@ -62,24 +62,29 @@ class TransportTest {
         return lost;
     }
 
-    @AfterEach void close() { opened.forEach(Transport::close); }
+    @AfterEach
+    void close() {
+        opened.forEach(Transport::close);
+    }
 
-@Test
-void aQuerysMessagesOutlastASlowDial() throws Exception {
-Transport sender = open("c", 0);
-BlockingQueue<Integer> lost = losses(sender);
-Channel dataflow = Channel.dataflow(3);
-int port = addresses.get(1).port();
-// With its backlog full, the listener ignores further attempts, as a congested network would.
-try (var _ = new ServerSocket(port, 1); var _ = new Socket("127.0.0.1", port); var _ = new Socket("127.0.0.1", port)) {
-sender.send(1, dataflow, new byte[1]);
-for (int dials = 0; dials < 2; dials++) {
-sender.send(1, URGENT, new byte[1]);
-assertThat(lost.take()).isOne();
-}
-assertThat(sender.queuedBytes(1, dataflow)).isPositive();
-}
-}
+    @Test
+    void aQuerysMessagesOutlastASlowDial() throws Exception {
+        Transport sender = open("c", 0);
+        BlockingQueue<Integer> lost = losses(sender);
+        Channel dataflow = Channel.dataflow(3);
+        int port = addresses.get(1).port();
+        // With its backlog full, the listener ignores further attempts, as a congested network would.
+        try (var _ = new ServerSocket(port, 1);
+                var _ = new Socket("127.0.0.1", port);
+                var _ = new Socket("127.0.0.1", port)) {
+            sender.send(1, dataflow, new byte[1]);
+            for (int dials = 0; dials < 2; dials++) {
+                sender.send(1, URGENT, new byte[1]);
+                assertThat(lost.take()).isOne();
+            }
+            assertThat(sender.queuedBytes(1, dataflow)).isPositive();
+        }
+    }
 
     @Test
     void messagesOfAnySizeArriveWholeAndInOrderWhenBothEndsDialAtOnce() throws Exception {

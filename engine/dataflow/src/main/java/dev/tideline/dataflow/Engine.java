@@ -239,7 +239,8 @@ public final class Engine {
                                 ? new Message.Running(query, host.nanos())
                                 : new Message.Close(query));
             case Message.Running news -> worker.stillRunning(news);
-            case Message.Ping(long sentAt) -> post.send(from, new Message.Pong(sentAt, selfWatch.hasJustResumed(), worker.load()));
+            case Message.Ping(long sentAt) ->
+                post.send(from, new Message.Pong(sentAt, selfWatch.hasJustResumed(), worker.load()));
             case Message.Pong pong -> {
                 jobRegistry.fetchRequests().links().answered(from);
                 suspicion.answered(from, pong);

@@ -20,16 +20,15 @@ class FailedDecisionTest {
     void aPieceThatIsCountedAndThenLostIsNeverLeftOutOfAFinalAnswer() {
         Trial trial = new Trial().table("t", 1000, 10).on(Trial.BROADCAST);
         AtomicBoolean spoilt = new AtomicBoolean();
-        trial.cluster.rewriteMessages(bytes ->
-                Outbox.MESSAGES.decode(bytes) instanceof Message.Delivered(var job, var piece, long nanos)
-                                && !spoilt.getAndSet(true)
-                        ? Outbox.MESSAGES.encode(new Message.Delivered(
-                                job,
-                                new TaskOutput(
-                                        piece.splits(),
-                                        new TaskOutput.Written(List.of(), RowChecksum.EMPTY),
-                                        piece.readings()), nanos))
-                        : bytes);
+        trial.cluster.rewriteMessages(bytes -> Outbox.MESSAGES.decode(bytes)
+                                instanceof Message.Delivered(var job, var piece, long nanos)
+                        && !spoilt.getAndSet(true)
+                ? Outbox.MESSAGES.encode(new Message.Delivered(
+                        job,
+                        new TaskOutput(
+                                piece.splits(), new TaskOutput.Written(List.of(), RowChecksum.EMPTY), piece.readings()),
+                        nanos))
+                : bytes);
 
         assertInternalError(trial, trial.run("SELECT sum(x) FROM t"));
     }

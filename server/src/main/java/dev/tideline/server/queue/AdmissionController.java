@@ -58,7 +58,10 @@ final class AdmissionController {
             if (claim.isWaiting()) {
                 owedRuling.add(gateway);
             } else if (unconfirmed.remove(claim.id()) instanceof Long admittedNanos) {
-                gateways.tookUpAfter(gateway, nanos - admittedNanos, nanos); } } }
+                gateways.tookUpAfter(gateway, nanos - admittedNanos, nanos);
+            }
+        }
+    }
 
     /** Call after reports, and every so often unless it {@linkplain #isIdle is idle}. */
     void rule() {
@@ -101,15 +104,19 @@ final class AdmissionController {
         return gateways.slow(oldest, host.lagNanos(), nanos);
     }
 
-/** Slow gateways are counted apart, so that no other waits for them to confirm. A silent one may be dead, and gets nothing. */
-private void admit(List<Claim> claims, Set<Integer> slow) {
-List<Integer> silent = claims.isEmpty() ? List.of() : gateways.overdue(nanos);
-for (Claim claim : claims) {
-long awaited = unconfirmed.keySet().stream().filter(other -> slow.contains(other.node()) == slow.contains(claim.node())).count();
-if (awaited < MAX_UNCONFIRMED && !silent.contains(claim.node())) {
-unconfirmed.put(claim.id(), nanos);
-owedRuling.add(claim.node());
-}}}
+    /** Slow gateways are counted apart, so that no other waits for them to confirm. A silent one may be dead, and gets nothing. */
+    private void admit(List<Claim> claims, Set<Integer> slow) {
+        List<Integer> silent = claims.isEmpty() ? List.of() : gateways.overdue(nanos);
+        for (Claim claim : claims) {
+            long awaited = unconfirmed.keySet().stream()
+                    .filter(other -> slow.contains(other.node()) == slow.contains(claim.node()))
+                    .count();
+            if (awaited < MAX_UNCONFIRMED && !silent.contains(claim.node())) {
+                unconfirmed.put(claim.id(), nanos);
+                owedRuling.add(claim.node());
+            }
+        }
+    }
 
     private void announce(List<Claim> refused) {
         for (int node : owedRuling) {

@@ -39,23 +39,23 @@ final class GatewayReports {
 
     private record Heard(Report report, long atNanos) {}
 
-/** How long a gateway last took to say that it had started a query that was admitted. */
-private record TakeUp(long tookNanos, long atNanos) {}
+    /** How long a gateway last took to say that it had started a query that was admitted. */
+    private record TakeUp(long tookNanos, long atNanos) {}
 
     private final Map<Integer, Heard> heard = new TreeMap<>();
-private final Map<Integer, TakeUp> takeUps = new TreeMap<>();
+    private final Map<Integer, TakeUp> takeUps = new TreeMap<>();
 
     void hear(int gateway, Report report, long nanos) {
         heard.put(gateway, new Heard(report, nanos));
     }
 
     void tookUpAfter(int gateway, long tookNanos, long nanos) {
-takeUps.put(gateway, new TakeUp(tookNanos, nanos));
+        takeUps.put(gateway, new TakeUp(tookNanos, nanos));
     }
 
     void forgetSilent(IntFunction<Presence> presence, long nanos) {
-takeUps.values().removeIf(last -> nanos - last.atNanos() > FRESH_NANOS);
-heard.entrySet().removeIf(entry -> {
+        takeUps.values().removeIf(last -> nanos - last.atNanos() > FRESH_NANOS);
+        heard.entrySet().removeIf(entry -> {
             Heard last = entry.getValue();
             return nanos - last.atNanos()
                     > (last.report().claims().isEmpty() ? FRESH_NANOS : presence.apply(entry.getKey()).leaseNanos);
@@ -95,11 +95,11 @@ heard.entrySet().removeIf(entry -> {
     Set<Integer> slow(Map<Integer, Long> untakenNanos, long ownLagNanos, long nanos) {
         long usual = median(ownLagNanos, heard.values().stream().mapToLong(last -> delayNanos(last, nanos)));
         long usualTakeUp = median(0, takeUps.values().stream().mapToLong(TakeUp::tookNanos));
-long most = LEAST_SLOW_NANOS + TIMES_USUAL_DELAY * Math.max(usual, usualTakeUp);
+        long most = LEAST_SLOW_NANOS + TIMES_USUAL_DELAY * Math.max(usual, usualTakeUp);
         return heard.entrySet().stream()
                 .filter(entry -> delayNanos(entry.getValue(), nanos) > most
                         || (takeUps.get(entry.getKey()) instanceof TakeUp last && last.tookNanos() > most)
-|| untakenNanos.getOrDefault(entry.getKey(), 0L) > most)
+                        || untakenNanos.getOrDefault(entry.getKey(), 0L) > most)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
     }

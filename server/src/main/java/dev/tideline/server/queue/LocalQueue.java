@@ -52,7 +52,7 @@ final class LocalQueue {
 
     /** Call every {@link #LOOK_INTERVAL}, unless it is idle. */
     void look() {
-        slots.values().forEach(Slot::look);
+        slots.values().forEach(slot -> slot.look(host.lagNanos()));
         unansweredLooks = reported.anyWaits() ? unansweredLooks + 1 : 0;
         Duration unanswered = LOOK_INTERVAL.multipliedBy(unansweredLooks);
         slots.values().forEach(slot -> slot.giveUpIfUnansweredFor(unanswered));

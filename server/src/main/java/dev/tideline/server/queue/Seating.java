@@ -30,7 +30,7 @@ final class Seating {
     private int prompt;
     private int slow;
     private int young;
-private int youngSlow;
+    private int youngSlow;
     private boolean wantsMoreOpen;
 
     Seating(int seats, int open, Set<Integer> slowGateways) {
@@ -61,11 +61,11 @@ private int youngSlow;
 
     private boolean hasSeatFor(Claim claim, boolean isUsersFirst) {
         int overflow = Math.max(0, slow - slowSeats);
-int taken = prompt + overflow;
+        int taken = prompt + overflow;
         boolean mayStand = isUsersFirst && young < open && taken < (long) MAX_PER_SEAT * open;
         if (isSlow(claim)) {
             wantsMoreOpen |= slow >= open && open < seats / 2;
-return slow < slowSeats || (mayStand && youngSlow == 0 && overflow < slowSeats);
+            return slow < slowSeats || (mayStand && youngSlow == 0 && overflow < slowSeats);
         }
         if (mayStand) {
             return true;
@@ -84,7 +84,7 @@ return slow < slowSeats || (mayStand && youngSlow == 0 && overflow < slowSeats);
     private void seat(Claim claim) {
         if (isSlow(claim)) {
             slow++;
-youngSlow += claim.state() == Claim.State.RUNNING_LONG ? 0 : 1;
+            youngSlow += claim.state() == Claim.State.RUNNING_LONG ? 0 : 1;
         } else {
             prompt++;
             young += claim.state() == Claim.State.RUNNING_LONG ? 0 : 1;

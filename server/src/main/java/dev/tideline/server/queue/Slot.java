@@ -33,6 +33,7 @@ public final class Slot {
 
     private static final long LONG_NANOS = Duration.ofSeconds(2).toNanos();
     private static final int LOOKS_UNTIL_RESTING = 2;
+    private static final int REST_PER_LAG = 32;
 
     final long query;
     final long user;
@@ -48,7 +49,8 @@ public final class Slot {
     private long sinceMicros;
     private long usedMicros;
     private long admittedNanos;
-    private int idleLooks;
+    private long idleLooks;
+    private boolean isResting;
     private int poolPercent;
     private Duration longestExpected = Duration.ZERO;
 
@@ -153,13 +155,16 @@ public final class Slot {
         return size == QuerySize.LARGE || (isLong() && occupant.processorNanos() / 1000 > COSTLY_MICROS);
     }
 
-    void look() {
-        idleLooks = occupant.waitsForClient() ? Math.min(idleLooks + 1, LOOKS_UNTIL_RESTING) : 0;
+    /** On a node that lags, rows may also wait because the session's thread has had no turn. */
+    void look(long lagNanos) {
+        idleLooks = occupant.waitsForClient() ? idleLooks + 1 : 0;
+        long looksForLag = REST_PER_LAG * lagNanos / LocalQueue.LOOK_INTERVAL.toNanos();
+        isResting = idleLooks >= (isResting ? 1 : LOOKS_UNTIL_RESTING + looksForLag);
     }
 
     /** A query that its client holds up has no seat. It goes on without asking again, so cursors cannot deadlock. */
     boolean counts() {
-        return !turn.isCompletedExceptionally() && idleLooks < LOOKS_UNTIL_RESTING;
+        return !turn.isCompletedExceptionally() && !isResting;
     }
 
     boolean isLong() {

@@ -23,8 +23,8 @@ record SlotAssignment(List<Claim> admitted, List<Claim> refused) {
 
     private static final class Party {
         final long user;
-final int maxRunning;
-final Queue<Claim> waiting = new ArrayDeque<>();
+        final int maxRunning;
+        final Queue<Claim> waiting = new ArrayDeque<>();
         final List<Claim> passedOver = new ArrayList<>();
         int running;
 
@@ -32,7 +32,7 @@ final Queue<Claim> waiting = new ArrayDeque<>();
         double usedMicros;
 
         Party(long user, int maxRunning, double usedMicros) {
-this.maxRunning = maxRunning;
+            this.maxRunning = maxRunning;
             this.user = user;
             this.usedMicros = usedMicros;
         }
@@ -48,7 +48,9 @@ this.maxRunning = maxRunning;
         for (Claim claim : claims.stream()
                 .sorted(Comparator.comparingLong(SlotAssignment::place).thenComparing(Claim::node))
                 .toList()) {
-            Party party = parties.computeIfAbsent(claim.user(), user -> new Party(user, limits.limit(Kind.RUNNING_QUERIES, user), usage.micros(user)));
+            Party party = parties.computeIfAbsent(
+                    claim.user(),
+                    user -> new Party(user, limits.limit(Kind.RUNNING_QUERIES, user), usage.micros(user)));
             if (claim.isWaiting()) {
                 party.waiting.add(claim);
             } else {

@@ -14,7 +14,6 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A real spill file. On Unix it loses its name as soon as it is open, so not even a crash leaves it behind. */
 final class TemporaryFile implements SpillFile {
-    
 
     /** Generous, since a busy disk holds writers back for seconds, and a refused write may cost a query its life. */
     private static final DiskWatch DISK = new DiskWatch(Duration.ofSeconds(15));
@@ -32,7 +31,6 @@ final class TemporaryFile implements SpillFile {
     private final Path folder;
     private final FileChannel channel;
     private long size;
-    
 
     TemporaryFile(Path folder) throws IOException {
         this.folder = folder;
@@ -74,11 +72,11 @@ final class TemporaryFile implements SpillFile {
             throw new IOException("the disk is nearly full");
         }
         countedBytes.addAndGet(bytes.length);
-long position = size;
+        long position = size;
         for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.hasRemaining(); ) {
             size += channel.write(buffer, size);
         }
-        
+
         if (!channel.isOpen()) {
             delete();
         }

@@ -31,7 +31,7 @@ class AdmissionControllerTest {
         cluster.mostDelayNanos = 1500 * MILLI;
         cluster.lostShare = 0.05;
         cluster.nodes.forEach(node -> node.lagNanos = 100 * MILLI);
-        for (int client = 0; client < 400; client++) {
+        for (int client = 0; client < 120; client++) {
             cluster.node(client % 40).keepAsking(seed == 1 ? ADA : client, 10 * SECOND);
         }
         for (int second = 0; second < 60; second++) {

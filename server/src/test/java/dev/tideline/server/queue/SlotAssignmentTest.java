@@ -134,8 +134,8 @@ class SlotAssignmentTest {
         report(2, BO, WAITING, 60);
         assertThat(decide().admitted()).isEmpty();
 
-claims.remove(0);
-usage.charge(ADA, COST_MICROS);
+        claims.remove(0);
+        usage.charge(ADA, COST_MICROS);
         assertThat(decide().admitted()).extracting(Claim::node).containsExactly(2);
     }
 

@@ -42,8 +42,8 @@ public final class Liveness {
     private static final Duration PATIENT_TIMEOUT = Duration.ofSeconds(2);
     private static final int WITNESSES = 2;
 
-/** A node that is behind with its own messages must not call others down for that. */
-private static final int TIMEOUT_PER_LAG = 16;
+    /** A node that is behind with its own messages must not call others down for that. */
+    private static final int TIMEOUT_PER_LAG = 16;
 
     /** In a large cluster, how far a node looks for its next live neighbour. */
     private static final int MOST_STEPS = 4;
@@ -218,12 +218,16 @@ private static final int TIMEOUT_PER_LAG = 16;
         if (node == transport.self()) {
             return CompletableFuture.completedFuture(null);
         }
-        return calls.call(node, gossip(node, answered), timeout.plusNanos(TIMEOUT_PER_LAG * transport.lag().meanNanos())).thenCompose(bytes -> {
-            Gossip reply = hear(node, bytes);
-            return reply.digest() == digest || answered != null
-                    ? CompletableFuture.completedFuture(null)
-                    : exchange(node, reply, timeout);
-        });
+        return calls.call(
+                        node,
+                        gossip(node, answered),
+                        timeout.plusNanos(TIMEOUT_PER_LAG * transport.lag().meanNanos()))
+                .thenCompose(bytes -> {
+                    Gossip reply = hear(node, bytes);
+                    return reply.digest() == digest || answered != null
+                            ? CompletableFuture.completedFuture(null)
+                            : exchange(node, reply, timeout);
+                });
     }
 
     private CompletableFuture<byte[]> answer(int from, byte[] bytes) {

@@ -1,12 +1,12 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.dataflow.host.Host;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.ProcessorMeter;
 import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.outlook.Outlook;

@@ -38,9 +38,11 @@ public interface Host {
     }
 
     /** How late the control thread has lately run. */
-default long lagNanos() { return 0; }
+    default long lagNanos() {
+        return 0;
+    }
 
-long random();
+    long random();
 
     /** The message may be lost, delayed, reordered or repeated. */
     void send(int node, byte[] message);

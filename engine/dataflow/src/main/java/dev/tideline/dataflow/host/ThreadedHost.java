@@ -23,9 +23,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
         boolean isLeaving(int node);
 
-default long lagNanos() { return 0; }
+        default long lagNanos() {
+            return 0;
+        }
 
-void send(int node, byte[] message);
+        void send(int node, byte[] message);
 
         Snapshot latestSnapshot();
 
@@ -101,10 +103,12 @@ void send(int node, byte[] message);
     }
 
     @Override
-public long lagNanos() { return cluster.lagNanos(); }
+    public long lagNanos() {
+        return cluster.lagNanos();
+    }
 
-@Override
-public long random() {
+    @Override
+    public long random() {
         return ThreadLocalRandom.current().nextLong();
     }
 

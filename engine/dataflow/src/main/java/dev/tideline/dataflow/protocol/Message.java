@@ -91,7 +91,8 @@ public sealed interface Message {
     record Queued(long request) implements Message {}
 
     /** A worker is running low, as of the assignment with this sequence number. Rivals are other work waiting there. */
-    record Progress(JobId job, int sequence, long remainingWeight, int rivals, NodeLoad load) implements ToCoordinator {}
+    record Progress(JobId job, int sequence, long remainingWeight, int rivals, NodeLoad load)
+            implements ToCoordinator {}
 
     /** @param processorNanos what the job has taken on this worker since it last said */
     record Delivered(JobId job, TaskOutput piece, long processorNanos) implements ToCoordinator {}

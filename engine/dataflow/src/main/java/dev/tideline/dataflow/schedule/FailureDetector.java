@@ -30,7 +30,7 @@ public final class FailureDetector {
     private static final int AGE_PER_CONFIRMATION = 64;
     private static final int AGE_PER_CALM_INTERVAL = 128;
     private static final int CHALLENGE_PINGS = 3;
-private static final int PINGS_PER_PATIENCE = 4;
+    private static final int PINGS_PER_PATIENCE = 4;
     private static final int MOST_DOUBLINGS = 7;
 
     /** A node that is merely starved of time still gets a turn this often. */
@@ -54,8 +54,8 @@ private static final int PINGS_PER_PATIENCE = 4;
 
     private final Host host;
     private final Outbox post;
-private final PeerLoads loads;
-private final HedgeBudget hedgeBudget;
+    private final PeerLoads loads;
+    private final HedgeBudget hedgeBudget;
     private final Map<Integer, Opinion> opinions = new HashMap<>();
     private final Map<Integer, Long> messagesHeard = new HashMap<>();
     private final Map<Integer, Long> latestPing = new HashMap<>();
@@ -75,13 +75,17 @@ private final HedgeBudget hedgeBudget;
     public FailureDetector(Outbox post) {
         this.host = post.host();
         this.post = post;
-this.loads = new PeerLoads(host::nanos, host::lagNanos);
-this.hedgeBudget = new HedgeBudget(loads);
-}
+        this.loads = new PeerLoads(host::nanos, host::lagNanos);
+        this.hedgeBudget = new HedgeBudget(loads);
+    }
 
-PeerLoads loads() { return loads; }
+    PeerLoads loads() {
+        return loads;
+    }
 
-HedgeBudget hedgeBudget() { return hedgeBudget; }
+    HedgeBudget hedgeBudget() {
+        return hedgeBudget;
+    }
 
     public boolean isDown(int node) {
         Opinion opinion = consult(node);
@@ -136,12 +140,13 @@ HedgeBudget hedgeBudget() { return hedgeBudget; }
             stutters.forEach((node, stutter) -> {
                 if (stutter.hasPaused()
                         && stutter.isStuttering(silence(node), now)
-&& (loads.extraPatience() == 0 || loads.lagsAlone(node))
+                        && (loads.extraPatience() == 0 || loads.lagsAlone(node))
                         && (stuttering.containsKey(node) || stutter.hasAdmitted() || arePeersCalm(node))) {
                     nodes.put(node, stuttering.getOrDefault(node, now));
                 }
             });
-            stuttering = nodes; stutteringAsOf = host.nanos();
+            stuttering = nodes;
+            stutteringAsOf = host.nanos();
         }
         return stuttering.keySet();
     }
@@ -179,7 +184,8 @@ HedgeBudget hedgeBudget() { return hedgeBudget; }
 
     /** A wait this long is no sign of trouble. In a young query among prompt nodes it is zero: there, a redo is quicker than any pause. */
     long excusedNanos(long queryAgeNanos) {
-        return Math.max(loads.extraPatience(), queryAgeNanos < YOUNG_QUERY ? 0 : usualPause.nanos(host.nanos()) * 5 / 4);
+        return Math.max(
+                loads.extraPatience(), queryAgeNanos < YOUNG_QUERY ? 0 : usualPause.nanos(host.nanos()) * 5 / 4);
     }
 
     /** Grows with every message from the node. */
@@ -236,7 +242,9 @@ HedgeBudget hedgeBudget() { return hedgeBudget; }
     /** Like {@link #ping}, unless a recent one will do. Many short jobs would otherwise each ask the same. */
     long pingUnlessWithin(int node, long nanos) {
         Long latest = latestPing.get(node);
-        return latest != null && host.nanos() - latest < Math.max(nanos, loads.extraPatience() / PINGS_PER_PATIENCE) ? latest : ping(node);
+        return latest != null && host.nanos() - latest < Math.max(nanos, loads.extraPatience() / PINGS_PER_PATIENCE)
+                ? latest
+                : ping(node);
     }
 
     /** Likewise, but if the node has answered all so far, an older one will do for an older query. */
@@ -270,7 +278,7 @@ HedgeBudget hedgeBudget() { return hedgeBudget; }
 
     public void answered(int node, Message.Pong pong) {
         loads.note(node, pong.load());
-latestPingAnswered.merge(node, pong.sentAt(), Math::max);
+        latestPingAnswered.merge(node, pong.sentAt(), Math::max);
         if (silence(node) >= LONG_SILENCE) {
             longSilenceEndedAt.put(node, host.nanos());
         }
@@ -297,7 +305,7 @@ latestPingAnswered.merge(node, pong.sentAt(), Math::max);
     }
 
     /** For how long a ping has gone unanswered. */
-long silence(int node) {
+    long silence(int node) {
         return host.nanos() - unansweredSince.getOrDefault(node, host.nanos());
     }
 

@@ -49,9 +49,9 @@ final class NodeProgress {
     boolean reported;
 
     /** Since when the budget has refused to have what it owes done twice. The future, if it has not. */
-long hedgeRefusedAt = Long.MAX_VALUE;
+    long hedgeRefusedAt = Long.MAX_VALUE;
 
-long polledAt;
+    long polledAt;
 
     /** Until then it is not asked to give splits back. */
     long recallableAt;

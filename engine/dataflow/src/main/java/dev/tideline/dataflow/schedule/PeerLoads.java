@@ -80,7 +80,8 @@ final class PeerLoads {
                     && now - oldest.getValue().at() > MEMORY) {
                 peers.pollFirstEntry();
             }
-            usual = new NodeLoad((int) median(NodeLoad::queries), Math.max(ownLag.getAsLong(), median(NodeLoad::lagNanos)));
+            usual = new NodeLoad(
+                    (int) median(NodeLoad::queries), Math.max(ownLag.getAsLong(), median(NodeLoad::lagNanos)));
             summarizedAt = now;
         }
         return usual;
@@ -88,8 +89,11 @@ final class PeerLoads {
 
     /** Zero for one or two peers, which may have been heard from only because they are suspects. */
     private long median(ToLongFunction<NodeLoad> measure) {
-        long[] all =
-                peers.values().stream().map(Heard::load).mapToLong(measure).sorted().toArray();
+        long[] all = peers.values().stream()
+                .map(Heard::load)
+                .mapToLong(measure)
+                .sorted()
+                .toArray();
         return all.length <= 2 ? 0 : all[(all.length - 1) / 2];
     }
 

@@ -67,7 +67,9 @@ final class Reachability {
         }
         heard.putIfAbsent(node, latest);
         jobRegistry.suspicion().pingUnlessWithin(node, checkInterval() * 3 / 4);
-        if (last != null && latest.awakeAt() - last.awakeAt() > Math.min(SECOND + 4 * jobRegistry.suspicion().loads().extraPatience(), deadline / 3)) {
+        if (last != null
+                && latest.awakeAt() - last.awakeAt()
+                        > Math.min(SECOND + 4 * jobRegistry.suspicion().loads().extraPatience(), deadline / 3)) {
             jobRegistry.suspicion().lost(node);
         }
     }

@@ -272,8 +272,10 @@ public final class RelayTree implements StageScheduler {
             long patience = job.policy().hedging()
                     ? (2 * reportInterval(now - branch.startedAt) + SLACK) << Math.min(branch.attempt, 5)
                     : SECOND;
-            boolean gone =
-                    (now - branch.heardAt > patience && !branch.replaced && isWorthDoubling(branch, now - branch.heardAt - patience)) || jobRegistry.suspicion().isDown(branch.relay);
+            boolean gone = (now - branch.heardAt > patience
+                            && !branch.replaced
+                            && isWorthDoubling(branch, now - branch.heardAt - patience))
+                    || jobRegistry.suspicion().isDown(branch.relay);
             boolean deaf = branch.unheeded > MOST_UNHEEDED
                     && now - branch.unheededSince > SECOND << Math.min(branch.attempt, 5);
             if ((gone || deaf) && !branch.replaced) {
@@ -284,11 +286,14 @@ public final class RelayTree implements StageScheduler {
     }
 
     /** A second relay has the same nodes do all the work again, so there is no idle helper. */
-private boolean isWorthDoubling(Branch branch, long silentNanos) {
-return jobRegistry.suspicion().hedgeBudget().trySpend(new HedgeBudget.Suspect(branch.relay, branch.splits.size(), silentNanos, 0, 0), () -> false);
-}
+    private boolean isWorthDoubling(Branch branch, long silentNanos) {
+        return jobRegistry
+                .suspicion()
+                .hedgeBudget()
+                .trySpend(new HedgeBudget.Suspect(branch.relay, branch.splits.size(), silentNanos, 0, 0), () -> false);
+    }
 
-private void replace(Branch branch) {
+    private void replace(Branch branch) {
         branch.replaced = true;
         SplitSource missing = branch.splits.without(ledger::isCounted);
         if (missing.size() > 0) {

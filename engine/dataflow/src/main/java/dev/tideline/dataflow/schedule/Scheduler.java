@@ -135,7 +135,7 @@ public final class Scheduler implements StageScheduler {
     public void start() {
         LOG.debug("Job {} of {} starts, with {} splits", id.number(), id.query(), splits.size());
         splits.forEach(this::enlistReplicas);
-suspicion.hedgeBudget().earn(splits.size());
+        suspicion.hedgeBudget().earn(splits.size());
         int[] ranks = new int[assignees.isEmpty() ? 0 : assignees.lastKey() + 1];
         assignees.forEach((node, nodeProgress) -> ranks[node] = rank(nodeProgress));
         IntFunction<IntUnaryOperator> firstRanks = affinity.firstRanks(node -> ranks[node], weights);
@@ -161,7 +161,7 @@ suspicion.hedgeBudget().earn(splits.size());
                     client.progressed();
                 }
                 nodeProgress.rivals = progress.rivals();
-suspicion.loads().note(from, progress.load());
+                suspicion.loads().note(from, progress.load());
                 if (progress.sequence() == nodeProgress.sequence) {
                     noteProgress(nodeProgress, progress.remainingWeight());
                     feed(nodeProgress, true);
@@ -476,7 +476,7 @@ suspicion.loads().note(from, progress.load());
     private void feedIfSettled(NodeProgress nodeProgress) {
         if (nodeProgress.owed.isEmpty()) {
             noteProgress(nodeProgress, 0);
-nodeProgress.hedgeRefusedAt = Long.MAX_VALUE;
+            nodeProgress.hedgeRefusedAt = Long.MAX_VALUE;
             nodeProgress.straggling = false;
             feed(nodeProgress, true);
             stealForIdle();
@@ -728,19 +728,27 @@ nodeProgress.hedgeRefusedAt = Long.MAX_VALUE;
     }
 
     private void hedgeIfAffordable(NodeProgress late) {
-long now = clock.now();
-late.hedgeRefusedAt = Math.min(late.hedgeRefusedAt, now);
-HedgeBudget.Suspect suspect = new HedgeBudget.Suspect(late.node, late.owed.cardinality(), suspicion.silence(late.node), now - late.hedgeRefusedAt, late.hedgeRefusedAt);
-if (suspicion.hedgeBudget().trySpend(suspect, () -> late.owed.stream().allMatch(split -> hasIdleReplica(split, late)))) {
-hedge(late);
-}
-}
+        long now = clock.now();
+        late.hedgeRefusedAt = Math.min(late.hedgeRefusedAt, now);
+        HedgeBudget.Suspect suspect = new HedgeBudget.Suspect(
+                late.node,
+                late.owed.cardinality(),
+                suspicion.silence(late.node),
+                now - late.hedgeRefusedAt,
+                late.hedgeRefusedAt);
+        if (suspicion
+                .hedgeBudget()
+                .trySpend(suspect, () -> late.owed.stream().allMatch(split -> hasIdleReplica(split, late)))) {
+            hedge(late);
+        }
+    }
 
-private boolean hasIdleReplica(int split, NodeProgress besides) {
-return splits.get(split).replicas().stream().anyMatch(node -> node != besides.node && suspicion.loads().hasSpareTime(node));
-}
+    private boolean hasIdleReplica(int split, NodeProgress besides) {
+        return splits.get(split).replicas().stream()
+                .anyMatch(node -> node != besides.node && suspicion.loads().hasSpareTime(node));
+    }
 
-private void hedge(NodeProgress straggler) {
+    private void hedge(NodeProgress straggler) {
         LOG.debug(
                 "Job {} gives node {}'s {} splits to others too",
                 id.number(),

@@ -14,7 +14,7 @@ final class SecondAttempts {
     private static final long RELUCTANCE = 1L << 50;
 
     private final NodeProgress justFailed;
-private final PeerLoads loads;
+    private final PeerLoads loads;
     private final Map<Integer, List<Integer>> portions = new TreeMap<>();
     private final Map<Integer, Long> addedWeights = new TreeMap<>();
     private int retries;
@@ -22,7 +22,7 @@ private final PeerLoads loads;
 
     /** @param justFailed a node to pass over if there is another, or null */
     SecondAttempts(NodeProgress justFailed, PeerLoads loads) {
-this.loads = loads;
+        this.loads = loads;
         this.justFailed = justFailed;
     }
 
@@ -42,7 +42,7 @@ this.loads = loads;
                     ? itsRank
                     : RELUCTANCE * (2L * itsRank + (replica == justFailed ? 1 : 0))
                             + (loads.haveSpareTime() || loads.hasSpareTime(replica.node) ? 0 : RELUCTANCE / 2)
-+ replica.remainingWeight()
+                            + replica.remainingWeight()
                             + addedWeights.getOrDefault(replica.node, 0L);
             if (itsRank != Rank.UNUSABLE && cost < bestCost) {
                 best = replica;

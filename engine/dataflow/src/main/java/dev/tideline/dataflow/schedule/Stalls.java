@@ -129,7 +129,9 @@ public final class Stalls {
         Starvation before = starvations.getOrDefault(holder, new Starvation(0, now));
         long total = Math.max(0, before.nanos() - (now - before.at()) / TIME_PER_FORGIVEN) + nanos;
         starvations.put(holder, new Starvation(total, now));
-        if (hedging && total > Math.max(patience, suspicion.excusedNanos(now) / 2) && isWorthRemaking(holder, total, (long) patience)) {
+        if (hedging
+                && total > Math.max(patience, suspicion.excusedNanos(now) / 2)
+                && isWorthRemaking(holder, total, (long) patience)) {
             starvations.remove(holder);
             unserved(pieces(piece -> piece.node() == holder), false, "starving reducers");
         }
@@ -155,7 +157,7 @@ public final class Stalls {
         long excused = Math.max(now / 16, suspicion.excusedNanos(now));
         long usual = HEDGE_AFTER + Math.max(excused / 8, excused - suspicion.watchedSilence(holder));
         long longest = SECOND + suspicion.loads().extraPatience();
-long patience = hedging ? Math.min(usual + Math.max(0, now - firstSilenceAt), longest) : longest;
+        long patience = hedging ? Math.min(usual + Math.max(0, now - firstSilenceAt), longest) : longest;
         suspicion.challenge(holder, patience, query, prompt -> {
             beingAsked.remove(holder);
             if (prompt) {
@@ -169,12 +171,16 @@ long patience = hedging ? Math.min(usual + Math.max(0, now - firstSilenceAt), lo
     }
 
     /** Its pieces would be made again all over the cluster, so there is no idle helper. Reducers go on complaining if it is refused. */
-private boolean isWorthRemaking(int holder, long lateNanos, long usualNanos) {
-int pieces = pieces(piece -> piece.node() == holder).size();
-return suspicion.hedgeBudget().trySpend(new HedgeBudget.Suspect(holder, pieces, suspicion.silence(holder), lateNanos, usualNanos), () -> false);
-}
+    private boolean isWorthRemaking(int holder, long lateNanos, long usualNanos) {
+        int pieces = pieces(piece -> piece.node() == holder).size();
+        return suspicion
+                .hedgeBudget()
+                .trySpend(
+                        new HedgeBudget.Suspect(holder, pieces, suspicion.silence(holder), lateNanos, usualNanos),
+                        () -> false);
+    }
 
-private void unserved(List<TaskOutput.Location> pieces, boolean lost, String why) {
+    private void unserved(List<TaskOutput.Location> pieces, boolean lost, String why) {
         if (!pieces.isEmpty() && !stopped) {
             if (!pieces.stream().allMatch(TaskOutput.Location::beingRemade))
                 LOG.debug(

@@ -1,16 +1,17 @@
 package dev.tideline.dataflow.worker;
 
 import dev.tideline.dataflow.protocol.NodeLoad;
+
 /** What a job knows of its query's other jobs on this node. For the control thread. */
 interface Siblings {
     /** How many reduce splits of all those jobs are being fetched, or wait with their input in memory. */
     int inputsInHand();
 
-/** Of the whole node. Any thread may ask. */
-NodeLoad load();
+    /** Of the whole node. Any thread may ask. */
+    NodeLoad load();
 
-/** A job has got tasks, or has none left. Any thread may say. */
-void atWork(boolean now);
+    /** A job has got tasks, or has none left. Any thread may say. */
+    void atWork(boolean now);
 
     /** Whether the query has run short of memory here, so that its tasks run one at a time. */
     boolean runAlone();

@@ -83,7 +83,7 @@ final class TaskQueue {
     private long reportBelowWeight;
     private long bytesSinceAsked;
     private long idleSince;
-private boolean isAtWork;
+    private boolean isAtWork;
     private volatile boolean lackedCopy;
 
     TaskQueue(
@@ -217,8 +217,8 @@ private boolean isAtWork;
 
     void stop() {
         stopped = true;
-noteWhetherAtWork();
-fetches.stop();
+        noteWhetherAtWork();
+        fetches.stop();
         readAhead.forgetAll();
         budget.close();
     }
@@ -325,14 +325,18 @@ fetches.stop();
         // Every core can help with a pass over a partition, however few tasks wait for it.
         for (int wanted = passes.add(task) ? host.cores() : 1; wanted > 0 && !idleDrivers.isEmpty(); wanted--) {
             Driver driver = idleDrivers.remove();
-            host.computeFirst(() -> step(driver, true)); }
-noteWhetherAtWork();
-}
+            host.computeFirst(() -> step(driver, true));
+        }
+        noteWhetherAtWork();
+    }
 
-private synchronized void noteWhetherAtWork() {
-boolean now = !stopped && idleDrivers.size() < host.cores();
-if (now != isAtWork) { isAtWork = now; siblings.atWork(now); }
-}
+    private synchronized void noteWhetherAtWork() {
+        boolean now = !stopped && idleDrivers.size() < host.cores();
+        if (now != isAtWork) {
+            isAtWork = now;
+            siblings.atWork(now);
+        }
+    }
 
     /** Runs tasks for one turn. Turns are equal in time, so a light query is not held to the pace of heavy ones. */
     private void step(Driver driver) {
@@ -494,7 +498,7 @@ if (now != isAtWork) { isAtWork = now; siblings.atWork(now); }
     private synchronized boolean retire(Driver driver) {
         idleSince = idleDrivers.isEmpty() ? host.nanos() : idleSince;
         boolean retired = queue.isEmpty() && idleDrivers.add(driver);
-noteWhetherAtWork();
-return retired;
+        noteWhetherAtWork();
+        return retired;
     }
 }

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.dataflow.protocol.NodeLoad;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.MemoryBudget;
@@ -8,6 +7,7 @@ import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.NodeLoad;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.schedule.JobRegistry;
@@ -38,7 +38,7 @@ public final class Worker {
         final Map<JobId, Relay> relays = new LinkedHashMap<>();
         final Map<Integer, IndexCache> indexes = new LinkedHashMap<>();
         final AtomicInteger excuses = new AtomicInteger();
-final AtomicInteger jobsAtWork = new AtomicInteger();
+        final AtomicInteger jobsAtWork = new AtomicInteger();
         long vouchedAt = Long.MIN_VALUE;
         int unanswered;
         boolean hasRunShort;
@@ -56,10 +56,12 @@ final AtomicInteger jobsAtWork = new AtomicInteger();
         }
 
         @Override
-public NodeLoad load() { return Worker.this.load(); }
+        public NodeLoad load() {
+            return Worker.this.load();
+        }
 
-@Override
-public boolean runAlone() {
+        @Override
+        public boolean runAlone() {
             return hasRunShort;
         }
 
@@ -70,13 +72,16 @@ public boolean runAlone() {
         }
 
         @Override
-public void atWork(boolean now) {
-if (now && jobsAtWork.getAndIncrement() == 0) { queriesAtWork.incrementAndGet(); }
-else if (!now && jobsAtWork.decrementAndGet() == 0) { queriesAtWork.decrementAndGet(); }
-}
+        public void atWork(boolean now) {
+            if (now && jobsAtWork.getAndIncrement() == 0) {
+                queriesAtWork.incrementAndGet();
+            } else if (!now && jobsAtWork.decrementAndGet() == 0) {
+                queriesAtWork.decrementAndGet();
+            }
+        }
 
-@Override
-public boolean excuse() {
+        @Override
+        public boolean excuse() {
             return excuses.incrementAndGet() <= MOST_EXCUSES;
         }
 
@@ -97,9 +102,9 @@ public boolean excuse() {
     private final MemoryBudget nodeBudget;
     private final Consumer<QueryId> whenAbandoned;
     private final Map<QueryId, Visit> visits = new LinkedHashMap<>();
-private final AtomicInteger queriesAtWork = new AtomicInteger();
+    private final AtomicInteger queriesAtWork = new AtomicInteger();
 
-public Worker(
+    public Worker(
             JobRegistry jobRegistry,
             SegmentSource segments,
             SegmentSink sink,
@@ -163,9 +168,11 @@ public Worker(
     }
 
     /** Any thread may ask. */
-public NodeLoad load() { return new NodeLoad(queriesAtWork.get(), post.host().lagNanos()); }
+    public NodeLoad load() {
+        return new NodeLoad(queriesAtWork.get(), post.host().lagNanos());
+    }
 
-public void stillRunning(Message.Running news) {
+    public void stillRunning(Message.Running news) {
         Visit visit = visits.get(news.query());
         if (visit != null && news.at() > visit.vouchedAt) {
             visit.vouchedAt = news.at();

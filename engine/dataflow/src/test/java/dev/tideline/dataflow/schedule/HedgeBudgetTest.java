@@ -59,8 +59,10 @@ class HedgeBudgetTest {
     @Test
     void nobodyWaitsForEverForWantOfBudget() {
         allAre(STARVED);
-        assertThat(budget.trySpend(new Suspect(3, 1000, 2 * SECOND, 0, SECOND), () -> false)).isTrue();
-        assertThat(budget.trySpend(new Suspect(3, 1000, 0, 3 * SECOND, SECOND), () -> false)).isTrue();
+        assertThat(budget.trySpend(new Suspect(3, 1000, 2 * SECOND, 0, SECOND), () -> false))
+                .isTrue();
+        assertThat(budget.trySpend(new Suspect(3, 1000, 0, 3 * SECOND, SECOND), () -> false))
+                .isTrue();
     }
 
     @Test
