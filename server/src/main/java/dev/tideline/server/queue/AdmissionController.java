@@ -57,8 +57,9 @@ final class AdmissionController {
         for (Claim claim : report.claims()) {
             if (claim.isWaiting()) {
                 owedRuling.add(gateway);
-            } else if (unconfirmed.remove(claim.id()) instanceof Long admittedNanos) {
-                gateways.tookUpAfter(gateway, nanos - admittedNanos, nanos);
+            } else if (unconfirmed.containsKey(claim.id())) {
+                gateways.tookUpAfter(gateway, nanos - unconfirmed.get(claim.id()), nanos);
+                unconfirmed.remove(claim.id());
             }
         }
     }

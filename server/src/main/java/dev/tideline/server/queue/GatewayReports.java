@@ -70,7 +70,8 @@ final class GatewayReports {
 
     /** When it sent its latest report, by its own clock. */
     long reportNanos(int gateway) {
-        return heard.get(gateway) instanceof Heard last ? last.report().sentNanos() : 0;
+        Heard last = heard.get(gateway);
+        return last == null ? 0 : last.report().sentNanos();
     }
 
     /** The median, with this node among them. */
@@ -98,7 +99,9 @@ final class GatewayReports {
         long most = LEAST_SLOW_NANOS + TIMES_USUAL_DELAY * Math.max(usual, usualTakeUp);
         return heard.entrySet().stream()
                 .filter(entry -> delayNanos(entry.getValue(), nanos) > most
-                        || (takeUps.get(entry.getKey()) instanceof TakeUp last && last.tookNanos() > most)
+                        || takeUps.getOrDefault(entry.getKey(), new TakeUp(0, 0))
+                                        .tookNanos()
+                                > most
                         || untakenNanos.getOrDefault(entry.getKey(), 0L) > most)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());

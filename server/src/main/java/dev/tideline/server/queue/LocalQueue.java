@@ -114,7 +114,8 @@ final class LocalQueue {
     }
 
     private void settle(Claim.Id claim, boolean admitted) {
-        if (slots.get(claim.query()) instanceof Slot slot
+        Slot slot = slots.get(claim.query());
+        if (slot != null
                 && slot.isWaiting()
                 && claim.equals(slot.claim(host.self()).id())) {
             slot.decide(admitted);

@@ -12,6 +12,7 @@ import dev.tideline.plan.estimate.Pruning;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a query is expected to cost the cluster, before it has run.
@@ -62,8 +63,9 @@ public record QueryCost(QuerySize size, long processorMicros) {
             return LEAST;
         }
         long rows;
-        if (Bounds.table(snapshot, scan).orElse(null) instanceof TableSnapshot table) {
-            SegmentList segments = Pruning.segments(table, scan, condition);
+        Optional<TableSnapshot> table = Bounds.table(snapshot, scan);
+        if (table.isPresent()) {
+            SegmentList segments = Pruning.segments(table.get(), scan, condition);
             rows = segments.rows();
             partitions = Math.min(partitions, segments.slices().size());
         } else {

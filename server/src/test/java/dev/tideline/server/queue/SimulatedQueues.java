@@ -234,8 +234,9 @@ final class SimulatedQueues {
 
     void runFor(long nanos) {
         long end = now + nanos;
-        while (events.peek() instanceof Event next && next.at() <= end) {
-            now = events.remove().at();
+        while (!events.isEmpty() && events.element().at() <= end) {
+            Event next = events.remove();
+            now = next.at();
             next.task().run();
         }
         now = end;

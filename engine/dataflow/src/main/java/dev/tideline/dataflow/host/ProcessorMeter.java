@@ -24,7 +24,8 @@ public final class ProcessorMeter {
     /** Allocates nothing, since the work may have ended for a full heap. */
     public synchronized void end() {
         Thread thread = Thread.currentThread();
-        if (countedUpTo.remove(thread) instanceof Long before) {
+        Long before = countedUpTo.remove(thread);
+        if (before != null) {
             untakenNanos += host.processorNanos(thread) - before;
         }
     }
@@ -39,7 +40,8 @@ public final class ProcessorMeter {
 
     private synchronized void count(Thread thread) {
         long now = host.processorNanos(thread);
-        if (countedUpTo.put(thread, now) instanceof Long before) {
+        Long before = countedUpTo.put(thread, now);
+        if (before != null) {
             untakenNanos += now - before;
         }
     }

@@ -5,7 +5,6 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.dataflow.protocol.NodeLoad;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 
@@ -76,8 +75,7 @@ final class PeerLoads {
     private NodeLoad usual() {
         long now = clock.getAsLong();
         if (now - summarizedAt >= SUMMARY_LIFE) {
-            while (peers.firstEntry() instanceof Map.Entry<Integer, Heard> oldest
-                    && now - oldest.getValue().at() > MEMORY) {
+            while (!peers.isEmpty() && now - peers.sequencedValues().getFirst().at() > MEMORY) {
                 peers.pollFirstEntry();
             }
             usual = new NodeLoad(
