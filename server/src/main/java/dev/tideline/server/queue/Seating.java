@@ -54,7 +54,7 @@ final class Seating {
         return admitted;
     }
 
-    /** Whether some query was kept waiting only because not all seats are open. */
+    /** Whether some query was kept waiting while not all seats are open. */
     boolean wantsMoreOpen() {
         return wantsMoreOpen && open < seats;
     }
@@ -62,16 +62,16 @@ final class Seating {
     private boolean hasSeatFor(Claim claim, boolean isUsersFirst) {
         int overflow = Math.max(0, slow - slowSeats);
         int taken = prompt + overflow;
-        boolean mayStand = isUsersFirst && young < open && taken < (long) MAX_PER_SEAT * open;
+        boolean isPacked = prompt + slow >= (long) MAX_PER_SEAT * open;
+boolean mayStand = isUsersFirst && young < open && !isPacked;
         if (isSlow(claim)) {
-            wantsMoreOpen |= slow >= open && open < seats / 2;
-            return slow < slowSeats || (mayStand && youngSlow == 0 && overflow < slowSeats);
+            wantsMoreOpen |= isPacked || (slow >= open && open < seats / 2);
+            return (slow < slowSeats && !isPacked) || (mayStand && youngSlow == 0 && overflow < slowSeats);
         }
         if (mayStand) {
             return true;
         }
-        if (taken >= seats) {
-            return false;
+        if (taken >= seats) { wantsMoreOpen = true; return false;
         }
         if (ahead.stream().filter(other -> areAlike(claim, other)).limit(open).count() + overflow < open) {
             return true;

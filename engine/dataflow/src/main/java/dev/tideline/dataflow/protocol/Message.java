@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.protocol;
 
+import java.util.Optional;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Ignorable;
 import java.util.List;
@@ -91,7 +92,7 @@ public sealed interface Message {
     record Queued(long request) implements Message {}
 
     /** A worker is running low, as of the assignment with this sequence number. Rivals are other work waiting there. */
-    record Progress(JobId job, int sequence, long remainingWeight, int rivals, NodeLoad load)
+    record Progress(JobId job, int sequence, long remainingWeight, int rivals, Optional<NodeLoad> load)
             implements ToCoordinator {}
 
     /** @param processorNanos what the job has taken on this worker since it last said */
@@ -187,5 +188,5 @@ public sealed interface Message {
     record Ping(long sentAt) implements Message {}
 
     /** @param wasStopped the node has just found that it was kept from running */
-    record Pong(long sentAt, @Ignorable boolean wasStopped, NodeLoad load) implements Message {}
+    record Pong(long sentAt, @Ignorable boolean wasStopped, Optional<NodeLoad> load) implements Message {}
 }

@@ -1,9 +1,27 @@
 package dev.tideline.dataflow.protocol;
 
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+
+import java.util.Optional;
+
 /**
- * How busy a node says that it is.
+ * How busy a node says that it is. One that has time to spare says nothing.
  *
  * @param queries those that have tasks waiting or running there
  * @param lagNanos how late its control thread runs
  */
-public record NodeLoad(int queries, long lagNanos) {}
+public record NodeLoad(int queries, long lagNanos) {
+    public static final NodeLoad NONE = new NodeLoad(0, 0);
+    public static final long SPARE_LAG = 5 * MILLISECOND;
+
+    /** With more queries at work, a core that one of them leaves idle is used by another. */
+    private static final int SPARE_QUERIES = 3;
+
+    public boolean isLight() {
+        return queries <= SPARE_QUERIES && lagNanos <= SPARE_LAG;
+    }
+
+    public Optional<NodeLoad> unlessLight() {
+        return isLight() ? Optional.empty() : Optional.of(this);
+    }
+}

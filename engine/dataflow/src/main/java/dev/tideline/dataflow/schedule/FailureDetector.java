@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.dataflow.protocol.NodeLoad;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -277,7 +278,7 @@ public final class FailureDetector {
     }
 
     public void answered(int node, Message.Pong pong) {
-        loads.note(node, pong.load());
+        loads.note(node, pong.load().orElse(NodeLoad.NONE));
         latestPingAnswered.merge(node, pong.sentAt(), Math::max);
         if (silence(node) >= LONG_SILENCE) {
             longSilenceEndedAt.put(node, host.nanos());

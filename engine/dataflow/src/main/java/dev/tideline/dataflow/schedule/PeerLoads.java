@@ -13,10 +13,7 @@ import java.util.function.ToLongFunction;
  * are busy, none is slow. No call costs more in a larger cluster. Lives on the control thread.
  */
 final class PeerLoads {
-    private static final long SPARE_LAG = 5 * MILLISECOND;
-
-    /** With more queries at work, a core that one of them leaves idle is used by another. */
-    private static final int SPARE_QUERIES = 3;
+    
 
     /** Lag is a mean, and the longest waits of a node that is no worse than its peers are many times that. */
     private static final int PATIENCE_PER_LAG = 16;
@@ -35,7 +32,7 @@ final class PeerLoads {
     /** The latest is last. */
     private final LinkedHashMap<Integer, Heard> peers = new LinkedHashMap<>();
 
-    private NodeLoad usual = new NodeLoad(0, 0);
+    private NodeLoad usual = NodeLoad.NONE;
     private long summarizedAt;
 
     PeerLoads(LongSupplier clock, LongSupplier ownLag) {
@@ -53,22 +50,22 @@ final class PeerLoads {
 
     /** Whether this node and most of its peers have time to spare. */
     boolean haveSpareTime() {
-        return isLight(usual());
+        return usual().isLight();
     }
 
     boolean hasSpareTime(int node) {
-        return isLight(peers.get(node) instanceof Heard heard ? heard.load() : usual());
+        return of(node).isLight();
     }
 
     /** For how much longer than usual a healthy node may now be silent. Zero unless this node or most of its peers lag. */
     long extraPatience() {
-        return PATIENCE_PER_LAG * Math.max(0, usual().lagNanos() - SPARE_LAG);
+        return PATIENCE_PER_LAG * Math.max(0, usual().lagNanos() - NodeLoad.SPARE_LAG);
     }
 
     /** Whether it says that it lags far more than its peers do. */
     boolean lagsAlone(int node) {
         long most = LEAST_SLOW_LAG + TIMES_USUAL_LAG * usual().lagNanos();
-        return peers.get(node) instanceof Heard heard && heard.load().lagNanos() > most;
+        return of(node).lagNanos() > most;
     }
 
     /** This node's own lag counts in full, since it delays every answer that it waits for. */
@@ -95,7 +92,6 @@ final class PeerLoads {
         return all.length <= 2 ? 0 : all[(all.length - 1) / 2];
     }
 
-    private static boolean isLight(NodeLoad load) {
-        return load.queries() <= SPARE_QUERIES && load.lagNanos() <= SPARE_LAG;
+    private NodeLoad of(int node) { Heard heard = peers.get(node); return heard == null ? usual() : heard.load();
     }
 }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.dataflow.protocol.NodeLoad;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.columns.SqlException;
@@ -161,7 +162,7 @@ public final class Scheduler implements StageScheduler {
                     client.progressed();
                 }
                 nodeProgress.rivals = progress.rivals();
-                suspicion.loads().note(from, progress.load());
+                suspicion.loads().note(from, progress.load().orElse(NodeLoad.NONE));
                 if (progress.sequence() == nodeProgress.sequence) {
                     noteProgress(nodeProgress, progress.remainingWeight());
                     feed(nodeProgress, true);

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import java.util.Optional;
 import dev.tideline.dataflow.protocol.NodeLoad;
 
 /** What a job knows of its query's other jobs on this node. For the control thread. */
@@ -8,7 +9,7 @@ interface Siblings {
     int inputsInHand();
 
     /** Of the whole node. Any thread may ask. */
-    NodeLoad load();
+    Optional<NodeLoad> load();
 
     /** A job has got tasks, or has none left. Any thread may say. */
     void atWork(boolean now);

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import java.util.Optional;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.MemoryBudget;
@@ -56,7 +57,7 @@ public final class Worker {
         }
 
         @Override
-        public NodeLoad load() {
+        public Optional<NodeLoad> load() {
             return Worker.this.load();
         }
 
@@ -168,8 +169,8 @@ public final class Worker {
     }
 
     /** Any thread may ask. */
-    public NodeLoad load() {
-        return new NodeLoad(queriesAtWork.get(), post.host().lagNanos());
+    public Optional<NodeLoad> load() {
+        return new NodeLoad(queriesAtWork.get(), post.host().lagNanos()).unlessLight();
     }
 
     public void stillRunning(Message.Running news) {
