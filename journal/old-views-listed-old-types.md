@@ -1,5 +1,7 @@
 # Old views listed their old types
 
+Replaced by [Views keep their dialect](views-keep-their-dialect.md).
+
 2027-01-05
 
 **How it showed.** The documents admitted it at 82c65289. A view that 43ed0e0 saved answered rightly, but listed the types that its sums and averages had then. `CREATE OR REPLACE` held it to those, and so refused the view's own text.

@@ -1,7 +1,6 @@
 package dev.tideline.sql.typing;
 
 import dev.tideline.columns.Column;
-import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -26,7 +25,12 @@ public final class Coercions {
             return expression;
         }
         boolean isNull = expression instanceof Literal literal && literal.value() == null;
-        return isNull ? new Literal(null, type) : new Call(Function.CAST, List.of(expression), type);
+        if (isNull) {
+            return new Literal(null, type);
+        }
+        return type.equals(Type.TIMESTAMPTZ) || expression.type().equals(Type.TIMESTAMPTZ)
+                ? Moments.inSession().cast(expression, type)
+                : new Call(Function.CAST, List.of(expression), type);
     }
 
     /** The term as a value of a type that holds it without being asked, if that type is one. */
@@ -68,6 +72,9 @@ public final class Coercions {
 
     /** As {@link #cast}, but a number that has too many digits for the type is still greater, or less, than all its values. */
     static Expression castToCompare(Expression expression, Type type) {
+        if (type.equals(Type.TIMESTAMPTZ) && !expression.type().equals(type)) {
+            return Moments.onlyCompared(cast(expression, type));
+        }
         boolean mayNotFit =
                 type.kind() == Type.Kind.DECIMAL && expression.type().wholeDigits() > type.wholeDigits();
         return mayNotFit ? new Call(Function.SATURATING_CAST, List.of(expression), type) : cast(expression, type);
@@ -117,14 +124,12 @@ public final class Coercions {
 
     /** The term as INSERT stores it. */
     public static Expression store(TypedExpression term, Column column) {
-        Expression value = typed(ZonedTimes.plain(term), column.type());
-        int kept = column.type().scale();
-        // Earlier builds gave quotients, powers and ::numeric columns of 16 digits or more, and rounded them there.
+        Expression value = typed(term, column.type());
         boolean mayRound = value.type().isNumeric()
-                ? kept < Types.SAFE_SCALE || value.type().scale() > Math.max(kept, Numerics.QUOTIENT_SCALE)
-                : value.type().layout() == Type.Layout.DOUBLE || value.type().scale() > kept;
+                || value.type().layout() == Type.Layout.DOUBLE
+                || value.type().scale() > column.type().scale();
         return mayRound && column.refusesRounding()
-                ? new Call(Function.EXACT_CAST, List.of(value), column.type())
+                ? new Call(Function.EXACT_CAST, List.of(value, Literals.text(column.name())), column.type())
                 : assign(TypedExpression.of(value), column);
     }
 
@@ -145,7 +150,7 @@ public final class Coercions {
 
     public static TypedExpression explicit(TypedExpression term, TypeName name) {
         Type type = name.isOpenDecimal() ? openDecimal(term) : name.type();
-        Expression value = typed(ZonedTimes.plain(term), type);
+        Expression value = typed(term, type);
         if (name.isOpenDecimal() && value.type().isDecimal()) {
             return TypedExpression.of(value);
         }

@@ -141,18 +141,17 @@ class ValuesTest {
     }
 
     @Test
-    void anOffsetIsRefusedWherePostgresWouldObeyIt() {
-        assertThat("""
+    void anOffsetIsObeyedBesideAMoment() {
+        assertThat(differences("""
                 SELECT to_timestamp(epoch) >= '2026-01-01 00:00:00+02' FROM moments
                 SELECT date_trunc('month', day) + interval '1 hour' IN ('2026-01-01 00:00-05', '2026-01-01') FROM moments
-                SELECT '2026-01-01 00:00:00+02' - now()
+                SELECT '2026-01-01 00:00:00+02' - to_timestamp(0)
                 SELECT coalesce(NULL, '2026-01-01 00:00:00+0530', now())
                 SELECT at FROM zoned_moments WHERE at >= '2026-01-01 00:00:00+02'
                 SELECT max(to_timestamp(epoch)) >= '2026-01-01 00:00:00+02' FROM moments
-                SELECT '2026-01-01 00:00:00+02' UNION SELECT now()
+                SELECT '2026-01-01 00:00:00+02' UNION SELECT to_timestamp(0)
                 SELECT * FROM generate_series('2026-01-01 00:00:00+02', to_timestamp(1767222000), '1 hour')
-                SELECT age(day, '2026-01-01 00:00:00+02') FROM moments""".lines())
-                .allSatisfy(query -> assertThat(error(query)).as(query).isEqualTo("0A000"));
+                SELECT age(day, '2026-01-01 00:00:00+02') FROM moments""".lines())).isEmpty();
         assertThat(differences("""
                 SELECT to_timestamp(epoch) >= '2026-01-01 00:00:00+00', to_timestamp(epoch) >= '2026-01-01T00:00:00Z' FROM moments
                 SELECT epoch FROM moments WHERE at < now() AND at < '2026-01-01 00:00:00+02'
@@ -167,7 +166,7 @@ class ValuesTest {
     @ParameterizedTest
     @CsvSource({"Europe/Berlin, +01, +02", "Asia/Kolkata, +05:30, +05:30", "GMT+03:00, -03, -03", "Etc/GMT-2, +02, +02"
     })
-    void theOffsetOfTheSessionsOwnZoneChangesNothing(String zone, String winter, String summer) throws SQLException {
+    void anOffsetIsObeyedInAnyZone(String zone, String winter, String summer) throws SQLException {
         String months = "SELECT epoch FROM moments WHERE date_trunc('month', day) = '%s'";
         twins.execute("SET TIME ZONE '" + zone + "'");
         try {
@@ -178,9 +177,9 @@ class ValuesTest {
                             "SELECT epoch FROM (SELECT *, date_trunc('week', day) FROM moments) m WHERE at = '2025-12-31 23:00%s'"
                                     .formatted(winter))))
                     .isEmpty();
-            assertThat(Stream.of("Z", "+00", "-01", "+03", " UTC")
-                            .map(other -> error(months.formatted("2026-01-01 00:00:00" + other))))
-                    .containsOnly("0A000");
+            assertThat(differences(Stream.of("Z", "+00", "-01", "+03", " UTC")
+                            .map(other -> months.formatted("2026-01-01 00:00:00" + other))))
+                    .isEmpty();
         } finally {
             twins.execute("SET TIME ZONE 'UTC'");
         }
@@ -261,20 +260,29 @@ class ValuesTest {
         assertThat(error("INSERT INTO spaced VALUES ('\u20031')")).isEqualTo("22P02");
     }
 
-    /** Earlier builds gave such columns to quotients, powers and ::numeric. */
     @Test
-    void aColumnWithTheDigitsOfAQuotientRoundsOne() throws SQLException {
+    void aWideColumnRoundsOnlyOnceItsScaleIsDeclared() throws SQLException {
         cluster.execute(
                 0,
                 "CREATE TABLE grown AS SELECT 0.000000000000000001 AS power, 0.0000000000000001 AS cast_, 0.01 AS cents,"
-                        + " 0::numeric(9,2) AS declared WHERE false",
+                        + " 0::numeric(9,2) AS declared WHERE false");
+        assertThat(error("INSERT INTO grown (cast_) SELECT years / 7.0 * 0.25 FROM loans"))
+                .isEqualTo("22003");
+        assertThat(error("ALTER TABLE grown ALTER cents TYPE DECIMAL(9,4)")).isEqualTo("0A000");
+        assertThat(error("ALTER TABLE grown ALTER euros TYPE DECIMAL(2,2)")).isEqualTo("42703");
+        assertThat(error("ALTER TABLE shrunk ALTER cents TYPE DECIMAL(2,2)")).isEqualTo("42P01");
+        cluster.execute(
+                0,
+                "BEGIN; ALTER TABLE grown ALTER cents TYPE DECIMAL(2,2); INSERT INTO grown (cents) VALUES (0.125); ROLLBACK",
+                "ALTER TABLE grown ALTER power TYPE DECIMAL(18,18)",
+                "BEGIN; ALTER TABLE public.grown ALTER COLUMN cast_ SET DATA TYPE NUMERIC(16,16); COMMIT",
                 "INSERT INTO grown SELECT power(0.3, years * 3.1), (1 / 300::float8 * years)::numeric, NULL,"
                         + " power(1.005, years - 1) FROM loans");
         assertThat(cluster.query(0, "SELECT * FROM grown"))
                 .containsExactly("0.000572996249399938|0.0066666666666667|NULL|1.01");
         assertThat(error("INSERT INTO grown (cast_) SELECT years / 7.0 * 0.25 FROM loans"))
                 .isNull();
-        assertThat(error("INSERT INTO grown (cast_) VALUES (1e-50)")).isEqualTo("22003");
+
         assertThat(error("INSERT INTO grown (cents) SELECT power(0.5, years + 1) FROM loans"))
                 .isEqualTo("22003");
     }
