@@ -63,7 +63,7 @@ final class Seating {
         int overflow = Math.max(0, slow - slowSeats);
         int taken = prompt + overflow;
         boolean isPacked = prompt + slow >= (long) MAX_PER_SEAT * open;
-boolean mayStand = isUsersFirst && young < open && !isPacked;
+        boolean mayStand = isUsersFirst && young < open && !isPacked;
         if (isSlow(claim)) {
             wantsMoreOpen |= isPacked || (slow >= open && open < seats / 2);
             return (slow < slowSeats && !isPacked) || (mayStand && youngSlow == 0 && overflow < slowSeats);
@@ -71,7 +71,9 @@ boolean mayStand = isUsersFirst && young < open && !isPacked;
         if (mayStand) {
             return true;
         }
-        if (taken >= seats) { wantsMoreOpen = true; return false;
+        if (taken >= seats) {
+            wantsMoreOpen = true;
+            return false;
         }
         if (ahead.stream().filter(other -> areAlike(claim, other)).limit(open).count() + overflow < open) {
             return true;

@@ -1,9 +1,9 @@
 package dev.tideline.dataflow.protocol;
 
-import java.util.Optional;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Ignorable;
 import java.util.List;
+import java.util.Optional;
 
 /** All that nodes say to one another about queries. Any message may be lost, late or repeated. */
 public sealed interface Message {

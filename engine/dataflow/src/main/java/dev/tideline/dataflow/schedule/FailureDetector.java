@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.dataflow.protocol.NodeLoad;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.NodeLoad;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import java.util.HashMap;

@@ -13,7 +13,6 @@ import java.util.function.ToLongFunction;
  * are busy, none is slow. No call costs more in a larger cluster. Lives on the control thread.
  */
 final class PeerLoads {
-    
 
     /** Lag is a mean, and the longest waits of a node that is no worse than its peers are many times that. */
     private static final int PATIENCE_PER_LAG = 16;
@@ -92,6 +91,8 @@ final class PeerLoads {
         return all.length <= 2 ? 0 : all[(all.length - 1) / 2];
     }
 
-    private NodeLoad of(int node) { Heard heard = peers.get(node); return heard == null ? usual() : heard.load();
+    private NodeLoad of(int node) {
+        Heard heard = peers.get(node);
+        return heard == null ? usual() : heard.load();
     }
 }

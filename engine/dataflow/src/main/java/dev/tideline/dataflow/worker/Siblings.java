@@ -1,7 +1,7 @@
 package dev.tideline.dataflow.worker;
 
-import java.util.Optional;
 import dev.tideline.dataflow.protocol.NodeLoad;
+import java.util.Optional;
 
 /** What a job knows of its query's other jobs on this node. For the control thread. */
 interface Siblings {

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import java.util.Optional;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.MemoryBudget;
@@ -15,6 +14,7 @@ import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.shuffle.ShuffleStore;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
