@@ -19,6 +19,7 @@ Nobody else proposes a catalog's first entry.
 
 - **Interrupted before the commit,** nothing counts as a cluster, and a restart forgets the leave. Another `init` starts over.
 - **Interrupted during it,** three whole disks hold the leader's first entry, so the seeds restart as any cluster does. The command is then committed, or cut off and `init` is accepted again.
+- **If the real disks then return** one at a time, the empty voters that were let vote count as empty disks to them.
 - **Two at once** both commit. The first sets the catalog's identity, and the other sees that it is not its own.
 
 "No log has got past index 0" used to stand for "never founded". Each election adds an entry, so two interrupted attempts would have passed for a cluster that could neither start nor be founded. A report now says whether its log holds a command.

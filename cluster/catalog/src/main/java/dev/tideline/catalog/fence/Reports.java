@@ -221,10 +221,15 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
         return all().map(VoterReport::committed).reduce(Committed::orLater).orElseThrow();
     }
 
+    /** Empty disks may have elected a leader, under an init that stopped short. They vouch for no catalog that exists. */
     private List<Standing> standings(Set<Integer> group) {
+        boolean founded = catalog() != 0;
         return group.stream()
                 .filter(node -> node == self || others.containsKey(node))
-                .map(node -> (node == self ? own : others.get(node)).standing())
+                .map(node -> node == self ? own : others.get(node))
+                .map(report -> founded && !report.holdsCommands() && report.standing().looksWhole()
+                        ? Standing.NEW
+                        : report.standing())
                 .toList();
     }
 

@@ -41,6 +41,9 @@ public final class Founding {
 
     /** Returns only if this very command has founded the cluster. */
     public void commit(Command.Found command) throws InterruptedException {
+        if (copy.version() > 0) {
+            throw refusal("this node belongs to it");
+        }
         requireNoCluster();
         awaitFounders();
         for (Entry entry : Entry.of(command, Entry.REPEATABLE)) {

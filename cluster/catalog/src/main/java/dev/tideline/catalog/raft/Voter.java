@@ -183,7 +183,7 @@ public final class Voter implements AutoCloseable {
             return Optional.of("was started with --join-only");
         }
         if (settings.holdsData() || settings.hasServed() || copy.bookmark().catalog() != 0) {
-            return Optional.of("has its folder");
+            return Optional.of("has a folder of it");
         }
         return liveness.hasHeardAJoiner() ? Optional.of("has heard from a node that joined it") : Optional.empty();
     }

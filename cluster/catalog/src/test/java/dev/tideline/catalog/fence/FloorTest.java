@@ -82,6 +82,15 @@ class FloorTest {
     }
 
     @Test
+    void emptyVotersThatAnInitLetVoteDoNotVouchForOneDiskOfACluster() {
+        var elected = new VoterReport(
+                CURRENT, 1, new Position(1, 0), List.of(FOUNDERS), 0, Committed.NOTHING, 0, false, List.of());
+        VoterReport whole = report(RESTARTED);
+        assertThat(reports(whole, elected, elected, elected, elected).evidence()).isEqualTo(TOO_LITTLE);
+        assertThat(reports(whole, whole, whole, elected, elected).evidence()).isEqualTo(EVERY_VOTER);
+    }
+
+    @Test
     void theFreshestLogSaysWhoTheVotersAreAndAChangeNeedsBothGroups() {
         var changing = new VoterReport(
                 CURRENT,
