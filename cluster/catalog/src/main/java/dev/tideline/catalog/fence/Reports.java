@@ -227,9 +227,10 @@ public record Reports(int self, VoterReport own, Map<Integer, VoterReport> other
         return group.stream()
                 .filter(node -> node == self || others.containsKey(node))
                 .map(node -> node == self ? own : others.get(node))
-                .map(report -> founded && !report.holdsCommands() && report.standing().looksWhole()
-                        ? Standing.NEW
-                        : report.standing())
+                .map(report ->
+                        founded && !report.holdsCommands() && report.standing().looksWhole()
+                                ? Standing.NEW
+                                : report.standing())
                 .toList();
     }
 

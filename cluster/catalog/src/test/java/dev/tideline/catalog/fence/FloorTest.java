@@ -86,7 +86,8 @@ class FloorTest {
         var elected = new VoterReport(
                 CURRENT, 1, new Position(1, 0), List.of(FOUNDERS), 0, Committed.NOTHING, 0, false, List.of());
         VoterReport whole = report(RESTARTED);
-        assertThat(reports(whole, elected, elected, elected, elected).evidence()).isEqualTo(TOO_LITTLE);
+        assertThat(reports(whole, elected, elected, elected, elected).evidence())
+                .isEqualTo(TOO_LITTLE);
         assertThat(reports(whole, whole, whole, elected, elected).evidence()).isEqualTo(EVERY_VOTER);
     }
 
