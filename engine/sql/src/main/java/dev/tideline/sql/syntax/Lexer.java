@@ -29,6 +29,9 @@ public final class Lexer {
     private int depth;
     private int at;
 
+    /** The end of the last run of marks. What is left of that is signs, which need not be looked through again. */
+    private int signsEnd;
+
     private Lexer(String text) {
         this.text = text;
     }
@@ -42,9 +45,18 @@ public final class Lexer {
                 Cancellation.check();
             }
             lexer.skipSpace();
-            tokens.add(lexer.bounded(lexer.next()));
+            tokens.add(lexer.placed());
         } while (tokens.getLast().kind() != Kind.END);
         return tokens;
+    }
+
+    private Token placed() {
+        int start = at;
+        try {
+            return bounded(next());
+        } catch (SqlException error) {
+            throw error.at(start + 1);
+        }
     }
 
     private Token bounded(Token token) {
@@ -53,14 +65,13 @@ public final class Lexer {
             throw new SqlException(SqlState.RESOURCE_LIMIT, "The statement is nested too deeply");
         }
         if (token.kind() == Kind.NUMBER && token.text().length() > LONGEST_NUMBER) {
-            throw token.place(
-                    SqlException.notSupported("A number of more than %,d characters".formatted(LONGEST_NUMBER)));
+            throw SqlException.notSupported("A number of more than %,d characters".formatted(LONGEST_NUMBER));
         }
         if (token.kind() != Kind.STRING
                 && token.kind() != Kind.NUMBER
                 && token.text().length() > LONGEST_NAME) {
-            throw token.place(new SqlException(
-                    SqlState.RESOURCE_LIMIT, "A name may have at most %,d characters.".formatted(LONGEST_NAME)));
+            throw new SqlException(
+                    SqlState.RESOURCE_LIMIT, "A name may have at most %,d characters.".formatted(LONGEST_NAME));
         }
         return token;
     }
@@ -68,15 +79,23 @@ public final class Lexer {
     private Token next() {
         int start = at;
         if (at == text.length()) {
-            return new Token(Kind.END, "", start);
+            return new Token(Kind.END, "", start, at);
         }
         char first = peek(0);
-        if (first == '\'' || (first == 'e' || first == 'E') && peek(1) == '\'') {
-            at += first == '\'' ? 0 : 1;
-            return new Token(Kind.STRING, quoted('\'', first != '\''), start);
+        if (first == '\'' || first == '"') {
+            return new Token(first == '"' ? Kind.QUOTED : Kind.STRING, quoted(false), start, at);
         }
-        if (first == '"') {
-            return new Token(Kind.QUOTED, quoted('"', false), start);
+        if ((first == 'e' || first == 'E') && peek(1) == '\'') {
+            at++;
+            return new Token(Kind.STRING, Escapes.ofBackslashes(quoted(true)), start, at);
+        }
+        if ((first == 'u' || first == 'U') && peek(1) == '&' && (peek(2) == '\'' || peek(2) == '"')) {
+            at += 2;
+            return new Token(
+                    peek(0) == '"' ? Kind.QUOTED : Kind.STRING,
+                    Escapes.ofCodePoints(quoted(false), unicodeMark()),
+                    start,
+                    at);
         }
         if (first == '$') {
             return dollar();
@@ -84,26 +103,23 @@ public final class Lexer {
         if (isDigit(first) || first == '.' && isDigit(peek(1))) {
             return number();
         }
-        if (text.regionMatches(true, at, "u&'", 0, 3) || text.regionMatches(true, at, "u&\"", 0, 3)) {
-            throw SqlException.notSupported("A Unicode escape");
-        }
         if (isLetter(first)) {
-            StringBuilder word = new StringBuilder();
-            for (char next = first; isLetter(next) || isDigit(next) || next == '$'; at++, next = peek(0)) {
-                word.append(next < 128 ? Character.toLowerCase(next) : next);
-            }
-            return new Token(Kind.WORD, word.toString(), start);
+            return new Token(Kind.WORD, word(), start, at);
         }
         if (isOperator(first)) {
             skipOperator();
         } else {
-            at += text.startsWith("::", at) ? 2 : 1;
+            at += text.startsWith("::", at) || text.startsWith(":=", at) ? 2 : 1;
         }
-        return new Token(Kind.SYMBOL, text.substring(start, at), start);
+        return new Token(Kind.SYMBOL, text.substring(start, at), start, at);
     }
 
     /** The longest run of marks. Signs at its end belong to the operand, unless it has a mark that the standard lacks. */
     private void skipOperator() {
+        if (at < signsEnd) {
+            at++;
+            return;
+        }
         int end = at + 1;
         boolean standard = true;
         while (isOperator(peek(0)) && !text.startsWith("--", at) && !text.startsWith("/*", at)) {
@@ -111,10 +127,11 @@ public final class Lexer {
             end = standard && (peek(0) == '+' || peek(0) == '-') ? end : at + 1;
             at++;
         }
+        signsEnd = at;
         at = end;
     }
 
-    static boolean isOperator(char mark) {
+    public static boolean isOperator(char mark) {
         return STANDARD_MARKS.indexOf(mark) >= 0 || OTHER_MARKS.indexOf(mark) >= 0;
     }
 
@@ -135,10 +152,11 @@ public final class Lexer {
     }
 
     private void skipComment() {
+        int start = at;
         int open = 0;
         do {
             if (at >= text.length()) {
-                throw unterminated("comment");
+                throw unterminated("comment").at(start + 1);
             }
             int change = text.startsWith("/*", at) ? 1 : text.startsWith("*/", at) ? -1 : 0;
             open += change;
@@ -146,29 +164,65 @@ public final class Lexer {
         } while (open > 0);
     }
 
-    private String quoted(char quote, boolean escapes) {
+    /** What stands between the quote that comes next and its partner. Backslashes are left in it. */
+    private String quoted(boolean escapes) {
+        char quote = peek(0);
         StringBuilder value = new StringBuilder();
         for (at++; at < text.length(); at++) {
             char next = peek(0);
             if (next == quote && peek(1) != quote) {
                 at++;
-                return value.toString();
-            }
-            if (next == quote || escapes && next == '\\') {
+                if (quote == '"' && value.isEmpty()) {
+                    throw new SqlException(SqlState.SYNTAX_ERROR, "zero-length delimited identifier");
+                }
+                if (quote == '"' || !continuesString()) {
+                    return value.toString();
+                }
+            } else if (escapes && next == '\\') {
                 at++;
-                next = next == quote ? quote : escaped(peek(0));
+                value.append(next).append(peek(0));
+            } else {
+                at += next == quote ? 1 : 0;
+                value.append(next);
             }
-            value.append(next);
         }
         throw unterminated("quotation");
     }
 
-    private static char escaped(char letter) {
-        if (isDigit(letter) || letter == 'x' || letter == 'u' || letter == 'U') {
-            throw SqlException.notSupported("A numeric escape in a string");
+    /** Two strings with only space between them are one, if it holds a line break. Moves to the second's quote. */
+    private boolean continuesString() {
+        int ahead = 0;
+        boolean breaksLine = false;
+        for (; at + ahead < text.length() && peek(ahead) <= ' '; ahead++) {
+            breaksLine |= peek(ahead) == '\n' || peek(ahead) == '\r';
         }
-        int known = "bfnrt".indexOf(letter);
-        return known < 0 ? letter : "\b\f\n\r\t".charAt(known);
+        boolean continues = breaksLine && peek(ahead) == '\'';
+        at += continues ? ahead : 0;
+        return continues;
+    }
+
+    /** Reads any UESCAPE clause. */
+    private char unicodeMark() {
+        int end = at;
+        skipSpace();
+        if (!isLetter(peek(0)) || !word().equals("uescape")) {
+            at = end;
+            return '\\';
+        }
+        skipSpace();
+        String mark = peek(0) == '\'' ? quoted(false) : "";
+        if (!mark.matches("[\\p{Graph}&&[^\\p{XDigit}+'\"]]")) {
+            throw new SqlException(SqlState.SYNTAX_ERROR, "invalid Unicode escape character");
+        }
+        return mark.charAt(0);
+    }
+
+    private String word() {
+        StringBuilder word = new StringBuilder();
+        for (char next = peek(0); isLetter(next) || isDigit(next) || next == '$'; at++, next = peek(0)) {
+            word.append(next < 128 ? Character.toLowerCase(next) : next);
+        }
+        return word.toString();
     }
 
     /** A parameter, or a string between dollar tags. */
@@ -176,13 +230,13 @@ public final class Lexer {
         int start = at++;
         if (isDigit(peek(0))) {
             skipDigits();
-            return new Token(Kind.PARAMETER, text.substring(start + 1, at), start);
+            return new Token(Kind.PARAMETER, text.substring(start + 1, at), start, at);
         }
         while (isLetter(peek(0)) || isDigit(peek(0))) {
             at++;
         }
         if (peek(0) != '$') {
-            return new Token(Kind.SYMBOL, "$", start);
+            return new Token(Kind.SYMBOL, "$", start, at);
         }
         String tag = text.substring(start, ++at);
         int end = text.indexOf(tag, at);
@@ -191,7 +245,7 @@ public final class Lexer {
         }
         String value = text.substring(at, end);
         at = end + tag.length();
-        return new Token(Kind.STRING, value, start);
+        return new Token(Kind.STRING, value, start, at);
     }
 
     private Token number() {
@@ -207,9 +261,9 @@ public final class Lexer {
             skipDigits();
         }
         if (isLetter(peek(0))) {
-            throw new Token(Kind.NUMBER, text.substring(start, at + 1), start).syntaxError();
+            throw new Token(Kind.NUMBER, text.substring(start, at + 1), start, at).syntaxError();
         }
-        return new Token(Kind.NUMBER, text.substring(start, at), start);
+        return new Token(Kind.NUMBER, text.substring(start, at), start, at);
     }
 
     private void skipDigits() {

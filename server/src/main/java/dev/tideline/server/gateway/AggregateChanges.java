@@ -1,0 +1,31 @@
+package dev.tideline.server.gateway;
+
+import dev.tideline.algebra.AggregateFunction.Defined;
+import dev.tideline.algebra.defined.Definition;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.server.session.Database.Caller;
+import dev.tideline.server.system.SavedAggregate;
+import dev.tideline.solver.ProverProcess;
+import dev.tideline.sql.Statement;
+import java.time.Duration;
+
+/** Runs CREATE AGGREGATE and DROP AGGREGATE. */
+final class AggregateChanges {
+    private static final Duration PROOF_LIMIT = Duration.ofSeconds(30);
+
+    private AggregateChanges() {}
+
+    static String create(Definition definition, String text, WriteStatement write) {
+        Caller caller = write.caller();
+        Defined function = ProverProcess.prove(definition, PROOF_LIMIT, caller.interruption()::beforeWaiting);
+        SavedAggregate saved = new SavedAggregate(text, function);
+        write.define(new Command.CreateAggregate(definition.name(), saved.encode()));
+        caller.client().notice(saved.verdict());
+        return "CREATE AGGREGATE";
+    }
+
+    static String drop(Statement.DropAggregate drop, WriteStatement write) {
+        write.define(new Command.DropAggregate(drop.name(), drop.ifExists()));
+        return "DROP AGGREGATE";
+    }
+}
