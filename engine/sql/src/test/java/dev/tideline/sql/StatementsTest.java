@@ -9,6 +9,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +21,42 @@ class StatementsTest {
         assertThat(Statements.split("; SELECT ';', \"a;b\" /* ; /* ; */ */, $x$;$x$, E'\\';' ;; -- ;\nSHOW x"))
                 .containsExactly("SELECT ';', \"a;b\" /* ; /* ; */ */, $x$;$x$, E'\\';'", "SHOW x");
         assertThat(Statements.parse(" -- nothing\n;")).isEqualTo(new Statement.Empty());
+    }
+
+    @Test
+    void aPartIsParsedFromItsOwnTokensAndCountsFromItsOwnStart() {
+        List<Statements.Part> parts = Statements.locate("SHOW x;  CREATE VIEW v AS SELECT 1 -- one\n; SELECT $2 + ;");
+        assertThat(((Statement.CreateView) parts.get(1).parse()).queryText()).isEqualTo("SELECT 1 -- one");
+        assertThat(parts).extracting(Statements.Part::highestParameter).containsExactly(0, 0, 2);
+        assertThatThrownBy(parts.get(2)::parse)
+                .hasMessageContaining("end of input")
+                .hasFieldOrPropertyWithValue("position", 12);
+    }
+
+    /** The compiler finds a statement that has no handler. This finds one that has no grammar. */
+    @Test
+    void everyStatementCanBeWritten() {
+        String examples = """
+                SELECT 1; EXPLAIN SELECT 1; SHOW x; FETCH c; COPY t TO STDOUT; SET x = 1; RESET x; SET TRANSACTION READ ONLY;
+                DECLARE c CURSOR FOR SELECT 1; CLOSE c; DEALLOCATE p; DISCARD ALL;
+                BEGIN; COMMIT; ROLLBACK; SAVEPOINT s; RELEASE s; ROLLBACK TO s;
+                INSERT INTO t VALUES (1); CREATE TABLE t AS SELECT 1; COPY t FROM STDIN; COPY t FROM STDIN (FORMAT batches);
+                CREATE TABLE t (a int); ALTER TABLE t ALTER a TYPE decimal(9, 2); DROP TABLE t;
+                CREATE VIEW v AS SELECT 1; DROP VIEW v; DROP AGGREGATE f;
+                CREATE AGGREGATE f (x int) RETURNS int STATE (s int) LIFT (x) MERGE (a.s + b.s) FINALIZE (s);
+                ALTER NODE 1 DRAIN; CREATE USER u; ALTER USER u PASSWORD NULL; DROP USER u; GRANT reader TO u;
+                CANCEL QUERY 1 ON NODE 2; ALTER SYSTEM SET seats = 1""";
+        assertThat(Statements.locate(examples))
+                .<Class<?>>extracting(part -> part.parse().getClass())
+                .containsExactlyInAnyOrderElementsOf(records(Statement.class)
+                        .filter(type -> type != Statement.Empty.class)
+                        .toList());
+    }
+
+    private static Stream<Class<?>> records(Class<?> type) {
+        return type.isSealed()
+                ? Stream.of(type.getPermittedSubclasses()).flatMap(StatementsTest::records)
+                : Stream.of(type);
     }
 
     @Test
@@ -73,21 +110,15 @@ class StatementsTest {
             0A000; CREATE TABLE t (a TIME WITH TIME ZONE)
             0A000; COPY t FROM '/etc/passwd'
             0A000; COMMIT PREPARED 'x'
-            0A000; SELECT a FROM t FOR UPDATE
-            0A000; SELECT ARRAY[1]
-            0A000; SELECT -2 ^ 3
-            0A000; SELECT 1 << 3
-            0A000; SELECT array_agg(a ORDER BY a) FROM t
-            0A000; SELECT a FROM t ORDER BY a USING <
-            0A000; SELECT a FROM t LIMIT 1 + 1
-            0A000; INSERT INTO t VALUES (1) RETURNING a
+            0A000; SELECT a INTO u FROM t
+        0A000; INSERT INTO t VALUES (1) RETURNING a
             0A000; INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING
-            0A000; INSERT INTO t VALUES (DEFAULT)
+            0A000; INSERT INTO t DEFAULT VALUES
             42701; CREATE TABLE t (a INT, a INT)
             42703; CREATE TABLE t (a INT) PARTITION BY HASH (b) PARTITIONS 2
             42601; SELECT 1abc
             42601; SELECT $0
-            0A000; SELECT ?
+            42601; SELECT ?
             42601; DROP TABLE t u
             """)
     void refuses(String state, String text) {
@@ -120,6 +151,8 @@ class StatementsTest {
                         "SELECT " + "(".repeat(300_000) + "1" + ")".repeat(300_000),
                         "too deeply",
                         "SELECT 1" + " UNION SELECT 1".repeat(400_000),
+                        "too deeply",
+                        "SELECT 1 " + "+-".repeat(300_000) + "1",
                         "too deeply",
                         "EXPLAIN ".repeat(200_000) + "SELECT 1",
                         "syntax error")

@@ -44,6 +44,7 @@ class SameAsPostgresTest {
             "functions",
             "traps",
             "fuzzed",
+            "grammar",
             "grouping-sets",
             "guards",
             "rare-forms",
