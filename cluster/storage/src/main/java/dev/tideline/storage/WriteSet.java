@@ -23,6 +23,7 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.ingest.Staging;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -70,7 +71,9 @@ public final class WriteSet implements AutoCloseable {
 
     private int definitions;
     private long definitionBytes;
-    private Preview preview;
+
+    /** It can be worked out again, so an idle transaction keeps no old catalog in the heap. */
+    private WeakReference<Preview> preview = new WeakReference<>(null);
 
     /** Of the rows in the steps' segments, by table, unless a later step has dropped it. */
     private PMap<String, RowChecksum> staged = HashTreePMap.empty();
@@ -102,10 +105,11 @@ public final class WriteSet implements AutoCloseable {
      * 40001 if another transaction has made its commit impossible.
      */
     public CatalogState over(CatalogState committed) {
-        Preview from = preview != null && preview.base() == committed ? preview : new Preview(committed, 0, committed);
+        Preview last = preview.get();
+        Preview from = last != null && last.base() == committed ? last : new Preview(committed, 0, committed);
         try {
             CatalogState state = from.state().preview(steps.subList(from.steps(), steps.size()));
-            preview = new Preview(committed, steps.size(), state);
+            preview = new WeakReference<>(new Preview(committed, steps.size(), state));
             return state;
         } catch (Refusal refusal) {
             throw conflict(refusal.getMessage());
@@ -122,7 +126,7 @@ public final class WriteSet implements AutoCloseable {
         steps.add(step);
         definitions++;
         definitionBytes = bytes;
-        preview = new Preview(committed, steps.size(), after);
+        preview = new WeakReference<>(new Preview(committed, steps.size(), after));
         if (command instanceof Command.DropTable drop) {
             staged = staged.minusAll(drop.names());
             for (long table : List.copyOf(open.keySet())) {
@@ -201,7 +205,7 @@ public final class WriteSet implements AutoCloseable {
         definitions -= (int) undone.stream().filter(Define.class::isInstance).count();
         definitionBytes -= undone.stream().mapToLong(Footprint::of).sum();
         undone.clear();
-        preview = null;
+        preview.clear();
         staged = mark.staged();
     }
 

@@ -143,7 +143,7 @@ final class Execution {
                 shortened(state.code() + ": " + failure.getMessage()));
     }
 
-    private Batch next() {
+    private Batch next(long maxRows) {
         try {
             Cancellation.checkBetweenBatches();
             interruption.check();
@@ -153,7 +153,7 @@ final class Execution {
                 report();
             }
             checkCancelled();
-            Batch batch = running.next().orElse(null);
+            Batch batch = running.next(maxRows).orElse(null);
             if (batch == null) {
                 rowCount += running.written().stream().mapToLong(Segment::rows).sum();
                 end("final", null);

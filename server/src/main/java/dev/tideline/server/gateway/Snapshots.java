@@ -1,7 +1,6 @@
 package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.Catalog;
-import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SqlException;
 import dev.tideline.server.session.Database.Caller;
@@ -18,9 +17,7 @@ final class Snapshots implements AutoCloseable {
     private final Instant now;
     private final HeldCatalogs held;
     private PinnedSnapshot repeated;
-
-    /** The transaction's changes are kept on top of the last snapshot that it took. */
-    private HeldCatalogs.Hold latest = HeldCatalogs.Hold.NONE;
+    private HeldCatalogs.Hold repeatedHold = HeldCatalogs.Hold.NONE;
 
     Snapshots(Catalog catalog, Storage storage, HeldCatalogs held, WriteSet changes, Instant now) {
         this.held = held;
@@ -36,7 +33,7 @@ final class Snapshots implements AutoCloseable {
         if (repeated == null && caller.settings().repeatableRead()) {
             PinnedSnapshot first = StatementSnapshot.pin(storage, caller.interruption(), rights);
             try {
-                hold(rights.id(), first.state()).close();
+                repeatedHold = held.hold(rights.id(), first.state());
             } catch (SqlException noRoom) {
                 first.close();
                 throw noRoom;
@@ -51,20 +48,12 @@ final class Snapshots implements AutoCloseable {
                 now,
                 caller,
                 rights,
-                state -> hold(rights.id(), state));
-    }
-
-    /** Holds a snapshot for the transaction, and for a statement, whose cursor may outlast later ones. */
-    private HeldCatalogs.Hold hold(long user, CatalogState state) {
-        HeldCatalogs.Hold before = latest;
-        latest = held.hold(user, state);
-        before.close();
-        return held.hold(user, state);
+                state -> held.hold(rights.id(), state));
     }
 
     @Override
     public void close() {
-        latest.close();
+        repeatedHold.close();
         if (repeated != null) {
             repeated.close();
         }

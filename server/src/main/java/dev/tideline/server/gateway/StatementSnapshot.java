@@ -46,6 +46,7 @@ final class StatementSnapshot implements AutoCloseable {
     private HeldCatalogs.Hold hold = HeldCatalogs.Hold.NONE;
     private PinnedSnapshot pinned;
     private CatalogState committed;
+    private boolean closed;
 
     /** @param committed the transaction's snapshot, which it keeps pinned; null to take a new one */
     StatementSnapshot(
@@ -131,6 +132,9 @@ final class StatementSnapshot implements AutoCloseable {
 
     /** Without the transaction's own changes. */
     CatalogState committed() {
+        if (closed) {
+            throw new IllegalStateException("The statement has given up its snapshot");
+        }
         if (committed == null) {
             pinned = pinned == null ? pin(storage, interruption, rights) : pinned;
             hold = holding.apply(pinned.state());
@@ -154,7 +158,7 @@ final class StatementSnapshot implements AutoCloseable {
 
     /** The snapshot if it has been taken, and otherwise an empty one. */
     Snapshot taken() {
-        return committed == null ? NO_TABLES : state().snapshot();
+        return committed == null && !closed ? NO_TABLES : state().snapshot();
     }
 
     @Override
@@ -163,5 +167,9 @@ final class StatementSnapshot implements AutoCloseable {
         if (pinned != null) {
             pinned.close();
         }
+        // A portal keeps this object until its block ends, and must not keep a catalog with it.
+        pinned = null;
+        committed = null;
+        closed = true;
     }
 }

@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 
 /** A result that is being read. It ends in null only if it is final; any other end is an exception, every time. */
 public final class Rows implements AutoCloseable {
@@ -36,9 +35,9 @@ public final class Rows implements AutoCloseable {
     private boolean isFinal;
     private boolean closed;
 
-    /** The source blocks for its next batch, and gives null once the result is final. */
-    public Rows(List<Column> columns, Supplier<Batch> source, Runnable onClose, Running running) {
-        this(columns, _ -> source.get(), onClose, running, null, running == null ? 0 : planBytes(running));
+    /** The source blocks for its next batch, of no more rows than it is asked for, and gives null once the result is final. */
+    public Rows(List<Column> columns, LongFunction<Batch> source, Runnable onClose, Running running) {
+        this(columns, source, onClose, running, null, running == null ? 0 : planBytes(running));
     }
 
     private Rows(
@@ -106,6 +105,8 @@ public final class Rows implements AutoCloseable {
             for (Batch batch; sent < limit && (batch = next(limit - sent)) != null; sent += batch.size()) {
                 out.accept(batch);
             }
+            forgetTakenBatch();
+            whole.forgetTakenBatch();
             return sent;
         } catch (RuntimeException | Error failure) {
             close();
@@ -140,6 +141,13 @@ public final class Rows implements AutoCloseable {
             closed = true;
             current = null;
             onClose.run();
+        }
+    }
+
+    /** A cursor may now rest for hours. */
+    private void forgetTakenBatch() {
+        if (current != null && position == current.size()) {
+            current = null;
         }
     }
 

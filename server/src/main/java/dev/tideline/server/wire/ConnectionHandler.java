@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -66,9 +65,6 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     /** The statement that an error's position would refer to. */
     private Excerpt current = Excerpt.NONE;
 
-    /** For {@link StalledClients}, whose thread may not look at the portals. */
-    private volatile List<Rows> openResults = List.of();
-
     private boolean idle;
     private boolean skippingToSync;
 
@@ -93,11 +89,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     @Override
     public long bytesInHand() {
         return replies.bufferBytes()
-                + Stream.concat(replies.sending().stream(), openResults.stream())
-                        .map(Rows::whole)
-                        .distinct()
-                        .mapToLong(Rows::bytesInHand)
-                        .sum();
+                + replies.sending().map(rows -> rows.whole().bytesInHand()).orElse(0L);
     }
 
     @Override
@@ -152,12 +144,6 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         Held message = new Held(Kind.MESSAGE, UNNAMED);
         memory.release(message);
         memory.release(new Held(Kind.SYNTAX_TREE, UNNAMED));
-        openResults = portals.isEmpty() && session.status() == Session.Status.IDLE
-                ? List.of()
-                : Stream.concat(
-                                portals.values().stream().flatMap(portal -> portal.rows().stream()),
-                                session.cursorsRows())
-                        .toList();
         if (idle && session.status() != Session.Status.IDLE) {
             awaitMessageInBlock();
         }

@@ -38,7 +38,7 @@ public final class RunningQuery implements AutoCloseable {
 
     private volatile boolean stranded;
 
-    private int unreadBatches;
+    private long unreadRows;
     private volatile long batchesTaken;
     private volatile long aheadBytes;
     private volatile Counts counts = Counts.NONE;
@@ -62,23 +62,31 @@ public final class RunningQuery implements AutoCloseable {
 
     /** Waits for more rows. Empty means final. An error is thrown only after the rows that came before it. */
     public Optional<Batch> next() {
+        return next(Long.MAX_VALUE);
+    }
+
+    /** Likewise, for a client that wants only so many now. */
+    public Optional<Batch> next(long maxRows) {
         if (!awaitBatch()) {
             return Optional.empty();
         }
         // The disk is read without this object's lock, which the control thread needs.
+        boolean beginsBatch = !unread.isInMidBatch();
         Batch batch = null;
         try {
-            batch = unread.poll();
+            batch = unread.poll(maxRows);
         } catch (SqlException lost) {
             cancel(lost);
         }
         synchronized (this) {
-            if (batch == null || unreadBatches == 0) {
+            if (batch == null || unreadRows == 0) {
                 throw error;
             }
-            unreadBatches--;
-            batchesTaken++;
-            aheadBytes = 0;
+            unreadRows -= batch.size();
+            if (beginsBatch) {
+                batchesTaken++;
+                aheadBytes = 0;
+            }
             return Optional.of(batch);
         }
     }
@@ -94,7 +102,7 @@ public final class RunningQuery implements AutoCloseable {
 
     /** Whether it has ended, and all its rows have been taken or dropped. */
     public synchronized boolean isOver() {
-        return unreadBatches == 0 && (complete || error != null);
+        return unreadRows == 0 && (complete || error != null);
     }
 
     /** Moves the rows that wait for the client to disk. */
@@ -141,7 +149,7 @@ public final class RunningQuery implements AutoCloseable {
 
     /** Whether {@link #next} would return at once. */
     public synchronized boolean isReady() {
-        return unreadBatches > 0 || complete || error != null;
+        return unreadRows > 0 || complete || error != null;
     }
 
     /** Waits at most so long until {@link #isReady}. An interrupt cancels the query. */
@@ -227,10 +235,10 @@ public final class RunningQuery implements AutoCloseable {
 
     /** Drops the rows not yet taken, frees the work on all nodes, and has {@link #next} throw the reason. */
     public synchronized void cancel(SqlException reason) {
-        if (complete && unreadBatches == 0) {
+        if (complete && unreadRows == 0) {
             return;
         }
-        unreadBatches = 0;
+        unreadRows = 0;
         unread.close();
         complete = false;
         fail(reason);
@@ -239,7 +247,7 @@ public final class RunningQuery implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        if (!complete || unreadBatches > 0) {
+        if (!complete || unreadRows > 0) {
             cancel(new SqlException(SqlState.CANCELLED, "The query was cancelled."));
         }
     }
@@ -282,7 +290,7 @@ public final class RunningQuery implements AutoCloseable {
         if (error == null && batch.size() > 0) {
             unread.add(batch);
             synchronized (this) {
-                unreadBatches += error == null ? 1 : 0;
+                unreadRows += error == null ? batch.size() : 0;
                 notifyAll();
             }
         }
@@ -306,10 +314,10 @@ public final class RunningQuery implements AutoCloseable {
         while (!isReady()) {
             awaitReady(Duration.ofMinutes(1));
         }
-        if (unreadBatches == 0 && error != null) {
+        if (unreadRows == 0 && error != null) {
             unread.close();
             throw error;
         }
-        return unreadBatches > 0;
+        return unreadRows > 0;
     }
 }

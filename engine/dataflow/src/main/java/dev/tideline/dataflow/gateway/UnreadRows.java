@@ -10,6 +10,9 @@ import dev.tideline.columns.spill.BlockStore;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.columns.spill.StoredBlock;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
@@ -29,12 +32,24 @@ final class UnreadRows {
 
     private static final int AHEAD_SHARE_OF_POOL = 16;
 
+    /** The rest of a begun batch is spilled in pieces, so that a small fetch reads little. Each may repeat shared texts. */
+    private static final int MAX_PIECES = 16;
+
+    private static final long MIN_PIECE_BYTES = 256 << 10;
+
+    /** A batch of which the client has taken the rows before {@code position}. */
+    private record Begun(Batch batch, int position, long bytes) {}
+
     private record Spilled(StoredBlock block, long bytes) {}
 
     private final MemoryBudget budget;
     private final RevocableMemory memory;
-    private final Queue<Spilled> spilled = new ArrayDeque<>();
+    private final Deque<Spilled> spilled = new ArrayDeque<>();
     private final Queue<Batch> held = new ConcurrentLinkedQueue<>();
+
+    /** It comes before all the others. Null if there is none. */
+    private volatile Begun begun;
+
     private BlockStore store;
     private long heldBytes;
     private volatile long bytes;
@@ -59,12 +74,37 @@ final class UnreadRows {
         heldBytes += size;
         bytes += size;
         if (!memory.tryResize(heldBytes)) {
-            spill();
+            spillHeld();
         }
     }
 
-    /** Null if there are none. */
-    synchronized Batch poll() {
+    /** Null if there are none. The rest of a larger batch stays here, where it is charged for and can spill. */
+    synchronized Batch poll(long maxRows) {
+        Begun first = begun;
+        if (first == null) {
+            Batch whole = pollWhole();
+            if (whole == null || whole.size() <= maxRows) {
+                return whole;
+            }
+            first = new Begun(whole, 0, Batches.bytes(whole));
+            heldBytes += first.bytes();
+        }
+        int count = (int) Math.min(maxRows, first.batch().size() - first.position());
+        if (first.position() + count < first.batch().size()) {
+            begun = new Begun(first.batch(), first.position() + count, first.bytes());
+        } else {
+            begun = null;
+            heldBytes -= first.bytes();
+        }
+        memory.resize(heldBytes);
+        return Batches.slice(first.batch(), first.position(), count);
+    }
+
+    boolean isInMidBatch() {
+        return begun != null;
+    }
+
+    private Batch pollWhole() {
         if (spilled.poll() instanceof Spilled oldest) {
             bytes -= oldest.bytes();
             return read(oldest.block());
@@ -80,13 +120,35 @@ final class UnreadRows {
     }
 
     synchronized void spill() {
-        for (Batch batch; (batch = held.peek()) != null; held.poll()) {
-            store = store == null ? new BlockStore(budget) : store;
-            long size = Batches.bytes(batch);
-            spilled.add(new Spilled(store.write(batch), size));
+        if (begun instanceof Begun(Batch batch, int position, long size)) {
+            int left = batch.size() - position;
+            int pieces = Math.clamp(size * left / batch.size() / MIN_PIECE_BYTES, 1, MAX_PIECES);
+            int pieceRows = Math.ceilDiv(left, pieces);
+            List<Spilled> lastFirst = new ArrayList<>();
+            for (int end = batch.size(); end > position; end -= pieceRows) {
+                int from = Math.max(position, end - pieceRows);
+                lastFirst.add(write(Batches.slice(batch, from, end - from)));
+            }
+            // Only now, so that a write that fails leaves no row here twice.
+            lastFirst.forEach(spilled::addFirst);
+            bytes += lastFirst.stream().mapToLong(Spilled::bytes).sum();
+            begun = null;
             heldBytes -= size;
         }
-        memory.resize(0);
+        spillHeld();
+    }
+
+    private Spilled write(Batch batch) {
+        store = store == null ? new BlockStore(budget) : store;
+        return new Spilled(store.write(batch), Batches.bytes(batch));
+    }
+
+    private void spillHeld() {
+        for (Batch batch; (batch = held.peek()) != null; held.poll()) {
+            spilled.add(write(batch));
+            heldBytes -= spilled.getLast().bytes();
+        }
+        memory.resize(heldBytes);
     }
 
     /** How many of so many bytes may be made ahead of the client, given the room on the disk. */
@@ -108,6 +170,7 @@ final class UnreadRows {
     void close() {
         budget.close();
         held.clear();
+        begun = null;
     }
 
     private boolean areTooMany() {

@@ -10,8 +10,10 @@ import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.simulation.SimulatedDisk;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The rows of a client that has paused are bounded by the disk, and those that were made on purpose are no fault of its own. */
@@ -67,6 +69,31 @@ class UnreadRowsTest {
         }
         assertThat(disk.writtenBytes()).isGreaterThan(20 * POOL_BYTES);
         assertThatThrownBy(query::next).hasMessageContaining("Close some cursors");
+    }
+
+    @Test
+    void theRestOfABatchIsChargedForAndSpillsInItsPlace() {
+        long[] all = new Random(1).longs(200_000).toArray();
+        for (int from : List.of(0, 100_000)) {
+            long[] half = Arrays.copyOfRange(all, from, from + 100_000);
+            query.add(new Batch(half.length, List.of(new LongVector(half, null, half.length))));
+        }
+        query.complete();
+        assertThat(query.next(1).orElseThrow().size()).isOne();
+        assertThat(query.budget().usedBytes()).isGreaterThan(POOL_BYTES);
+
+        LongStream.Builder read = LongStream.builder().add(all[0]);
+        for (int fetch = 0; !query.isOver(); fetch++) {
+            if (fetch % 3 == 0) {
+                query.spillUnread();
+                assertThat(query.budget().usedBytes()).isLessThan(POOL_BYTES / 8);
+            }
+            Batch page = query.next(7001).orElseThrow();
+            assertThat(page.size()).isBetween(1, 7001);
+            Arrays.stream(((LongVector) page.column(0)).values(), 0, page.size())
+                    .forEach(read);
+        }
+        assertThat(read.build().toArray()).isEqualTo(all);
     }
 
     private void add() {

@@ -214,7 +214,7 @@ class ClientBuffersTest {
                     .query(
                             count % 2 == 0
                                     ? "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"
-                                    : "BEGIN; SELECT * FROM system.tables LIMIT 0");
+                                    : "BEGIN; DECLARE c CURSOR FOR SELECT * FROM system.tables LIMIT 0");
         }
         assertThat(reply).endsWith("error 53200, E");
         for (WireSession session : sessions) {
@@ -222,6 +222,37 @@ class ClientBuffersTest {
         }
         assertThat(connect(1).query("SELECT x FROM large")).isEqualTo("(1), SELECT 1, I");
         CLUSTER.execute(0, "DROP VIEW large");
+    }
+
+    @Test
+    void idleBlocksUnderReadCommittedKeepNothing() throws Exception {
+        String replace = "CREATE OR REPLACE VIEW passing AS SELECT /* %s */ 1 AS x".formatted("a".repeat(1_000_000));
+        CLUSTER.execute(0, "CREATE TABLE depots (x INTEGER)");
+        for (String statement : List.of("SELECT count(*) FROM depots", "INSERT INTO depots VALUES (1)")) {
+            for (int count = 0; count < 15; count++) {
+                CLUSTER.execute(1, replace);
+                assertThat(connect(1).query("BEGIN; " + statement)).endsWith("1, T");
+            }
+        }
+        CLUSTER.execute(1, "DROP VIEW passing");
+    }
+
+    /** A batch of these rows takes 8 MB. */
+    @Test
+    void restingCursorsKeepTheirConnectionsAndTheirPlaces() throws Exception {
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE letters PARTITION BY HASH (id) PARTITIONS 1 AS"
+                        + " SELECT id, repeat(md5(id::text), 64) AS body FROM generate_series(1, 4096) g (id)");
+        for (int count = 0; count < 16; count++) {
+            assertThat(connect(0).query("BEGIN; DECLARE page CURSOR FOR SELECT * FROM letters; FETCH page"))
+                    .startsWith("BEGIN, DECLARE CURSOR, (1|");
+        }
+        // Long enough to count as stalled.
+        Thread.sleep(4000);
+        for (WireSession session : sessions) {
+            assertThat(session.query("FETCH page")).startsWith("(2|").endsWith("FETCH 1, T");
+        }
     }
 
     @Test

@@ -1,40 +1,16 @@
 package dev.tideline.acceptance.limits;
 
 import dev.tideline.acceptance.KnownIssue;
-import dev.tideline.columns.Batch;
-import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.spill.Spill;
-import dev.tideline.dataflow.gateway.RunningQuery;
 import java.io.IOException;
-import java.lang.reflect.Method;
-import java.util.List;
-import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 /** Open bugs that no statement is known to show at will, on a disk of any size. So these take the parts by themselves. */
 class OpenMemoryIssuesTest {
     private static final long POOL_BYTES = 512 << 10;
     private static final long DISK_BYTES = 200 * POOL_BYTES;
-
-    @Test
-    @KnownIssue(name = "paused-cursor-gets-53200", failsWith = "Close some cursors")
-    void anIdleCursorThatIsInAnothersWayLastsWhileTheDiskHasRoom() throws Exception {
-        CountingFile disk = new CountingFile();
-        RunningQuery cursor = new RunningQuery(new MemoryBudget(POOL_BYTES).spillingTo(() -> disk, POOL_BYTES / 2));
-        call(cursor, "onCancel", Runnable.class, () -> {});
-        Batch rows = new Batch(
-                16_384, List.of(new LongVector(new Random(1).longs(16_384).toArray(), null, 16_384)));
-        while (!cursor.isOver() && disk.bytes < DISK_BYTES / 2) {
-            call(cursor, "add", Batch.class, rows);
-            cursor.spillUnread();
-            cursor.runAheadOrFail();
-        }
-        if (cursor.isOver()) {
-            cursor.next();
-        }
-    }
 
     /** Nine tenths of the disk, which any other query may have. */
     @Test
@@ -50,13 +26,6 @@ class OpenMemoryIssuesTest {
                 spill.write(new byte[(int) POOL_BYTES]);
             }
         }
-    }
-
-    /** Plays the engine's part. */
-    private static <T> void call(RunningQuery query, String name, Class<T> type, T argument) throws Exception {
-        Method method = RunningQuery.class.getDeclaredMethod(name, type);
-        method.setAccessible(true);
-        method.invoke(query, argument);
     }
 
     /** Nothing is read back. */

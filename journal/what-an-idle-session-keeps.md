@@ -1,0 +1,35 @@
+# What an idle session keeps
+
+2027-01-08
+
+Two ordinary habits of clients stopped service at 63e37806, with no fault. In both, a resting session kept something in the heap, and a limit that guarded the heap then punished someone.
+
+## Idle readers failed the loader
+psycopg and JDBC without auto-commit run `BEGIN`, one query, and rest. Beside a loader that wrote to a table of 100 columns and 800 partitions, 15 such readers on a node of 512 MB
+made every statement of their user get `53200`. Each block held its last snapshot until it ended, and was charged for every list of segments that later loads replaced.
+
+The hold was there for `WriteSet`'s preview, a cache of the block's steps applied to its last snapshot.
+
+| option | for | against |
+|---|---|---|
+| Release the snapshot if the block has no changes | small | Idle writers, such as Spark's tasks, still fail the loader. |
+| Drop the preview after each statement | simple | A block of n statements applies n² steps, even on a quiet cluster. |
+| **Hold the preview weakly** | No idle block keeps anything, and the hold is deleted. | It is worked out again after a collection. Any other commit already caused that. |
+
+Only the last was built. The charge was not the only holder: a block's unnamed portal kept its finished `Execution`, and through that the closed `StatementSnapshot` and its catalog.
+Lifting the charge alone would have left that memory uncounted. A closed snapshot now lets go, and throws if it is used again.
+
+## A crowd of cursors was hung up on
+Forty clients each fetched 100 rows of 2 KB and rested. Each cursor kept its batch of 4,096 rows, 8 MB, where nothing charged for it or could spill it.
+Past a third of the heap, `StalledClients` closed 12 of the 40 sockets on nodes of 2 GB.
+
+| option | against |
+|---|---|
+| Cut every result into small batches | Slices share their dictionary, so each needs a copy, which every fast client pays for. A thousand cursors still add up. |
+| Fail the cursor and keep the connection | A neighbour still makes it fail. |
+| **Leave the rest of the batch in `UnreadRows`** | Even a small resting cursor now writes to disk. |
+
+A fetch now takes only the rows that it sends. The rest is charged to the query, and spills when the query is idle. It spills in up to 16 pieces, or a slow reader would write and read the whole
+rest on every fetch. There are no more pieces than that because each may repeat texts that the batch held once. `StalledClients` now looks only at a session that is blocked in a write.
+
+`ClientBuffersTest` and `UnreadRowsTest` have the cases.
