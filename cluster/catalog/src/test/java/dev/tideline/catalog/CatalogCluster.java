@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.transport.Address;
 import java.io.IOException;
@@ -31,10 +33,13 @@ final class CatalogCluster implements AutoCloseable {
     private final List<Address> addresses = new ArrayList<>();
     private final Map<Integer, ReplicatedCatalog> running = new ConcurrentHashMap<>();
     private final Set<List<Integer>> cuts = ConcurrentHashMap.newKeySet();
+    boolean founded;
+    final Set<Integer> joinOnly = new HashSet<>();
     final Set<Integer> holdingData = new HashSet<>();
     final Set<Integer> haveServed = new HashSet<>();
     Duration replaceVoterAfter = Duration.ofHours(1);
     int snapshotEvery = 8192;
+    Duration cutLogEvery = Duration.ofHours(1);
 
     CatalogCluster(Path directory, int seeds) {
         this.directory = directory;
@@ -45,8 +50,28 @@ final class CatalogCluster implements AutoCloseable {
     CatalogCluster startAll() throws InterruptedException {
         int[] all = IntStream.range(0, seeds).toArray();
         start(all);
+        if (!founded) {
+            found();
+        }
         awaitReady(all);
         return this;
+    }
+
+    /** As an operator does, who runs init again if it says that the seeds are still starting. */
+    void found() throws InterruptedException {
+        foundThrough(0);
+    }
+
+    void foundThrough(int seed) throws InterruptedException {
+        try {
+            node(seed).found();
+        } catch (SqlException e) {
+            if (e.state() != SqlState.UNREACHABLE) {
+                throw e;
+            }
+            foundThrough(seed);
+        }
+        founded = true;
     }
 
     void start(int... nodes) {
@@ -59,12 +84,14 @@ final class CatalogCluster implements AutoCloseable {
                     disk(node),
                     addresses.get(node),
                     addresses.subList(0, seeds),
+                    joinOnly.contains(node),
                     holdingData.contains(node),
                     haveServed.contains(node),
                     0,
                     trustDisk,
                     replaceVoterAfter,
-                    snapshotEvery));
+                    snapshotEvery,
+                    cutLogEvery));
             catalog.transport().ignore(from -> cuts.contains(List.of(from, node)));
             running.put(node, catalog);
         } catch (IOException e) {

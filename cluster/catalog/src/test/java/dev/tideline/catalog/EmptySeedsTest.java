@@ -2,11 +2,11 @@ package dev.tideline.catalog;
 
 import static dev.tideline.catalog.CatalogCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,9 +31,7 @@ class EmptySeedsTest {
             await(() -> channels.contains(GOSSIP));
             cluster.start(0, 2, 3, 4);
 
-            await(() -> cluster.node(0).local().version() > 0
-                    || IntStream.of(0, 2, 3, 4)
-                            .anyMatch(seed -> cluster.node(seed).whyNotReady().contains("will not found")));
+            assertThatThrownBy(cluster::found).hasMessageContaining("has heard from a node that joined it");
             assertThat(cluster.node(0).local().version()).isZero();
         }
     }

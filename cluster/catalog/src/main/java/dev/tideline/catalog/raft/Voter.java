@@ -12,6 +12,7 @@ import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,8 +43,8 @@ public final class Voter implements AutoCloseable {
     private final LocalCatalog copy;
     private final Liveness liveness;
     private final RaftDisk disk;
-    private final Calls calls;
-    private final OldClusters oldClusters;
+    final Calls calls;
+    final SeedSurvey survey;
 
     private final CountDownLatch closing = new CountDownLatch(1);
     private final Thread supervisor =
@@ -55,6 +57,7 @@ public final class Voter implements AutoCloseable {
     private volatile long accepted;
     private boolean override;
     private boolean knownDamaged;
+    private @Nullable RetiredLog retired;
 
     public Voter(VoterSettings settings, Transport transport, LocalCatalog copy, Liveness liveness) {
         this.settings = settings;
@@ -72,7 +75,7 @@ public final class Voter implements AutoCloseable {
                 CHANNEL,
                 (from, bytes) -> serve(from, Checksummed.decode(RaftMessage.CODEC, bytes))
                         .thenApply(reply -> Checksummed.encode(RaftMessage.REPLIES, reply)));
-        this.oldClusters = new OldClusters(calls, settings);
+        this.survey = new SeedSurvey(calls, settings);
         supervisor.start();
     }
 
@@ -138,9 +141,15 @@ public final class Voter implements AutoCloseable {
                 yield inbox().report(from, start);
             }
             case RaftMessage.AskForCluster _ ->
-                oldClusters
-                        .oneIsKnownBelow(transport.self())
-                        .thenCompose(below -> aside(new byte[below || knowsACluster() ? 1 : 0]));
+                objectionToFounding()
+                        .thenCombine(survey.askBelow(transport.self()), (own, below) -> own.or(() -> below))
+                        .thenCompose(objection -> aside(objection.orElse("").getBytes(StandardCharsets.UTF_8)));
+            case RaftMessage.AllowFounding _ -> {
+                if (canvass instanceof Canvass own) {
+                    own.allowFounding();
+                }
+                yield aside(new byte[hasCaughtUp() ? 1 : 0]);
+            }
             case RaftMessage.AskCommitted _ -> aside(RaftMessage.BOOKMARKS.encode(copy.bookmark()));
             case RaftMessage.Complain _ -> {
                 if (run instanceof RaftRun running) {
@@ -151,11 +160,32 @@ public final class Voter implements AutoCloseable {
         };
     }
 
-    private boolean knowsACluster() {
-        return settings.holdsData()
-                || liveness.hearsAJoiner()
-                || copy.version() > 0
-                || (run instanceof RaftRun running && running.last().index() > 0);
+    /** Throws, and so passes for silent, while a founder has yet to read its log. */
+    private CompletableFuture<Optional<String>> objectionToFounding() {
+        Optional<String> sign = signOfCluster();
+        CompletableFuture<Optional<String>> known = sign.isPresent()
+                        || transport.self() >= settings.founders().size()
+                ? CompletableFuture.completedFuture(sign)
+                : running()
+                        .inbox
+                        .ownReport()
+                        .thenApply(report ->
+                                report.showsACluster() ? Optional.of("has files of its catalog") : Optional.empty());
+        return known.thenApply(how -> how.map(text -> "node " + transport.self() + " " + text));
+    }
+
+    /** How this node knows, without its log, that a cluster has been founded. */
+    public Optional<String> signOfCluster() {
+        if (copy.version() > 0) {
+            return Optional.of("belongs to it");
+        }
+        if (settings.joinOnly()) {
+            return Optional.of("was started with --join-only");
+        }
+        if (settings.holdsData() || settings.hasServed() || copy.bookmark().catalog() != 0) {
+            return Optional.of("has its folder");
+        }
+        return liveness.hasHeardAJoiner() ? Optional.of("has heard from a node that joined it") : Optional.empty();
     }
 
     private CompletableFuture<Reply> aside(byte[] body) {
@@ -191,6 +221,8 @@ public final class Voter implements AutoCloseable {
             try {
                 if (isWanted()) {
                     live();
+                } else {
+                    discardRetiredLog();
                 }
                 if (copy.fork() instanceof Fork fork && !fork.oursWasGivenUp() && !disk.hasMetFork()) {
                     disk.markForked();
@@ -217,12 +249,26 @@ public final class Voter implements AutoCloseable {
         }
     }
 
+    /** Nothing would ever cut it, so it would keep the values of dropped tables. */
+    private void discardRetiredLog() throws IOException {
+        if (retired != null
+                && copy.fork() == null
+                && retired.isOlderThan(settings.cutLogEvery())
+                && retired.isReplacedBy(
+                        new BookmarkFile(settings.directory()).load(), copy.history(), transport.self())) {
+            disk.discard();
+            retired = null;
+        }
+    }
+
     private void live() throws IOException {
+        retired = null;
         RaftRun started = start();
         try {
             run = started;
             canvass = new Canvass(started, transport, calls, copy, settings);
             var scrubber = new LogScrubber(started, disk);
+            var cutter = new LogCutter(started, disk, settings.cutLogEvery());
             while (started.failure() == null && isWanted()) {
                 if (VoterReport.areOthers(started.catalogOfLog(), accepted)) {
                     started.fail(new DamagedException("this voter's log is that of another catalog"));
@@ -230,7 +276,9 @@ public final class Voter implements AutoCloseable {
                 }
                 scrubber.stepIfDue();
                 started.electionTimeout.step();
-                if (!started.fence.hasCaughtUp()) {
+                if (started.fence.hasCaughtUp()) {
+                    cutter.stepIfDue();
+                } else {
                     canvass.step(override);
                     started.checkCaughtUp();
                     // That rivals fall silent is no choice between them.
@@ -244,6 +292,7 @@ public final class Voter implements AutoCloseable {
                 knownDamaged = failure instanceof DamagedException;
                 throw new IOException(failure);
             }
+            retired = RetiredLog.of(started);
         } finally {
             close(started);
         }
@@ -266,7 +315,7 @@ public final class Voter implements AutoCloseable {
                 LOG.error(
                         "The catalog's files on node {} cannot be used; they are now in {}",
                         transport.self(),
-                        disk.setAside());
+                        disk.setAside(attempt > 0));
                 knownDamaged = false;
             }
             var starting = new RaftRun(transport, calls, disk, copy, liveness);
