@@ -115,6 +115,8 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Tables behind one interface](table-sources.md): what a second source shares with segments, and what it does not.
 - [Loading](loading.md): 800 partitions from one write, in little memory.
 - [Transactions without locks](transactions-without-locks.md): one catalog command, premises in place of locks, and Spark's 17,000 rows of 10,000.
+- [Load ids compare rows](load-ids-compare-rows.md): a checksum at the commit, three rules from a model, and what hashing every write costs.
+- [What an idle session keeps](what-an-idle-session-keeps.md): snapshots and batches that nobody needed, and the limits that they tripped.
 - [Deletion and compaction](deletion-and-compaction.md): a file goes on proof, never after a grace period.
 - [Upkeep in spare time](upkeep-in-spare-time.md): repair and the scrub take a share of the time that queries leave idle, between a floor and a ceiling.
 - [Tiles on disk](tiles-on-disk.md): segments that grow with their partition, and where reading a key range from tiles beats partitioning it locally.
@@ -215,7 +217,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 ### Load ids and the commands
 - [A relay took over a login](relay-takes-over-a-login.md): the commands sent a proof that was bound to no certificate.
 - [Another user's load id swallowed a load](user-without-role-swallows-a-load.md): an id now belongs to its user and its tables.
-- [A repeat by another user is saved again](repeat-by-another-user-is-saved-again.md): open.
+- [A repeat by another user is saved again](repeat-by-another-user-is-saved-again.md): an id belonged to its user.
 - [`load` said "Saved 2 rows" and added none](load-says-saved-and-adds-nothing.md): it printed its own count.
 - [A load id went to an unrelated write](load-id-goes-to-unrelated-write.md): after a block failed before its first write, or behind a `SET LOCAL`.
 - [Random histories saved a load twice](load-ids-under-random-histories.md): when another block had guessed at its id.

@@ -1,5 +1,7 @@
 # Making sure of a table took its load id
 
+Replaced by [Load ids compare rows](load-ids-compare-rows.md).
+
 2027-01-06
 
 **How it showed.** Found by an independent tester of the promises. Each block of a nightly job began with `CREATE TABLE IF NOT EXISTS` for two tables, and loaded one of them under the night's id.

@@ -1,5 +1,7 @@
 # A load id went to an unrelated write
 
+Replaced by [Load ids compare rows](load-ids-compare-rows.md).
+
 2027-01-05
 
 **How it showed.** Found by an independent review of 82c65289. After a failure that may pass, some other write took the id. The real repeat was then acknowledged and dropped.

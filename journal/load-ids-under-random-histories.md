@@ -1,5 +1,7 @@
 # Random histories saved a load twice
 
+Replaced by [Load ids compare rows](load-ids-compare-rows.md).
+
 2027-01-05
 
 **How it showed.** `LoadIdHistoriesTest` runs real sessions, write sets and catalog rules, without rows. Two connections try one load through failed queries, failed commits and lost replies,

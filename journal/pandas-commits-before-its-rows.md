@@ -1,5 +1,7 @@
 # pandas saved a frame twice under one load id
 
+Replaced by [Load ids compare rows](load-ids-compare-rows.md).
+
 2027-01-06
 
 **How it showed.** Found by an independent tester of the clients. `SET tideline.load_id` and then `to_sql` into a new table, run twice, saved the rows twice.

@@ -1,5 +1,7 @@
 # Some writes were refused needlessly, or with the wrong error
 
+Replaced by [Load ids compare rows](load-ids-compare-rows.md).
+
 2027-01-05
 
 **How it showed.** An independent review of 82c65289 found the third; who found the others was not recorded.

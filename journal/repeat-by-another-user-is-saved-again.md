@@ -1,5 +1,7 @@
 # A repeat by another user is saved again
 
+Replaced by [Load ids compare rows](load-ids-compare-rows.md).
+
 2027-01-06. **Open.**
 
 **How it showed.** An independent check of the promises found that the contract had been narrowed to repeats "by the same user into the same tables". Promise 29 has no such condition, and the contract's words are restored.

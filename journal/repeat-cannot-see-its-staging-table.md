@@ -1,5 +1,7 @@
 # A repeat could not see its staging table
 
+Replaced by [Load ids compare rows](load-ids-compare-rows.md).
+
 2027-01-06
 
 **How it showed.** Found by an independent tester of the promises. A block made a staging table, counted its rows, copied them and dropped it. Its repeat got `42P01` at the count.

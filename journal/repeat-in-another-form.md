@@ -1,5 +1,7 @@
 # A repeat in another form was saved twice, or refused
 
+Replaced by [Load ids compare rows](load-ids-compare-rows.md).
+
 2027-01-05
 
 **How it showed.** An independent review of [the scope of load ids](user-without-role-swallows-a-load.md) found three things.

@@ -1,5 +1,7 @@
 # A COPY without a last line break could not be repeated
 
+Replaced by [Load ids compare rows](load-ids-compare-rows.md).
+
 2027-01-05
 
 **How it showed.** Found by an independent review of 82c65289. The same bytes under the same id got `55000`, "other data".

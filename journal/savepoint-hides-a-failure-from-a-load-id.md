@@ -1,5 +1,7 @@
 # A savepoint hid a failure from the load id
 
+Replaced by [Load ids compare rows](load-ids-compare-rows.md).
+
 2027-01-06
 
 **How it showed.** Found by an independent tester of the clients. A load timed out inside psycopg's nested `transaction()`, which leaves by `ROLLBACK TO` and then `ROLLBACK`.

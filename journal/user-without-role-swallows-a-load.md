@@ -1,5 +1,7 @@
 # Another user's load id swallowed a load
 
+Replaced by [Load ids compare rows](load-ids-compare-rows.md).
+
 2027-01-05
 
 **How it showed.** Found by an independent review of 82c65289. A user with no role changed its own password in a block under a guessable id. The real load under that id was then acknowledged, and saved

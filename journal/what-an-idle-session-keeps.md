@@ -19,6 +19,9 @@ The hold was there for `WriteSet`'s preview, a cache of the block's steps applie
 Only the last was built. The charge was not the only holder: a block's unnamed portal kept its finished `Execution`, and through that the closed `StatementSnapshot` and its catalog.
 Lifting the charge alone would have left that memory uncounted. A closed snapshot now lets go, and throws if it is used again.
 
+That made the failure go, and looked like the end. But a histogram of the gateway's heap still showed one `TableSnapshot` more for each idle reader: the finished query itself keeps the tables that it read.
+So `Rows` now forgets its query once the last row has been delivered.
+
 ## A crowd of cursors was hung up on
 Forty clients each fetched 100 rows of 2 KB and rested. Each cursor kept its batch of 4,096 rows, 8 MB, where nothing charged for it or could spill it.
 Past a third of the heap, `StalledClients` closed 12 of the 40 sockets on nodes of 2 GB.
@@ -32,4 +35,4 @@ Past a third of the heap, `StalledClients` closed 12 of the 40 sockets on nodes 
 A fetch now takes only the rows that it sends. The rest is charged to the query, and spills when the query is idle. It spills in up to 16 pieces, or a slow reader would write and read the whole
 rest on every fetch. There are no more pieces than that because each may repeat texts that the batch held once. `StalledClients` now looks only at a session that is blocked in a write.
 
-`ClientBuffersTest` and `UnreadRowsTest` have the cases.
+All 40 are now served, on nodes of 1 GB too, where 15 to 20 had failed. `ClientBuffersTest`, `RowsTest` and `UnreadRowsTest` have the cases.

@@ -26,7 +26,7 @@ read = pandas.read_sql_table("from_pandas", engine).sort_values("n", ignore_inde
 pandas.testing.assert_frame_equal(read, written)
 for attempt in range(2):
     with engine.begin() as connection:
-        connection.exec_driver_sql("SET tideline.load_id = 'frame'")
+        connection.exec_driver_sql("SET LOCAL tideline.load_id = 'frame'")
         written.to_sql("from_pandas_once", connection, index=False, if_exists="append")
 assert len(pandas.read_sql_table("from_pandas_once", engine)) == len(written)
 inspector = sqlalchemy.inspect(engine)

@@ -23,9 +23,9 @@ public final class Rows implements AutoCloseable {
     public record Running(Certificate certificate, RunningQuery query, BooleanSupplier isCancelled) {}
 
     private final List<Column> columns;
-    private final Running running;
-    private final LongFunction<Batch> source;
-    private final Runnable onClose;
+    private volatile Running running;
+    private LongFunction<Batch> source;
+    private Runnable onClose;
     /** The result on which this is a window, or itself. */
     private final Rows whole;
 
@@ -105,8 +105,8 @@ public final class Rows implements AutoCloseable {
             for (Batch batch; sent < limit && (batch = next(limit - sent)) != null; sent += batch.size()) {
                 out.accept(batch);
             }
-            forgetTakenBatch();
-            whole.forgetTakenBatch();
+            releaseDelivered();
+            whole.releaseDelivered();
             return sent;
         } catch (RuntimeException | Error failure) {
             close();
@@ -126,7 +126,7 @@ public final class Rows implements AutoCloseable {
 
     /** From any thread: whether CANCEL QUERY has named its query. */
     public boolean isCancelled() {
-        return running != null && running.isCancelled().getAsBoolean();
+        return running instanceof Running query && query.isCancelled().getAsBoolean();
     }
 
     /** Some of these rows. The source must give no more than it is asked for. Closing the window leaves these open. */
@@ -144,10 +144,15 @@ public final class Rows implements AutoCloseable {
         }
     }
 
-    /** A cursor may now rest for hours. */
-    private void forgetTakenBatch() {
+    /** A portal may now rest for hours. It keeps no rows that have left, nor a finished query with its lists of segments. */
+    private void releaseDelivered() {
         if (current != null && position == current.size()) {
             current = null;
+        }
+        if (isFinal) {
+            running = null;
+            source = _ -> null;
+            onClose = () -> {};
         }
     }
 
