@@ -1,5 +1,7 @@
 # An offset beside now() was ignored
 
+Replaced by [A moment is a type](a-moment-is-a-type.md).
+
 2027-01-05
 
 **How it showed.** Found by an independent review of 82c65289. `to_timestamp(epoch) >= '2026-01-01 00:00:00+02'` was out by two hours.

@@ -76,7 +76,7 @@ SELECT corr(i, s) FILTER (WHERE p) FROM c
 SELECT regexp_replace('abc', 'b', 'x', 1)
 SELECT regexp_replace('abcb', 'b', 'x', 1, 2)
 SELECT regexp_replace('abcb', 'b', 'x', 1, 2, 'i')
-SELECT date_trunc('day', ts, 'UTC') FROM c
+SELECT to_char(now(), 'TZ')
 SELECT to_char(ts - ts, 'HH') FROM c
 SELECT float8(1), int4(1.5), text(1)
 SELECT 'a'::char
@@ -90,8 +90,6 @@ SELECT 123::numeric(2,-1)
 SELECT '10:00'::time
 SELECT time '10:00'
 SELECT time with time zone '10:00'
-SELECT timestamp with time zone '2020-01-01'
-SELECT timestamptz '2020-01-01'
 SELECT timestamp(0) '2020-01-01'
 SELECT double precision '1.5'
 SELECT numeric(3,1) '1.55'

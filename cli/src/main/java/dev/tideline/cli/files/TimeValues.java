@@ -9,8 +9,7 @@ import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.text.TimeText;
 import dev.tideline.columns.text.Utf8;
 import dev.tideline.columns.text.ValueText;
-import java.time.OffsetDateTime;
-import java.util.Optional;
+import dev.tideline.columns.text.Zone;
 
 /** Saves a time with an offset as its time in UTC, as Parquet has it. SQL would drop the offset. */
 final class TimeValues {
@@ -21,14 +20,11 @@ final class TimeValues {
     }
 
     static void add(Column column, byte[] bytes, int from, int to, VectorBuilder out) {
-        Optional<OffsetDateTime> zoned =
-                mayHaveOffset(bytes, from, to) ? TimeText.withOffset(Utf8.string(bytes, from, to)) : Optional.empty();
-        if (zoned.isEmpty() || zoned.get().getOffset().getTotalSeconds() == 0) {
+        if (!TimeText.namesZone(bytes, from, to)) {
             ValueText.parse(column, bytes, from, to - from, out);
             return;
         }
-        long utc = TimeText.parseTimestamp(bytes, from, to)
-                - zoned.get().getOffset().getTotalSeconds() * Interval.SECOND;
+        long utc = TimeText.parseMoment(bytes, from, to, Zone.UTC);
         if (column.type().equals(Type.DATE)
                 && Math.floorDiv(utc, Interval.DAY) != TimeText.parseDate(bytes, from, to)) {
             throw new SqlException(
@@ -36,13 +32,5 @@ final class TimeValues {
                     "the day of \"%s\" depends on the time zone".formatted(Utf8.string(bytes, from, to)));
         }
         out.add(ValueText.parse(column, TimeText.formatTimestamp(utc)));
-    }
-
-    private static boolean mayHaveOffset(byte[] bytes, int from, int to) {
-        int signs = 0;
-        for (int at = from; at < to; at++) {
-            signs += bytes[at] == '-' || bytes[at] == '+' ? 1 : 0;
-        }
-        return signs > 2;
     }
 }

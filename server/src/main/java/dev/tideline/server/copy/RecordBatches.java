@@ -6,6 +6,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.io.IOException;
 import java.util.List;
@@ -18,9 +19,11 @@ final class RecordBatches {
     private final String source;
     private final Column[] columns;
     private final boolean[] forceNull;
+    private final Zone zone;
     private final ParsedRows pending;
 
-    RecordBatches(RecordReader records, CopyFormat format, ColumnMapping mapping, String source) {
+    RecordBatches(RecordReader records, CopyFormat format, ColumnMapping mapping, String source, Zone zone) {
+        this.zone = zone;
         this.records = records;
         this.format = format;
         this.source = source;
@@ -104,7 +107,7 @@ final class RecordBatches {
             throw new SqlException(SqlState.BAD_COPY_FORMAT, "missing data");
         } else if (!(forceNull[field] ? records.isNullText(field) : records.isNull(field))) {
             int start = records.start(field);
-            ValueText.parse(columns[field], records.bytes(), start, records.end(field) - start, out);
+            ValueText.parse(columns[field], records.bytes(), start, records.end(field) - start, out, zone);
         } else if (columns[field].nullable()) {
             out.addNull();
         } else {

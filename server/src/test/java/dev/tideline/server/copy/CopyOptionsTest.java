@@ -9,6 +9,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SpillSpace;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import java.io.ByteArrayInputStream;
@@ -62,6 +63,7 @@ class CopyOptionsTest {
                         format(options),
                         NOTES,
                         "COPY t",
+                        Zone.UTC,
                         grant,
                         batch -> IntStream.range(0, batch.size())
                                 .forEach(row -> rows.add(batch.row(row).toString())))
