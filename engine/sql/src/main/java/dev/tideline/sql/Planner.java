@@ -41,8 +41,21 @@ public final class Planner {
      */
     public record Parameter(Type type, Object value) {}
 
-    /** A view's query, and the names of its columns. */
-    public record View(String query, List<String> columns) {}
+    /**
+     * A view's query, and the names of its columns.
+     *
+     * @param hasOldGrammar whether an earlier release stored it, whose parser took more than PostgreSQL's
+     */
+    public record View(String query, List<String> columns, boolean hasOldGrammar) {
+        public View(String query, List<String> columns) {
+            this(query, columns, false);
+        }
+
+        private Lookups.View parsed() {
+            Statement statement = hasOldGrammar ? Statements.parseOldView(query) : Statements.parse(query);
+            return new Lookups.View(((Statement.Query) statement).tree(), columns);
+        }
+    }
 
     /**
      * @param now the one moment that now() gives, in every attempt at every piece of the query
@@ -222,12 +235,7 @@ public final class Planner {
             Optional<DeclaredScales> scales,
             NaturalOrders natural) {
         Lookups lookups = new Lookups(
-                context.tables(),
-                name -> context.views()
-                        .apply(name)
-                        .map(view -> new Lookups.View(
-                                Statements.parseView(view.query()).tree(), view.columns())),
-                context.aggregates());
+                context.tables(), name -> context.views().apply(name).map(View::parsed), context.aggregates());
         return new Binding(
                 lookups,
                 parameters,
@@ -245,9 +253,7 @@ public final class Planner {
             countReads(plan, 0);
             return plan;
         } catch (LocatedError located) {
-            throw query.lines()
-                    .get(Math.min(located.line(), query.lines().size()) - 1)
-                    .place(located.error());
+            throw located.placed();
         }
     }
 
