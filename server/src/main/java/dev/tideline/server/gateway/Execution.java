@@ -153,7 +153,7 @@ final class Execution implements Slot.Occupant {
                 shortened(state.code() + ": " + failure.getMessage()));
     }
 
-    private Batch next() {
+    private Batch next(long maxRows) {
         try {
             Cancellation.checkBetweenBatches();
             interruption.check();
@@ -163,7 +163,7 @@ final class Execution implements Slot.Occupant {
                 report();
             }
             checkCancelled();
-            Batch batch = running.next().orElse(null);
+            Batch batch = running.next(maxRows).orElse(null);
             if (batch == null) {
                 rowCount += running.written().stream().mapToLong(Segment::rows).sum();
                 end("final", null);
