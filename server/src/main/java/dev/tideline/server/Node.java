@@ -229,6 +229,11 @@ public final class Node {
         }
 
         @Override
+        public long lagNanos() {
+            return transport.lag().meanNanos();
+        }
+
+        @Override
         public void send(int node, byte[] message) {
             transport.send(node, DATAFLOW, message);
         }

@@ -9,6 +9,7 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.transport.LoopLag;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.TreeSet;
@@ -30,6 +31,7 @@ record PatientReads(
         SharedReads sharedReads,
         Supplier<Tree> tree,
         IntPredicate isUp,
+        LoopLag lag,
         BooleanSupplier closed) {
     private static final Logger LOG = LoggerFactory.getLogger(PatientReads.class);
     private static final long POLL_MILLIS = 100;
@@ -81,13 +83,16 @@ record PatientReads(
         return shared != null || (tree.get().isFar(self) && !votersWereUp) ? shared : tryRead(READ_PATIENCE);
     }
 
-    /** Null if it gave up. It waits in slices, so that a pause of this process costs only one of them. */
+    /**
+     * Null if it gave up. It waits in slices, so that a pause of this process costs only one of them. A slice in which the
+     * network thread did not get round to its sockets costs nothing, since the answers may lie there unread.
+     */
     private CatalogState tryRead(Duration patience) throws InterruptedException {
         CompletableFuture<CatalogState> read = reads.read();
         try {
-            for (long waited = 0;
-                    waited < patience.toMillis() && !closed.getAsBoolean() && copy.fork() == null;
-                    waited += POLL_MILLIS) {
+            long waited = 0;
+            while (waited < patience.toMillis() && !closed.getAsBoolean() && copy.fork() == null) {
+                long ticks = lag.ticks();
                 Cancellation.checkBeforeWaiting();
                 try {
                     CatalogState state = read.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
@@ -99,6 +104,7 @@ record PatientReads(
                 } catch (TimeoutException stillWaiting) {
                     LOG.trace("Still waiting for three voters");
                 }
+                waited += lag.ticks() == ticks ? 0 : POLL_MILLIS;
             }
             return null;
         } catch (ExecutionException e) {

@@ -13,6 +13,7 @@ import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.ProcessorMeter;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
@@ -58,6 +59,7 @@ final class TaskQueue {
     private final PartitionPasses passes;
     private final WriteBehind writeBehind;
     private final Siblings siblings;
+    private final ProcessorMeter processor;
     /** A job that halts this node fails its query, or it would halt the other replicas in turn. Made while there is room. */
     private final Consumer<SqlException> lastWords;
 
@@ -81,6 +83,7 @@ final class TaskQueue {
     private long reportBelowWeight;
     private long bytesSinceAsked;
     private long idleSince;
+    private boolean isAtWork;
     private volatile boolean lackedCopy;
 
     TaskQueue(
@@ -97,6 +100,7 @@ final class TaskQueue {
         this.alone = siblings.runAlone();
         this.post = requests.post();
         this.host = post.host();
+        this.processor = new ProcessorMeter(host);
         this.id = id;
         this.definition = definition;
         this.lastWords = error -> post.reply(new Message.Failed(id, error.state(), error.getMessage()));
@@ -194,6 +198,14 @@ final class TaskQueue {
         return fetches.isIdle() && writeBehind.isIdle() && idleDrivers.size() == host.cores();
     }
 
+    /** A task may run for hours before it delivers, and its user is charged meanwhile. */
+    void reportProcessorTime() {
+        long nanos = processor.takeNanos();
+        if (nanos > 0) {
+            post.reply(new Message.Working(id, nanos));
+        }
+    }
+
     int inputsInHand() {
         return fetches.inHand();
     }
@@ -205,6 +217,7 @@ final class TaskQueue {
 
     void stop() {
         stopped = true;
+        noteWhetherAtWork();
         fetches.stop();
         readAhead.forgetAll();
         budget.close();
@@ -267,7 +280,7 @@ final class TaskQueue {
 
     void deliver(OutputBuffer outputBuffer) {
         TaskOutput piece = outputBuffer.finish(host.self(), nextPieceId::getAndIncrement);
-        post.reply(new Message.Delivered(id, piece));
+        post.reply(new Message.Delivered(id, piece, processor.takeNanos()));
         siblings.delivered();
         if (fragment().job().output().route() instanceof OutputSpec.Route.Send) {
             countSent(piece.content().bytes());
@@ -279,8 +292,8 @@ final class TaskQueue {
         writeBehind.store(
                 route,
                 segments,
-                written -> post.reply(
-                        new Message.Delivered(id, new TaskOutput(new int[] {split}, written, Readings.NONE))),
+                written -> post.reply(new Message.Delivered(
+                        id, new TaskOutput(new int[] {split}, written, Readings.NONE), processor.takeNanos())),
                 failure -> {
                     if (!stopped) {
                         LOG.info("{} must be written by another node: {}", id.query(), failure.getMessage());
@@ -314,6 +327,15 @@ final class TaskQueue {
             Driver driver = idleDrivers.remove();
             host.computeFirst(() -> step(driver, true));
         }
+        noteWhetherAtWork();
+    }
+
+    private synchronized void noteWhetherAtWork() {
+        boolean now = !stopped && idleDrivers.size() < host.cores();
+        if (now != isAtWork) {
+            isAtWork = now;
+            siblings.atWork(now);
+        }
     }
 
     /** Runs tasks for one turn. Turns are equal in time, so a light query is not held to the pace of heavy ones. */
@@ -327,6 +349,7 @@ final class TaskQueue {
             return;
         }
         try {
+            processor.begin();
             long startedAt = host.nanos();
             Task next = null;
             do {
@@ -359,6 +382,8 @@ final class TaskQueue {
             }
         } catch (RuntimeException | Error failure) {
             fail(failure);
+        } finally {
+            processor.end();
         }
     }
 
@@ -448,7 +473,7 @@ final class TaskQueue {
             running.incrementAndGet();
             if (queuedWeight <= reportBelowWeight) {
                 reportBelowWeight = 0;
-                post.reply(new Message.Progress(id, sequence, queuedWeight, host.computeBacklog()));
+                post.reply(new Message.Progress(id, sequence, queuedWeight, host.computeBacklog(), siblings.load()));
             }
             queuedWeight -= task.work().weight();
         }
@@ -472,6 +497,8 @@ final class TaskQueue {
 
     private synchronized boolean retire(Driver driver) {
         idleSince = idleDrivers.isEmpty() ? host.nanos() : idleSince;
-        return queue.isEmpty() && idleDrivers.add(driver);
+        boolean retired = queue.isEmpty() && idleDrivers.add(driver);
+        noteWhetherAtWork();
+        return retired;
     }
 }
