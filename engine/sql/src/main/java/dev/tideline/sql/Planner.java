@@ -46,14 +46,14 @@ public final class Planner {
      *
      * @param hasOldGrammar whether an earlier release stored it, whose parser took more than PostgreSQL's
      */
-    public record View(String query, List<String> columns, boolean hasOldGrammar) {
+    public record View(String query, List<String> columns, boolean hasOldGrammar, Optional<Zone> writtenIn) {
         public View(String query, List<String> columns) {
-            this(query, columns, false);
+            this(query, columns, false, Optional.empty());
         }
 
         private Lookups.View parsed() {
             Statement statement = hasOldGrammar ? Statements.parseOldView(query) : Statements.parse(query);
-            return new Lookups.View(((Statement.Query) statement).tree(), columns);
+            return new Lookups.View(((Statement.Query) statement).tree(), columns, writtenIn);
         }
     }
 

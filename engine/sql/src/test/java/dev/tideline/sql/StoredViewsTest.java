@@ -57,7 +57,7 @@ class StoredViewsTest {
     private static Plan plan(String query, String view) {
         Planner.Context context = new Planner.Context(
                 _ -> Optional.empty(),
-                _ -> Optional.of(new Planner.View(view, List.of("a"), true)),
+                _ -> Optional.of(new Planner.View(view, List.of("a"), true, Optional.empty())),
                 _ -> Optional.empty(),
                 List.of(),
                 "tideline",

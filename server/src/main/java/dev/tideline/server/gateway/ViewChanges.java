@@ -34,7 +34,8 @@ record ViewChanges(Planner planner) {
                 asRecorded(checked.columns(), view.storedView(create.name())),
                 checked.relations(),
                 checked.aggregates(),
-                Dialects.CURRENT);
+                Dialects.CURRENT,
+                Optional.of(view.context(request).timeZone().name()));
         return new Command.CreateView(stored, create.replace(), version);
     }
 

@@ -44,7 +44,8 @@ public final class StoredViews {
                 new Planner.View(
                         kept.query(),
                         view.columns().stream().map(Column::name).toList(),
-                        view.dialect() <= Dialects.IMITATED_ZONES);
+                        view.dialect() <= Dialects.IMITATED_ZONES,
+                        view.timeZone().map(Zone::ofSetting));
             case Lost lost -> throw new SqlException(SqlState.WRONG_STATE, message(view, lost));
         };
     }

@@ -84,7 +84,13 @@ final class CatalogCommands implements Target {
                         new Command.CreateAggregate("a", new byte[3]),
                         new Command.CreateView(
                                 new StoredView(
-                                        "v", "SELECT 1", Sample.COLUMNS, List.of("t"), List.of(), Dialects.CURRENT),
+                                        "v",
+                                        "SELECT 1",
+                                        Sample.COLUMNS,
+                                        List.of("t"),
+                                        List.of(),
+                                        Dialects.CURRENT,
+                                        Optional.empty()),
                                 false,
                                 open),
                         new Command.ChangeUsers(new Users.Grant(List.of("ada"), List.of(User.Role.ADMIN), true)),

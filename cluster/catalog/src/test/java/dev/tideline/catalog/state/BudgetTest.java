@@ -239,7 +239,8 @@ class BudgetTest {
     }
 
     private static Command view(String name, int characters) {
-        var view = new StoredView(name, "x".repeat(characters), List.of(), List.of(), List.of(), Dialects.CURRENT);
+        var view = new StoredView(
+                name, "x".repeat(characters), List.of(), List.of(), List.of(), Dialects.CURRENT, Optional.empty());
         return new Command.CreateView(view, false, Long.MAX_VALUE);
     }
 }

@@ -13,6 +13,7 @@ import dev.tideline.columns.wire.Dialects;
 import dev.tideline.columns.wire.MalformedException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -92,8 +93,8 @@ class HistoryTest {
     @Test
     void aViewNeverOutlivesWhatItNamesOrDependsOnItself() {
         var columns = List.of(new Column("x", Type.INTEGER, true));
-        BiFunction<String, String, StoredView> view =
-                (name, over) -> new StoredView(name, "", columns, List.of(over), List.of(), Dialects.CURRENT);
+        BiFunction<String, String, StoredView> view = (name, over) ->
+                new StoredView(name, "", columns, List.of(over), List.of(), Dialects.CURRENT, Optional.empty());
         run(new Command.CreateTable("base", columns, List.of(), 1)).orThrow();
         long checked = run(new Command.CreateView(view.apply("low", "base"), false, history.version()))
                 .orThrow()

@@ -5,6 +5,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
 
 /**
  * One direction of a {@link Zone}: from moments to local times, or back. It adds an amount that is constant between
@@ -39,7 +40,28 @@ public final class ZoneConversion {
         return time + amount;
     }
 
-    public long applySaturating(long time) {
+    /** The same function, for one thread. It remembers between which breaks the last time lay, since times arrive in runs. */
+    public LongUnaryOperator remembering(boolean saturates) {
+        return new LongUnaryOperator() {
+            private long from;
+            private long until;
+            private long amount;
+
+            @Override
+            public long applyAsLong(long time) {
+                if (time >= from && time < until) {
+                    return time + amount;
+                }
+                int passed = breaksUpTo(time);
+                from = passed == 0 ? Zone.EARLIEST + WIDEST_JUMP : breaks[passed - 1];
+                until = passed == breaks.length ? LISTED_UNTIL - WIDEST_JUMP : breaks[passed];
+                amount = amounts[passed];
+                return saturates ? applySaturating(time) : apply(time);
+            }
+        };
+    }
+
+    private long applySaturating(long time) {
         long amount = amountAt(time);
         return amount > 0 && time > Long.MAX_VALUE - amount ? Long.MAX_VALUE : time + amount;
     }

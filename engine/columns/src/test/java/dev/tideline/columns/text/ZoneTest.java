@@ -2,8 +2,12 @@ package dev.tideline.columns.text;
 
 import static java.time.temporal.ChronoUnit.MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.Interval;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -13,6 +17,7 @@ import java.time.temporal.ChronoField;
 import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,12 +32,16 @@ class ZoneTest {
         for (String name : ZoneId.getAvailableZoneIds()) {
             ZoneId region = ZoneId.of(name);
             Zone zone = Zone.named(Zone.ofSetting(name).id());
+            LongUnaryOperator toLocal = zone.localTimes().remembering(false);
             for (String year : List.of("1800", "1945", "2011", "2499", "2500", "2899", "9000")) {
                 for (long change : changes(region, year)) {
                     for (long moment :
                             new long[] {change - Interval.HOUR, change - 1, change, change + Interval.HOUR}) {
                         LocalDateTime local = LocalDateTime.ofInstant(Instant.EPOCH.plus(moment, MICROS), region);
-                        assertThat(zone.toLocal(moment)).as(name).isEqualTo(micros(local.atZone(ZoneOffset.UTC)));
+                        assertThat(zone.toLocal(moment))
+                                .as(name)
+                                .isEqualTo(micros(local.atZone(ZoneOffset.UTC)))
+                                .isEqualTo(toLocal.applyAsLong(moment));
                         LocalDateTime near = local.plusMinutes(10);
                         assertThat(zone.toMoment(micros(near.atZone(ZoneOffset.UTC))))
                                 .as(name)
@@ -41,6 +50,15 @@ class ZoneTest {
                 }
             }
         }
+    }
+
+    /** Letters and a number would make a POSIX zone, and the hour would be lost. */
+    @ParameterizedTest
+    @CsvSource({"2020-01-01 10:00 pm+02", "2020-01-01 at10:30", "2020-01-01 T10"})
+    void otherWordsInATimeAreNotTakenForAZone(String text) {
+        assertThatThrownBy(() -> ValueText.parse(Type.TIMESTAMP, text))
+                .isInstanceOfSatisfying(
+                        SqlException.class, error -> assertThat(error.state()).isEqualTo(SqlState.INVALID_DATETIME));
     }
 
     /** Apia skipped a whole day, and Juneau repeated one. */

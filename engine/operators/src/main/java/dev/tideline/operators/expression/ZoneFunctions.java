@@ -43,14 +43,15 @@ final class ZoneFunctions {
     }
 
     private static LongUnaryOperator mapping(Call call, Zone zone) {
-        if (call.function() == Function.SATURATING_TO_MOMENT) {
-            return zone.moments()::applySaturating;
+        if (call.function() == Function.TO_MOMENT || call.function() == Function.SATURATING_TO_MOMENT) {
+            return zone.moments().remembering(call.function() == Function.SATURATING_TO_MOMENT);
         }
-        if (call.function() != Function.TRUNCATE_IN_ZONE) {
-            return call.function() == Function.TO_LOCAL ? zone::toLocal : zone::toMoment;
+        LongUnaryOperator toLocal = zone.localTimes().remembering(false);
+        if (call.function() == Function.TO_LOCAL) {
+            return toLocal;
         }
         long step = (long) ((Literal) call.arguments().get(1)).value();
-        return moment -> Exact.checked(moment - Math.floorMod(zone.toLocal(moment), step), Type.TIMESTAMPTZ);
+        return moment -> Exact.checked(moment - Math.floorMod(toLocal.applyAsLong(moment), step), Type.TIMESTAMPTZ);
     }
 
     /** As in PostgreSQL, the months lead to a moment before the days are added. */

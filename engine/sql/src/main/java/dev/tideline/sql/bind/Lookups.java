@@ -5,8 +5,10 @@ import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.sql.tree.FromNode.TableName;
 import dev.tideline.sql.tree.QueryNode;
+import dev.tideline.sql.typing.SessionZone;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +19,8 @@ import java.util.function.Function;
 
 /** Finds what the catalog holds, and remembers what the statement itself named, as opposed to its views. */
 public final class Lookups {
-    public record View(QueryNode query, List<String> columns) {}
+    /** @param writtenIn the zone of its quoted times, if that is not the reader's */
+    public record View(QueryNode query, List<String> columns, Optional<Zone> writtenIn) {}
 
     /** As in PostgreSQL. */
     private static final int MOST_OUTPUTS = 1664;
@@ -75,7 +78,8 @@ public final class Lookups {
         return viewAt.computeIfAbsent(place, _ -> ask(views, name)).map(view -> {
             note(relationsNamed, name);
             openViews++;
-            Result result = QueryBinder.bind(Scope.top(binding, view.query()), view.query())
+            Result result = SessionZone.inView(
+                            view.writtenIn(), () -> QueryBinder.bind(Scope.top(binding, view.query()), view.query()))
                     .computed()
                     .renamed(view.columns());
             openViews--;

@@ -28,7 +28,7 @@ public sealed interface TypedExpression {
                 return Literals.decimal(text);
             }
             if (text != null && type.equals(Type.TIMESTAMPTZ)) {
-                return new Literal(ValueText.parse(type, text, SessionZone.get()), type);
+                return new Literal(ValueText.parse(type, text, SessionZone.ofConstants()), type);
             }
             return new Literal(text == null ? null : ValueText.parse(type, text), type);
         }

@@ -63,7 +63,7 @@ final class Trial {
         return new Planner.Context(
                 context.tables(),
                 name -> name.equals(NAME)
-                        ? Optional.of(new Planner.View(query, List.of(), true))
+                        ? Optional.of(new Planner.View(query, List.of(), true, Optional.empty()))
                         : context.views().apply(name),
                 context.aggregates(),
                 List.of(),

@@ -132,6 +132,16 @@ class TimeZonesTest {
                 .isEmpty();
     }
 
+    @Test
+    void aViewsQuotedTimesKeepTheirAuthorsZone() throws SQLException {
+        twins.execute("SET TIME ZONE 'Asia/Tokyo'");
+        twins.execute(
+                "CREATE VIEW since AS SELECT at::date, TIMESTAMPTZ '2020-10-25' AS start FROM ticks WHERE at >= '2020-10-25'");
+        twins.execute("SET TIME ZONE 'America/Santiago'");
+        assertThat(twins.difference("SELECT *, start - '2020-10-25' FROM since"))
+                .isEmpty();
+    }
+
     /** A threshold of -1 makes the driver use the binary form. */
     @ParameterizedTest
     @ValueSource(ints = {0, -1})
