@@ -29,13 +29,28 @@ So local days and hours leave early in every zone, and a threshold on a local ti
 The same two bounds say when a filter may move to the bare column: all earlier times must give less, and all later ones more.
 
 **A table of changes.** Each zone lists its changes up to the year 2500, and later times move back by cycles of 400 years. Both directions are then one binary search, with no allocation and no shared cache.
+That search for every row was too slow, so an evaluator remembers its last stretch. These are milliseconds for 20 million rows in time order, on five nodes that share four cores.
+Each is the median of seven runs, taken in turn on a very busy machine, so read only the ratios. The Berlin figure with a search is from an earlier run, in which the first column was 64, 121, 168 and 20.
+
+| | `TIMESTAMP` | moment in UTC | in Berlin, searching | in Berlin, remembering |
+|---|--:|--:|--:|--:|
+| count by `::date` | 74 | 74 | 276 | 141 |
+| by `date_trunc('day')` | 108 | 113 | 348 | 191 |
+| by `date_trunc('hour')` | 125 | 122 | 412 | 174 |
+| filter on one date | 13 | 11 | 19 | 13 |
+
+What is left is probably the call for each row. A batch within one stretch could be a single vector addition; that was not tried.
 
 ## What went wrong
 - A join of a `TIMESTAMP` with a moment tried all 90 billion pairs. The conversion can overflow, so both sides of the equality could fail, and it was no key. A conversion that is only compared now saturates.
 - Dropping a round trip through UTC while typing would hide `date_trunc('month', d)` from its own `GROUP BY`, in `date_trunc('month', d)::date`. It is dropped after names are bound.
+- Taking any letters with an offset for a POSIX zone read `10:00 pm+02` as ten in the morning. In a time's text, only `UTC` and `GMT` may now come before an offset.
+- A view's `'2020-01-01'` was read in each reader's zone, where PostgreSQL fixes the moment when the view is made. A view now stores its author's zone, for its constants alone.
 - PostgreSQL 15 is not the reference for everything. It merge-joins `timestamptz = timestamp` as if the conversion kept order. Over skipped hours it failed with "mergejoin input data is out of order" in three zones, and gave 472 rows for 473 in Lord Howe. With an explicit cast it agrees.
 
 ## Checked
 `time-zones.sql` runs beside PostgreSQL in eight zones, with skipped midnights, half-hour changes and a date that ran backwards. `ZoneTest` compares every region with the JDK.
+
+Once, 300 moments since 1970 were compared in each of PostgreSQL's 599 names. Three names are unknown here (`Factory`, `ROC`, `localtime`), and six differ in old rules (Tijuana's four names, `EET` and `WET`).
 
 Nodes take the rules from their own JDKs, and nothing checks that those agree.
