@@ -6,6 +6,15 @@
 After the catalog is put back, nodes make its missing segments again from merged files, and prove each by its checksum. For three kinds of file from earlier builds that is impossible.
 The table then gave `58000` for good. Its rows were in `storage/set-aside/`, and nothing could read them.
 
+It was tried on five nodes of 768 MB, on a busy machine. Of 15 files with 14.5 million rows, 12 were tiled into three, and all five catalogs were then put back. No column rose with the rows.
+
+| tiled by | by itself | with `salvage --into` |
+|---|---|---|
+| 63e37806 | readable after 19 s | the same count and four sums; the 12 remade parts were left out |
+| 82c65289 | `58000` in every partition, still after 125 s | the same count and four sums, in 18 s |
+
+Two earlier tries tiled nothing. A table with one large partition is dealt over shards, and only neighbours on the same nodes are merged.
+
 ## Options
 | option | verdict |
 |---|---|

@@ -169,11 +169,16 @@ class LateStartersTest {
     /** Voters 4 to 8 are running. Node 4 has a backup from the first voters' time, and nodes 2 and 3 are wiped. */
     private CatalogCluster afterFourVotersWereReplaced() throws Exception {
         var cluster = new CatalogCluster(directory, 9);
-        cluster.replaceVoterAfter = Duration.ofSeconds(3);
         cluster.startAll();
         cluster.create(0, "before");
         backUp(cluster, 4);
-        cluster.stopUntilReplaced(0, 1);
+        cluster.stop(0, 1);
+        // Only now, or a voter that is slow to start could be replaced while these three disks still hear of it.
+        cluster.replaceVoterAfter = Duration.ofSeconds(3);
+        for (int node = 2; node < 9; node++) {
+            Internals.set(Internals.get(cluster.node(node), "succession"), "patience", cluster.replaceVoterAfter);
+        }
+        cluster.stopUntilReplaced();
         cluster.stopUntilReplaced(2, 3);
         cluster.wipe(2);
         cluster.wipe(3);
