@@ -3,6 +3,7 @@ package dev.tideline.server.system;
 import dev.tideline.sql.syntax.Lexer;
 import dev.tideline.sql.syntax.Token;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -22,29 +23,46 @@ public final class DriverQueries {
 
     private static final Pattern READS_CATALOG = Pattern.compile("(?i)from\\s+(pg_catalog\\.)?pg_");
     private static final String CALL = "(?:pg_catalog\\.)?";
+    private static final String PRIVILEGE = "(?:SELECT|INSERT|UPDATE|DELETE|TRUNCATE|REFERENCES|TRIGGER|RULE)";
+
+    /** Whether the user has any of a list of privileges. Whoever may read pg_class may read every table, and a writer may change it. */
+    private static final String TABLE_PRIVILEGE = """
+            CASE WHEN $1 IN (SELECT oid FROM pg_catalog.pg_class) THEN upper($2) ~ '(^|,) *SELECT *(,|\\$)'
+                OR $1 IN (SELECT oid FROM pg_catalog.pg_class WHERE relkind = 'r')
+                AND upper($2) ~ '(^|,) *%s *(,|\\$)'
+                AND current_user IN (SELECT user_name FROM system.users WHERE roles ~ 'writer|admin' UNION ALL SELECT 'tideline')
+            END""".formatted(PRIVILEGE);
+
     private static final List<Phrase> PHRASES = List.of(
             new Phrase("OPERATOR\\(pg_catalog\\.~~\\)", "LIKE"),
             new Phrase("OPERATOR\\(pg_catalog\\.(=|<>|!?~)\\)", "$1"),
-            new Phrase("'pg_class'::regclass", String.valueOf(PostgresCatalog.oid("pg_catalog.pg_class"))),
-            new Phrase("::regproc\\b", ""),
+            new Phrase("(?<== ?)'pg_class'::regclass", String.valueOf(PostgresCatalog.oid("pg_catalog.pg_class"))),
+            new Phrase("(?<=array_in')::regproc\\b", ""),
             new Phrase("\\(pg_catalog\\.current_schemas\\(true\\)\\)\\[1]", "'pg_catalog'"),
             new Phrase(
                     CALL + "pg_table_is_visible\\(([\\w.]+)\\)",
                     "($1 IN (SELECT oid FROM pg_catalog.pg_class WHERE relnamespace IN (11, 2200)))"),
             new Phrase(CALL + "pg_type_is_visible\\(([\\w.]+)\\)", "($1 IS NOT NULL)"),
             new Phrase(CALL + "pg_is_other_temp_schema\\([\\w.]+\\)", "false"),
-            // Whoever may read this catalog may read every table.
-            new Phrase(CALL + "has_(table|schema|type)_privilege\\([^()]*\\)", "true"),
+            new Phrase(
+                    CALL + "has_table_privilege\\((\\w+\\.oid), (\\$\\d+|'(?i:" + PRIVILEGE + "(, ?" + PRIVILEGE + "){0,9})')\\)",
+                    TABLE_PRIVILEGE),
+            // Everyone may use every schema and type. Any other question about privileges is refused.
+            new Phrase(CALL + "has_schema_privilege\\(((?:\\w+\\.)?nspname), 'USAGE(, CREATE)?'\\)", "($1 = $1)"),
+            new Phrase(
+                    CALL + "has_type_privilege\\((\\w+\\.oid), 'USAGE'\\)",
+                    "nullif($1 IN (SELECT oid FROM pg_catalog.pg_type), false)"),
             new Phrase(CALL + "pg_get_expr\\((\\w+\\.adbin), \\w+\\.adrelid\\)", "$1"),
             new Phrase(CALL + "format_type\\((\\w+)\\.atttypid, \\1\\.atttypmod\\)", "$1.atttypname"),
             new Phrase("(?s)\\(SELECT json_build_object\\(\\s*'always'.{0,999}?\\) as identity_options", "NULL"));
 
-    /** JDBC's and SQLAlchemy's questions about keys, indexes, routines, enums and domains, of which there are none. */
+    /** JDBC's and SQLAlchemy's questions about keys, indexes, routines, enums and domains, of which there are none. {@link EmptyQueries} checks each. */
     private static final Pattern FINDS_NOTHING = Pattern.compile(
             "AS \"(PK_NAME|NON_UNIQUE|SPECIFIC_NAME)\"|pg_get_constraintdef\\(|unnest\\(ix\\.indkey\\)|ANY\\(cons\\.conkey\\)"
                     + "|ix\\.indisunique, ix\\.indexprs|format_type\\(t\\.typbasetype, t\\.typtypmod\\) as \"attype\"");
 
-    private static final Pattern JDBC_LABEL = Pattern.compile("AS \"[A-Z_]+\"");
+    private static final Pattern JDBC_KEYWORDS = Pattern.compile(
+            "select string_agg\\(word, ','\\) from pg_catalog\\.pg_get_keywords\\(\\) where word (<>|OPERATOR\\(pg_catalog\\.<>\\)) ALL \\('\\{a,abs,[^']*}'::text\\[]\\)");
 
     private DriverQueries() {}
 
@@ -53,17 +71,12 @@ public final class DriverQueries {
         if (!text.contains("pg_") || !text.regionMatches(true, 0, "select", 0, 6) || !says(text, READS_CATALOG)) {
             return text;
         }
-        if (text.startsWith("select string_agg(word, ',') from pg_catalog.pg_get_keywords()")) {
+        if (JDBC_KEYWORDS.matcher(text).matches()) {
             return "SELECT 'analyze,copy,explain,ilike,limit,offset,show' AS keywords_beyond_the_standard";
         }
-        if (says(text, FINDS_NOTHING)) {
-            List<String> labels = JDBC_LABEL
-                    .matcher(text)
-                    .results()
-                    .map(MatchResult::group)
-                    .distinct()
-                    .toList();
-            return "SELECT NULL " + String.join(", NULL ", labels) + " WHERE false";
+        Optional<String> empty = says(text, FINDS_NOTHING) ? EmptyQueries.answer(text) : Optional.empty();
+        if (empty.isPresent()) {
+            return empty.get();
         }
         for (Phrase phrase : PHRASES) {
             Set<Integer> starts = tokenStarts(text);

@@ -140,6 +140,23 @@ class ToolsTest {
     }
 
     @Test
+    void privilegesFollowRoles() throws SQLException {
+        CLUSTER.execute(0, "CREATE USER rita PASSWORD 'lovelace' IN ROLE reader");
+        String url = "jdbc:postgresql://" + address(2) + "/tideline?hideUnprivilegedObjects=true&" + tls();
+        String query = "SELECT has_table_privilege(c.oid, 'SELECT'), has_table_privilege(c.oid, 'insert, DELETE')"
+                + " FROM pg_class c WHERE relname = 'parcels'";
+        try (Connection reader = DriverManager.getConnection(url, "rita", "lovelace");
+                Connection writer = DriverManager.getConnection(url, "ada", "lovelace")) {
+            assertThat(TestCluster.query(reader, query)).containsExactly("t|f");
+            assertThat(TestCluster.query(writer, query)).containsExactly("t|t");
+            DatabaseMetaData about = reader.getMetaData();
+            assertThat(pick(about.getTables(null, "public", "parcels", null), "TABLE_NAME")).containsExactly("parcels");
+            assertThat(pick(about.getSchemas(), "TABLE_SCHEM")).contains("public");
+            assertThat(pick(about.getTypeInfo(), "TYPE_NAME")).contains("int8");
+        }
+    }
+
+    @Test
     void informationSchemaTakesOrdinarySql() throws SQLException {
         assertThat(CLUSTER.query(3, """
                         SELECT table_name, table_type, count(*), max(numeric_precision), view_definition
