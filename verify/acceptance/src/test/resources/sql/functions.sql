@@ -44,6 +44,7 @@ SELECT id, translate(t, 'a𝄞bé', 'é1'), substring(t from '[a-z]+'), substrin
 SELECT substring('abc' from 'b') IS NULL, substring('abc' from 'x') IS NULL, substring('a2c', '2'), 'b' NOT IN (SELECT substring(id::text from 'x') FROM c)
 SELECT to_date('2024-02-29', 'YYYY-MM-DD'), to_date('20240229', 'YYYYMMDD'), to_date('5 Dec 2000', 'DD Mon YYYY'), to_timestamp('03/04/2024 5:06:07', 'dd/mm/yyyy hh24:mi:ss'), to_date('2024-03', 'YYYY-MM')
 SELECT to_date('2023-02-29', 'YYYY-MM-DD')
+SELECT to_date('2026-03-04 10:00', 'YYYY-MM-DD'), to_date(' 2026/03/04', 'YYYY-MM-DD'), to_date('2026-03', 'YYYY-MM-DD'), to_timestamp('2026-03-04 10:30', 'YYYY-MM-DD"T"HH24:MI:SS')
 SELECT to_date('soon', 'YYYY-MM-DD')
 SELECT id, to_timestamp(f), to_timestamp(l), to_timestamp(1700000000.25), make_timestamp(2024, 2, 29, k, 7, 1.5), date_bin('7 hours', ts, timestamp '2025-01-01 00:00:01') FROM a
 SELECT make_timestamp(2024, 1, 1, 25, 0, 0)
