@@ -103,6 +103,9 @@ public final class Statements {
         if (tokens.accept("create", "table")) {
             return TableStatements.create(tokens);
         }
+        if (tokens.accept("alter", "table")) {
+            return TableStatements.alter(tokens);
+        }
         if (tokens.accept("drop", "table")) {
             return TableStatements.drop(tokens, false);
         }
@@ -209,8 +212,8 @@ public final class Statements {
         }
         if (name.equals("timezone") && tokens.accept("interval")) {
             String offset = tokens.string();
-            tokens.accept("hour", "to", "minute");
-            return new Statement.SetSetting(name, offset, local);
+            String unit = !tokens.accept("hour", "to", "minute") && tokens.accept("hour") ? " hours" : "";
+            return new Statement.SetSetting(name, "INTERVAL " + offset + unit, local);
         }
         List<String> values = new ArrayList<>();
         do {

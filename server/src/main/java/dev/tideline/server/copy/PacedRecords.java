@@ -1,6 +1,7 @@
 package dev.tideline.server.copy;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.text.Zone;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -22,13 +23,14 @@ public final class PacedRecords {
             CopyFormat format,
             ColumnMapping mapping,
             String source,
+            Zone zone,
             CopyMemory.Grant grant,
             Consumer<Batch> out)
             throws IOException {
         this.grant = grant;
         this.out = out;
         this.records = new RecordReader(new Paced(data), format, RecordReader.Dialect.COPY, grant::awaitHugeRow);
-        this.batches = new RecordBatches(records, format, mapping, source);
+        this.batches = new RecordBatches(records, format, mapping, source, zone);
     }
 
     public void readAll() throws IOException {

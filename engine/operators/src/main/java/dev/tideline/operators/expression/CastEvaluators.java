@@ -38,6 +38,7 @@ final class CastEvaluators extends Evaluator {
         return from.equals(to)
                         || from.isNumeric() && to.isNumeric()
                         || widens
+                        || from.isTime() && to.isTime() && !from.equals(Type.DATE) && !to.equals(Type.DATE)
                         || from.equals(Type.REAL) && to.equals(Type.DOUBLE)
                 ? operand
                 : new CastEvaluators(from, to, operand, false);
@@ -47,10 +48,12 @@ final class CastEvaluators extends Evaluator {
         return new CastEvaluators(from, to, operand, true);
     }
 
-    static Evaluator unrounded(Type from, Type to, Evaluator operand) {
-        CastEvaluators cast = new CastEvaluators(from, to, operand, false);
+    static Evaluator unrounded(Type from, Type to, List<Evaluator> arguments) {
+        CastEvaluators cast = new CastEvaluators(from, to, arguments.getFirst(), false);
         return new RowByRow(
-                to, List.of(operand), values -> Exact.box(NumberText.checkUnrounded(cast.number(values[0]), to), to));
+                to,
+                arguments,
+                values -> Exact.box(NumberText.checkUnrounded(cast.number(values[0]), to, (String) values[1]), to));
     }
 
     @Override
@@ -77,7 +80,7 @@ final class CastEvaluators extends Evaluator {
         if (to.equals(Type.DOUBLE)) {
             return toDoubles(values, source.nulls(), size);
         }
-        if (from.equals(Type.TIMESTAMP) || from.equals(Type.DATE)) {
+        if (from.isTime()) {
             return new LongVector(
                     betweenDaysAndMicros(values, source.nulls(), input.newLongs(), size), source.nulls(), size);
         }

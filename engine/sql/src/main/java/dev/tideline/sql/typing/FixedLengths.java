@@ -29,9 +29,10 @@ public final class FixedLengths {
         Expression last = arguments.getLast();
         Optional<Expression> lowered = switch (original.function()) {
             case CAST ->
-                Optional.of(first)
-                        .filter(time -> time.type().equals(Type.TIMESTAMP)
-                                && original.type().equals(Type.TIMESTAMP));
+                passedThroughUtc(first)
+                        .filter(_ -> original.type().isTime())
+                        .map(time -> Coercions.cast(time, original.type()));
+            case SHIFT_IN_ZONE -> shiftInZone(first, arguments.get(1), new Moments(last));
             case SHIFT -> micros(last).map(micros -> new Call(Function.ADD, List.of(first, micros), Type.TIMESTAMP));
             case INTERVAL_FIELD ->
                 switch ((String) ((Literal) first).value()) {
@@ -45,6 +46,33 @@ public final class FixedLengths {
             default -> Optional.empty();
         };
         return lowered.orElse(new Call(original.function(), arguments, original.type()));
+    }
+
+    /** A date or a timestamp loses nothing by becoming a moment in UTC, so a cast back can start from it. */
+    private static Optional<Expression> passedThroughUtc(Expression moment) {
+        return moment instanceof Call cast
+                        && cast.function() == Function.CAST
+                        && cast.type().equals(Type.TIMESTAMPTZ)
+                ? Optional.of(cast.arguments().getFirst())
+                        .filter(time -> time.type().isTime())
+                : Optional.empty();
+    }
+
+    /** In a zone only hours have a fixed length. Days have one on its clocks. */
+    private static Optional<Expression> shiftInZone(Expression moment, Expression interval, Moments zone) {
+        if (!(interval instanceof Literal(BigInteger packed, Type _))
+                || Interval.unpack(packed).months() != 0) {
+            return Optional.empty();
+        }
+        Interval by = Interval.unpack(packed);
+        Expression afterDays = by.days() == 0
+                ? moment
+                : zone.toMoment(plus(zone.toLocal(moment), new Interval(0, by.days(), 0).span()));
+        return Optional.of(plus(afterDays, by.micros()));
+    }
+
+    private static Expression plus(Expression time, long micros) {
+        return micros == 0 ? time : new Call(Function.ADD, List.of(time, Literals.bigint(micros)), time.type());
     }
 
     private static Optional<Expression> elapsed(Expression interval) {
