@@ -31,9 +31,11 @@ final class ParquetTimes {
     private final ParquetFile file;
     private final ColumnValues values;
     private final Column column;
+    private final ReadOptions options;
     private final VectorBuilder out;
 
-    ParquetTimes(ParquetFile file, ColumnValues values, Column column, VectorBuilder out) {
+    ParquetTimes(ParquetFile file, ColumnValues values, Column column, ReadOptions options, VectorBuilder out) {
+        this.options = options;
         this.file = file;
         this.values = values;
         this.column = column;
@@ -51,7 +53,7 @@ final class ParquetTimes {
             if (fits && Math.abs(day) <= SAFE_DAYS) {
                 out.addLong(day);
             } else {
-                out.add(ValueText.parse(column, ValueText.format(Type.DATE, day)));
+                out.add(ValueText.parse(column, ValueText.format(Type.DATE, day), options.zone()));
             }
         };
     }
@@ -60,14 +62,17 @@ final class ParquetTimes {
         boolean legacy = type.isInstant() && hasLegacyCalendar("legacyDateTime", "3.0");
         if (type.unitsPerSecond() != NANOS_PER_SECOND) {
             long factor = Interval.SECOND / type.unitsPerSecond();
-            return row -> add(scaled(values.integer(row), factor), legacy);
+            return row -> add(scaled(values.integer(row), factor), type.isInstant(), legacy);
         }
         // DuckDB writes infinity as the extremes of nanoseconds. To pandas they are times, which often stand for an
         // open end.
         boolean extremesAreInfinite = file.writer().startsWith("DuckDB");
         return row -> {
             long nanos = values.integer(row);
-            add(micros(extremesAreInfinite || nanos == Long.MIN_VALUE ? scaled(nanos, 1) : nanos), legacy);
+            add(
+                    micros(extremesAreInfinite || nanos == Long.MIN_VALUE ? scaled(nanos, 1) : nanos),
+                    type.isInstant(),
+                    legacy);
         };
     }
 
@@ -76,18 +81,31 @@ final class ParquetTimes {
         boolean legacy = hasLegacyCalendar("legacyINT96", "3.1");
         return row -> {
             ByteBuffer value = ByteBuffer.wrap(values.binary(row).getBytes()).order(ByteOrder.LITTLE_ENDIAN);
-            add(micros(value.getLong()) + scaled((long) value.getInt() - JULIAN_DAY_OF_1970, Interval.DAY), legacy);
+            add(
+                    micros(value.getLong()) + scaled((long) value.getInt() - JULIAN_DAY_OF_1970, Interval.DAY),
+                    true,
+                    legacy);
         };
     }
 
-    private void add(long micros, boolean legacy) {
+    private void add(long micros, boolean isInstant, boolean legacy) {
         if (legacy) {
             requireFrom(FIRST_AGREED_TIME, Math.floorDiv(micros, Interval.DAY));
         }
-        if (column.type().kind() == Type.Kind.TIMESTAMP && Math.abs(micros) <= SAFE_DAYS * Interval.DAY) {
-            out.addLong(micros);
+        if (Math.abs(micros) > SAFE_DAYS * Interval.DAY) {
+            // Refuses what is out of range.
+            ValueText.parse(Type.TIMESTAMP, ValueText.format(Type.TIMESTAMP, micros));
+        }
+        Type.Kind target = column.type().kind();
+        if (target == Type.Kind.TIMESTAMPTZ) {
+            out.addLong(isInstant ? micros : options.zone().toMoment(micros));
+            return;
+        }
+        long local = isInstant ? options.zone().toLocal(micros) : micros;
+        if (target == Type.Kind.TIMESTAMP) {
+            out.addLong(local);
         } else {
-            out.add(ValueText.parse(column, ValueText.format(Type.TIMESTAMP, micros)));
+            out.add(ValueText.parse(column, ValueText.format(Type.TIMESTAMP, local)));
         }
     }
 

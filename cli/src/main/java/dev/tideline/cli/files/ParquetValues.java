@@ -101,7 +101,7 @@ final class ParquetValues {
     }
 
     private ParquetTimes times() {
-        return new ParquetTimes(file, values, column, out);
+        return new ParquetTimes(file, values, column, options, out);
     }
 
     private IntConsumer numbers(int scale) {

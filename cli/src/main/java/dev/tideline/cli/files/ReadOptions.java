@@ -1,5 +1,6 @@
 package dev.tideline.cli.files;
 
+import dev.tideline.columns.text.Zone;
 import dev.tideline.sql.Encodings;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.nio.charset.Charset;
@@ -59,6 +60,7 @@ public final class ReadOptions {
     DatePattern datePattern;
 
     Charset encoding = StandardCharsets.UTF_8;
+    private @Nullable Zone zone;
     private char escape = '"';
 
     @Option(
@@ -95,6 +97,28 @@ public final class ReadOptions {
             description = "How dates are written, such as DD.MM.YYYY. A time of day may follow each.")
     void setDateFormat(String pattern) {
         datePattern = new DatePattern(pattern);
+    }
+
+    @Option(
+            names = "--time-zone",
+            paramLabel = "ZONE",
+            description =
+                    "The zone of times that have none, in the files or in the table, such as Europe/Berlin. By default, UTC.")
+    void setZone(String name) {
+        // In SQL, +02:00 and UTC+2 are west of Greenwich, which nobody would mean here.
+        if (!name.contains("/") && name.matches(".*\\d.*")) {
+            throw new IllegalArgumentException(
+                    "--time-zone takes a zone's name, such as Europe/Berlin, and no offset.");
+        }
+        zone = Zone.ofSetting(name);
+    }
+
+    Zone zone() {
+        return zone == null ? Zone.UTC : zone;
+    }
+
+    boolean hasZone() {
+        return zone != null;
     }
 
     CopyFormat csvFormat(char separator) {

@@ -42,9 +42,9 @@ final class TextValues {
                 byte[] iso = options.datePattern
                         .toIso(Utf8.string(bytes, from, to).strip())
                         .getBytes(UTF_8);
-                TimeValues.add(column, iso, 0, iso.length, out);
+                out.addLong(TimeValues.parse(column.type(), iso, 0, iso.length, options));
             } else if (isTime) {
-                TimeValues.add(column, bytes, from, to, out);
+                out.addLong(TimeValues.parse(column.type(), bytes, from, to, options));
             } else if (hasDecimalComma) {
                 byte[] plain =
                         withDecimalPoint(Utf8.string(bytes, from, to).strip()).getBytes(UTF_8);
@@ -92,12 +92,12 @@ final class TextValues {
     }
 
     private String advice(SqlState state, String text) {
-        if (state != SqlState.INVALID_TEXT && state != SqlState.INVALID_DATETIME) {
+        if (state != SqlState.INVALID_TEXT && state != SqlState.INVALID_DATETIME && state != SqlState.NOT_SUPPORTED) {
             return "";
         } else if (text.chars().noneMatch(Character::isDigit)) {
             return ". If that stands for a missing value in CSV, name it with --null.";
         } else if (isTime && options.datePattern == null) {
-            return ". Dates are read as YYYY-MM-DD, unless --date-format gives another form, such as DD.MM.YYYY.";
+            return ". For a form other than YYYY-MM-DD, give --date-format, such as DD.MM.YYYY.";
         } else if (isNumber(column.type()) && !hasDecimalComma) {
             return ". A number is written like %s, with no thousands separator or unit.%s"
                     .formatted(

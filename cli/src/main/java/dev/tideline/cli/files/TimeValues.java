@@ -1,36 +1,54 @@
 package dev.tideline.cli.files;
 
-import dev.tideline.columns.Column;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.text.TimeText;
 import dev.tideline.columns.text.Utf8;
-import dev.tideline.columns.text.ValueText;
-import dev.tideline.columns.text.Zone;
+import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
 
-/** Saves a time with an offset as its time in UTC, as Parquet has it. SQL would drop the offset. */
+/**
+ * Reads a date or a time, so that one instant is one value however it is written. In a column without a zone, an
+ * instant becomes what clocks showed in the load's zone. SQL would drop its offset instead.
+ */
 final class TimeValues {
+    private static final Pattern FRACTION = Pattern.compile("\\.\\d+");
+
     private TimeValues() {}
 
     static boolean isTime(Type type) {
-        return type.equals(Type.DATE) || type.equals(Type.TIMESTAMP);
+        return type.equals(Type.DATE) || type.equals(Type.TIMESTAMP) || type.equals(Type.TIMESTAMPTZ);
     }
 
-    static void add(Column column, byte[] bytes, int from, int to, VectorBuilder out) {
-        if (!TimeText.namesZone(bytes, from, to)) {
-            ValueText.parse(column, bytes, from, to - from, out);
-            return;
+    static long parse(Type type, byte[] bytes, int from, int to, ReadOptions options) {
+        while (from < to && Character.isWhitespace(bytes[from])) {
+            from++;
         }
-        long utc = TimeText.parseMoment(bytes, from, to, Zone.UTC);
-        if (column.type().equals(Type.DATE)
-                && Math.floorDiv(utc, Interval.DAY) != TimeText.parseDate(bytes, from, to)) {
+        while (from < to && Character.isWhitespace(bytes[to - 1])) {
+            to--;
+        }
+        if (type.kind() == Type.Kind.TIMESTAMPTZ) {
+            return TimeText.parseMoment(bytes, from, to, options.zone());
+        }
+        if (type.kind() == Type.Kind.TIMESTAMP) {
+            return TimeText.parseTimeIn(bytes, from, to, options.zone());
+        }
+        long written = TimeText.parseDate(bytes, from, to);
+        if (to - from <= "YYYY-MM-DD".length() || !TimeText.namesZone(bytes, from, to)) {
+            return written;
+        }
+        // A fraction of a second could be rounded up into the next day.
+        byte[] whole =
+                FRACTION.matcher(Utf8.string(bytes, from, to)).replaceFirst("").getBytes(StandardCharsets.UTF_8);
+        long day = Math.floorDiv(TimeText.parseTimeIn(whole, 0, whole.length, options.zone()), Interval.DAY);
+        if (day != written && !options.hasZone()) {
             throw new SqlException(
                     SqlState.INVALID_PARAMETER,
-                    "the day of \"%s\" depends on the time zone".formatted(Utf8.string(bytes, from, to)));
+                    "\"%s\" is on another day in UTC. Give --time-zone to say whose day counts."
+                            .formatted(Utf8.string(bytes, from, to)));
         }
-        out.add(ValueText.parse(column, TimeText.formatTimestamp(utc)));
+        return day;
     }
 }

@@ -121,12 +121,32 @@ class ParquetFilesTest {
     void anInstantIsOneValueFromEitherFormat() throws Exception {
         Path parquet =
                 parquet("SELECT unnest([TIMESTAMPTZ '2026-10-25 02:30+02', TIMESTAMPTZ '2026-10-25 02:10+01']) t");
-        Path csv = Files.writeString(
-                folder.resolve("rows.csv"), "t\n2026-10-25 02:30:00+02:00\n2026-10-25T02:10:00+01:00\n");
-        for (Path file : List.of(parquet, csv)) {
+        for (Path file : List.of(parquet, csv("t\n2026-10-25 02:30:00+02:00\n2026-10-25T02:10:00+01:00\n"))) {
             assertThat(TestTable.of("t timestamp").rows(file))
                     .containsExactly("2026-10-25 00:30:00", "2026-10-25 01:10:00");
+            String zone = "--time-zone=America/New_York";
+            assertThat(TestTable.of("t timestamptz").rows(file, zone))
+                    .containsExactly("2026-10-25 00:30:00+00", "2026-10-25 01:10:00+00");
+            assertThat(TestTable.of("t timestamp").rows(file, zone))
+                    .containsExactly("2026-10-24 20:30:00", "2026-10-24 21:10:00");
+            assertThat(TestTable.of("t date").rows(file, zone)).containsExactly("2026-10-24", "2026-10-24");
         }
+        assertThatThrownBy(() -> TestTable.of("t date").rows(csv("t\n2026-03-04 00:00+01\n")))
+                .hasMessageContaining("--time-zone");
+    }
+
+    @Test
+    void aTimeWithoutAZoneIsInTheLoadsZone() throws Exception {
+        for (Path file : List.of(parquet("SELECT TIMESTAMP '2026-07-01 12:00' t"), csv("t\n2026-07-01 12:00\n"))) {
+            String zone = "--time-zone=Europe/Berlin";
+            assertThat(TestTable.of("t timestamptz").rows(file)).containsExactly("2026-07-01 12:00:00+00");
+            assertThat(TestTable.of("t timestamptz").rows(file, zone)).containsExactly("2026-07-01 10:00:00+00");
+            assertThat(TestTable.of("t timestamp").rows(file, zone)).containsExactly("2026-07-01 12:00:00");
+        }
+    }
+
+    private Path csv(String text) throws IOException {
+        return Files.writeString(folder.resolve("rows.csv"), text);
     }
 
     private Path parquet(String query) throws SQLException {

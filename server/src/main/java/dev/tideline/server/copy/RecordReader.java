@@ -45,6 +45,7 @@ public final class RecordReader {
     private final Runnable beforeHugeRecord;
     private final byte[] nullText;
     private final boolean[] special = new boolean[256];
+    private final boolean[] specialInQuotes = new boolean[256];
     private final byte[] input = new byte[1 << 16];
     private int position;
     private int limit;
@@ -75,6 +76,9 @@ public final class RecordReader {
         this.nullText = format.nullText().getBytes(StandardCharsets.UTF_8);
         for (int character : new int[] {'\n', '\r', format.delimiter()}) {
             special[character] = true;
+        }
+        for (int character : new int[] {'\n', format.quote(), format.escape()}) {
+            specialInQuotes[character] = true;
         }
         if (dialect == Dialect.COPY) {
             special[format.csv() ? format.quote() : '\\'] = true;
@@ -208,7 +212,7 @@ public final class RecordReader {
         }
         int character;
         while (true) {
-            copyOrdinary();
+            copyUntil(special);
             character = read();
             if (character == END || character == format.delimiter() || character == '\n' || character == '\r') {
                 break;
@@ -246,9 +250,9 @@ public final class RecordReader {
         }
     }
 
-    private void copyOrdinary() {
+    private void copyUntil(boolean[] stops) {
         int end = position;
-        while (end < limit && !special[input[end] & 0xFF]) {
+        while (end < limit && !stops[input[end] & 0xFF]) {
             end++;
         }
         makeRoom(end - position);
@@ -261,6 +265,7 @@ public final class RecordReader {
         quoted = true;
         hasQuotes = true;
         while (true) {
+            copyUntil(specialInQuotes);
             int character = read();
             if (character == END) {
                 throw new BadQuotes("a quoted field never ends");

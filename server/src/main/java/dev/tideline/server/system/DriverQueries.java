@@ -5,7 +5,6 @@ import dev.tideline.sql.syntax.Token;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -45,7 +44,8 @@ public final class DriverQueries {
             new Phrase(CALL + "pg_type_is_visible\\(([\\w.]+)\\)", "($1 IS NOT NULL)"),
             new Phrase(CALL + "pg_is_other_temp_schema\\([\\w.]+\\)", "false"),
             new Phrase(
-                    CALL + "has_table_privilege\\((\\w+\\.oid), (\\$\\d+|'(?i:" + PRIVILEGE + "(, ?" + PRIVILEGE + "){0,9})')\\)",
+                    CALL + "has_table_privilege\\((\\w+\\.oid), (\\$\\d+|'(?i:" + PRIVILEGE + "(, ?" + PRIVILEGE
+                            + "){0,9})')\\)",
                     TABLE_PRIVILEGE),
             // Everyone may use every schema and type. Any other question about privileges is refused.
             new Phrase(CALL + "has_schema_privilege\\(((?:\\w+\\.)?nspname), 'USAGE(, CREATE)?'\\)", "($1 = $1)"),

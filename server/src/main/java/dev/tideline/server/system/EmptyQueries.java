@@ -20,15 +20,20 @@ final class EmptyQueries {
     private static final int MAX_DEPTH = 20;
 
     /** None of these is an aggregate, which would make a row out of none. The keywords may precede a parenthesis too. */
-    private static final Set<String> ROW_BY_ROW = Set.of(("select when then else and or not in any where from operator array"
-            + " current_database trim substring unnest generate_series generate_subscripts format_type array_to_string array_upper"
-            + " _pg_expandarray pg_get_expr pg_get_indexdef pg_get_constraintdef pg_get_function_result pg_type_is_visible").split(" ", -1));
+    private static final Set<String> ROW_BY_ROW =
+            Set.of(("select when then else and or not in any where from operator array"
+                            + " current_database trim substring unnest generate_series generate_subscripts format_type array_to_string array_upper"
+                            + " _pg_expandarray pg_get_expr pg_get_indexdef pg_get_constraintdef pg_get_function_result pg_type_is_visible")
+                    .split(" ", -1));
 
-    private static final Pattern QUERY = Pattern.compile("select (?<items>.+?) from (?<from>.+?)(?: where (?<where>.+?))?(?: order by (?<order>.+))?");
-    private static final Pattern OTHER_FORM = Pattern.compile("\\b(union|intersect|except|group|having|into|window|right|full|distinct)\\b");
+    private static final Pattern QUERY = Pattern.compile(
+            "select (?<items>.+?) from (?<from>.+?)(?: where (?<where>.+?))?(?: order by (?<order>.+))?");
+    private static final Pattern OTHER_FORM =
+            Pattern.compile("\\b(union|intersect|except|group|having|into|window|right|full|distinct)\\b");
 
     /** The right side of a left join, up to its condition, unless it is a join itself. Its rows are optional. */
-    private static final Pattern LEFT_JOIN = Pattern.compile("\\bleft (outer )?join (\\w+ \\. )?\\S+( as)?( \\w+)? on ");
+    private static final Pattern LEFT_JOIN =
+            Pattern.compile("\\bleft (outer )?join (\\w+ \\. )?\\S+( as)?( \\w+)? on ");
 
     private static final String ITEM_START = "(?:^|, |\\bjoin )";
     private static final String CATALOG_ITEM = ITEM_START + "(?:pg_catalog \\. )?";
@@ -84,7 +89,9 @@ final class EmptyQueries {
 
     private boolean hasNoRows(String outline) {
         Matcher query = QUERY.matcher(outline);
-        if (!query.matches() || OTHER_FORM.matcher(outline).find() || mayAggregate(query.group("items") + " , " + query.group("order"))) {
+        if (!query.matches()
+                || OTHER_FORM.matcher(outline).find()
+                || mayAggregate(query.group("items") + " , " + query.group("order"))) {
             return false;
         }
         String required = LEFT_JOIN.matcher(query.group("from")).replaceAll("on ");
@@ -100,10 +107,15 @@ final class EmptyQueries {
         if (where.matches(".*\\b(or|between|case)\\b.*")) {
             return false;
         }
-        return Stream.of(where.split(" and ", -1)).map(EMPTY_KIND::matcher).filter(Matcher::matches).anyMatch(kind -> {
-            String relation = kind.group(2) == null ? "pg_proc " : "pg_type ";
-            return Pattern.compile(CATALOG_ITEM + relation + kind.group(1) + "( |$)").matcher(from).find();
-        });
+        return Stream.of(where.split(" and ", -1))
+                .map(EMPTY_KIND::matcher)
+                .filter(Matcher::matches)
+                .anyMatch(kind -> {
+                    String relation = kind.group(2) == null ? "pg_proc " : "pg_type ";
+                    return Pattern.compile(CATALOG_ITEM + relation + kind.group(1) + "( |$)")
+                            .matcher(from)
+                            .find();
+                });
     }
 
     private boolean mayAggregate(String outline) {
@@ -120,10 +132,12 @@ final class EmptyQueries {
 
     private static Optional<String> withSameNames(String outline) {
         String items = outline.substring("select ".length(), outline.indexOf(" from "));
-        List<String> names = Stream.of(items.split(" , ", -1)).map(EmptyQueries::columnName).toList();
+        List<String> names =
+                Stream.of(items.split(" , ", -1)).map(EmptyQueries::columnName).toList();
         return names.contains("*") || names.contains("?")
                 ? Optional.empty()
-                : Optional.of(names.stream().collect(Collectors.joining("\", NULL AS \"", "SELECT NULL AS \"", "\" WHERE false")));
+                : Optional.of(names.stream()
+                        .collect(Collectors.joining("\", NULL AS \"", "SELECT NULL AS \"", "\" WHERE false")));
     }
 
     /** An item's alias, column or function. */

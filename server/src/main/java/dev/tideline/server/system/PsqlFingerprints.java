@@ -16,8 +16,9 @@ final class PsqlFingerprints {
     static final String LITERAL = "(E?'(?:[^']++|'')*+')";
 
     /** A pattern for names, an object id, or a list of kinds of relation, after the words that psql puts before it. */
-    private static final Pattern ARGUMENT = Pattern.compile("(OPERATOR\\(pg_catalog\\.~\\) |(?:\\.oid|relid|inhparent) = ?|(?:viewdef|publishable|ancestors)\\(|VALUES \\() ?"
-            + LITERAL + "|(relkind IN \\()(?:'\\w',)++");
+    private static final Pattern ARGUMENT = Pattern.compile(
+            "(OPERATOR\\(pg_catalog\\.~\\) |(?:\\.oid|relid|inhparent) = ?|(?:viewdef|publishable|ancestors)\\(|VALUES \\() ?"
+                    + LITERAL + "|(relkind IN \\()(?:'\\w',)++");
 
     private static final Set<String> RECORDED = read();
 
@@ -28,7 +29,11 @@ final class PsqlFingerprints {
     }
 
     static String of(String query) {
-        String form = ARGUMENT.matcher(query).replaceAll("$1$3?").strip().replaceFirst(";$", "").strip();
+        String form = ARGUMENT.matcher(query)
+                .replaceAll("$1$3?")
+                .strip()
+                .replaceFirst(";$", "")
+                .strip();
         return UUID.nameUUIDFromBytes(form.getBytes(UTF_8)).toString();
     }
 

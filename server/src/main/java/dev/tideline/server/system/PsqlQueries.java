@@ -1,6 +1,5 @@
 package dev.tideline.server.system;
 
-import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,7 +12,8 @@ public final class PsqlQueries {
     private static final String LITERAL = PsqlFingerprints.LITERAL;
     private static final Pattern NAME_FILTER =
             Pattern.compile("\\.(relname|proname|rolname|nspname) OPERATOR\\(pg_catalog\\.~\\) +" + LITERAL);
-    private static final Pattern RELATION_ID = Pattern.compile("(?:WHERE (?:c\\.oid|a\\.attrelid) = |viewdef\\()" + LITERAL);
+    private static final Pattern RELATION_ID =
+            Pattern.compile("(?:WHERE (?:c\\.oid|a\\.attrelid) = |viewdef\\()" + LITERAL);
     private static final Pattern KINDS = Pattern.compile("relkind IN (\\([^)]*\\))");
     private static final String RELATIONS = """
             (SELECT *, CASE WHEN is_view THEN 'v' ELSE 'r' END AS kind,
@@ -23,7 +23,8 @@ public final class PsqlQueries {
             "(SELECT user_name, roles FROM system.users UNION ALL SELECT 'tideline', 'admin') u";
 
     /** Policies, statistics, publications, parents, children and constraints: no table has any. */
-    private static final Pattern ALWAYS_EMPTY = Pattern.compile("pg_catalog\\.pg_(policy|statistic_ext|publication|inherits|constraint)\\s");
+    private static final Pattern ALWAYS_EMPTY =
+            Pattern.compile("pg_catalog\\.pg_(policy|statistic_ext|publication|inherits|constraint)\\s");
 
     private PsqlQueries() {}
 
@@ -54,7 +55,8 @@ public final class PsqlQueries {
             return "SELECT name AS \"Name\", 'agg' AS \"Type\" FROM system.aggregates" + matching(text, "name");
         }
         if (text.startsWith("SELECT r.rolname, r.rolsuper, r.rolinherit,")) {
-            // The blank is the description, which only \du+ asks for. Since version 16, psql does not ask for the roles.
+            // The blank is the description, which only \du+ asks for. Since version 16, psql does not ask for the
+            // roles.
             return "SELECT user_name, roles LIKE '%admin%', true, false, false, true, -1, '', "
                     + (text.contains("as memberof") ? "'{' || roles || '}', " : "")
                     + (text.contains("shobj_description") ? "'', " : "") + "false, false FROM " + USERS
@@ -63,11 +65,12 @@ public final class PsqlQueries {
         Matcher id = RELATION_ID.matcher(text);
         if (text.startsWith("SELECT c.relchecks, c.relkind, c.relhasindex,") && id.find()) {
             // A view, or an ordinary, permanent table, with no indexes, rules or triggers.
-            return "SELECT 0, kind, false, false, false, false, false, false, false, '', 0, '', 'p', 'd', ''"
-                    + " FROM " + RELATIONS + " WHERE relation_id = " + id.group(1);
+            return "SELECT 0, kind, false, false, false, false, false, false, false, '', 0, '', 'p', 'd', ''" + " FROM "
+                    + RELATIONS + " WHERE relation_id = " + id.group(1);
         }
         if (text.startsWith("SELECT pg_catalog.pg_get_viewdef(") && id.find()) {
-            return "SELECT definition FROM system.views JOIN " + RELATIONS + " ON view_name = name WHERE relation_id = " + id.group(1);
+            return "SELECT definition FROM system.views JOIN " + RELATIONS + " ON view_name = name WHERE relation_id = "
+                    + id.group(1);
         }
         if (text.startsWith("SELECT a.attname,\n  pg_catalog.format_type(") && id.find()) {
             // The blanks are the default, the collation and so on, including those that only \d+ asks for.

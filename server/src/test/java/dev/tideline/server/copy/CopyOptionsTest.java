@@ -9,6 +9,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SpillSpace;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.columns.text.Zone;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
@@ -52,6 +53,14 @@ class CopyOptionsTest {
         RecordWriter latin = new RecordWriter(format("ENCODING 'LATIN1'"));
         assertThat(latin.line(new byte[][] {"Köln".getBytes(UTF_8)})).isEqualTo("Köln\n".getBytes(ISO_8859_1));
         assertFails("22P05", () -> latin.line(new byte[][] {"€".getBytes(UTF_8)}));
+    }
+
+    @Test
+    void aDateInAnotherStyleIsUnsupportedRatherThanInvalid() {
+        for (String date : List.of("04.03.2026", "3/4/26", "2026/03/04", "20260304", "4 Mar 2026", "March 4, 2026")) {
+            assertFails("0A000", () -> ValueText.parse(Type.DATE, date));
+        }
+        assertFails("22007", () -> ValueText.parse(Type.DATE, "soon"));
     }
 
     /** Each character of the data stands for one byte. */

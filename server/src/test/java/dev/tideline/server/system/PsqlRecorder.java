@@ -16,7 +16,8 @@ import java.util.regex.Pattern;
  * arguments. That must reach PostgreSQL 15, the version that we report, in a database with a table t and a view v.
  */
 final class PsqlRecorder {
-    private static final Path FILE = Path.of("server/src/main/resources/dev/tideline/server/system/psql-fingerprints.txt");
+    private static final Path FILE =
+            Path.of("server/src/main/resources/dev/tideline/server/system/psql-fingerprints.txt");
     private static final Pattern ECHOED = Pattern.compile("(?s)\\* QUERY \\*+/?\n(.*?)\n/?\\*{10}");
     private static final List<String> NAMES = List.of("", "t", "v", "*", "public.t", "public.*", "*.t", "*.*");
 
@@ -25,7 +26,8 @@ final class PsqlRecorder {
     static void main(String[] psql) throws IOException {
         List<String> commands = new ArrayList<>();
         for (String plus : List.of("", "+")) {
-            for (String listing : List.of("dt", "dv", "di", "dm", "ds", "dE", "dtv", "dti", "dtS", "dvS", "diS", "df")) {
+            for (String listing :
+                    List.of("dt", "dv", "di", "dm", "ds", "dE", "dtv", "dti", "dtS", "dvS", "diS", "df")) {
                 NAMES.forEach(name -> commands.add(listing + plus + " " + name));
             }
             List.of("", "t", "v", "public.t", "public.*", "*.t").forEach(name -> commands.add("d" + plus + " " + name));
@@ -45,7 +47,8 @@ final class PsqlRecorder {
         List<String> arguments = new ArrayList<>(List.of(psql));
         arguments.addAll(List.of("--no-psqlrc", "--echo-hidden"));
         commands.forEach(command -> arguments.add("--command=\\" + command));
-        Process process = new ProcessBuilder(arguments).redirectErrorStream(true).start();
+        Process process =
+                new ProcessBuilder(arguments).redirectErrorStream(true).start();
         return ECHOED.matcher(new String(process.getInputStream().readAllBytes(), UTF_8))
                 .results()
                 .map(query -> PsqlFingerprints.of(query.group(1)))

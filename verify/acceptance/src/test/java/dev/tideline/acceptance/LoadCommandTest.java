@@ -98,6 +98,27 @@ class LoadCommandTest extends SharedCluster {
     }
 
     @Test
+    void anInstantSurvivesEveryExportFromAnyZone() throws Exception {
+        CLUSTER.execute(0, """
+                CREATE TABLE scans (seen TIMESTAMPTZ);
+                CREATE TABLE scans_again (seen TIMESTAMPTZ);
+                INSERT INTO scans VALUES ('2026-10-25 02:30:00.000001+02'), ('2026-10-25 02:30+01'), ('1800-01-01 00:00Z'), (NULL)""");
+        String url = CLUSTER.url(1) + "?options=-c%20TimeZone%3DEurope/Berlin";
+        for (String name : List.of("scans.parquet", "scans.csv", "scans.jsonl")) {
+            Finished.tideline(
+                    "export", "--url", url, "scans", folder.resolve(name).toString());
+        }
+        assertThat(folder.resolve("scans.jsonl")).content().contains("{\"seen\":\"2026-10-25 02:30:00+01\"}");
+        assertThat(load("scans_again", folder.resolve("scans.parquet"), folder.resolve("scans.csv"))
+                        .errors())
+                .isEmpty();
+        assertThat(CLUSTER.query(
+                        1, "SELECT (seen AT TIME ZONE 'UTC')::text, count(*) FROM scans_again GROUP BY 1 ORDER BY 1"))
+                .containsExactly(
+                        "1800-01-01 00:00:00|2", "2026-10-25 00:30:00.000001|2", "2026-10-25 01:30:00|2", "NULL|2");
+    }
+
+    @Test
     void jsonIsNotTakenForCsv() throws Exception {
         CLUSTER.execute(0, "CREATE TABLE pairs_of_json (a TEXT, b TEXT)");
         Finished load = load("pairs_of_json", write("SELECT 'x' AS a, 'y' AS b", "pairs.jsonl", "FORMAT json"));

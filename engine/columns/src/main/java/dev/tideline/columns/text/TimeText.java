@@ -20,6 +20,11 @@ public final class TimeText {
     private static final int NO_OFFSET = Integer.MIN_VALUE;
     private static final Pattern WORD = Pattern.compile("(?i)[+-]?infinity|epoch|now|today|tomorrow|yesterday");
 
+    /** Dates that PostgreSQL reads, some by the order in DateStyle: 04.03.2026, 2026/03/04, 20260304, 4 Mar 2026. */
+    private static final Pattern OTHER_STYLE =
+            Pattern.compile("(?i)\\d\\d?[-./]\\d\\d?[-./]\\d\\d|\\d{4}[./]\\d\\d?[./]\\d|\\d{8}(?!\\d)"
+                    + "|(\\d{1,4}[- ])?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[- ]\\d");
+
     private final String type;
     private final byte[] bytes;
     private final int from;
@@ -53,23 +58,35 @@ public final class TimeText {
 
     /** @param zone that of a text which names none */
     public static long parseMoment(byte[] bytes, int from, int to, Zone zone) {
-        TimeText text = new TimeText("timestamp with time zone", bytes, from, to).read();
-        long local = text.localTime();
-        if (text.offsetSeconds == NO_OFFSET) {
-            return (text.zone == null ? zone : text.zone).toMoment(local);
+        return new TimeText("timestamp with time zone", bytes, from, to).read().moment(zone);
+    }
+
+    /** The time as it is written, or, if the text names a zone, what clocks in this zone showed at that moment. */
+    public static long parseTimeIn(byte[] bytes, int from, int to, Zone zone) {
+        TimeText text = new TimeText("timestamp", bytes, from, to).read();
+        return text.hasZone() ? zone.toLocal(text.moment(zone)) : text.localTime();
+    }
+
+    private long moment(Zone usual) {
+        long local = localTime();
+        if (offsetSeconds == NO_OFFSET) {
+            return (zone == null ? usual : zone).toMoment(local);
         }
-        long moment = local - text.offsetSeconds * MICROS_PER_SECOND;
+        long moment = local - offsetSeconds * MICROS_PER_SECOND;
         // One that overflowed has wrapped round to before the first day.
         if (moment < Zone.EARLIEST) {
-            throw text.outOfRange();
+            throw outOfRange();
         }
         return moment;
     }
 
     /** Whether a timestamp's text has an offset or the name of a zone. */
     public static boolean namesZone(byte[] bytes, int from, int to) {
-        TimeText text = new TimeText("timestamp", bytes, from, to).read();
-        return text.offsetSeconds != NO_OFFSET || text.zone != null;
+        return new TimeText("timestamp", bytes, from, to).read().hasZone();
+    }
+
+    private boolean hasZone() {
+        return offsetSeconds != NO_OFFSET || zone != null;
     }
 
     private long localTime() {
@@ -283,6 +300,12 @@ public final class TimeText {
 
     private SqlException invalid() {
         String text = Utf8.string(bytes, from, to);
+        if (OTHER_STYLE.matcher(text).lookingAt()) {
+            return new SqlException(
+                    SqlState.NOT_SUPPORTED,
+                    "The %s \"%s\" is not supported: dates are read only as YYYY-MM-DD, whatever the DateStyle"
+                            .formatted(type, text));
+        }
         return WORD.matcher(text).matches()
                 ? SqlException.notSupported("The " + type + " '" + text + "'")
                 : Utf8.invalid(SqlState.INVALID_DATETIME, type, text);

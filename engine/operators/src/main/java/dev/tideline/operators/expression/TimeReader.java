@@ -31,7 +31,9 @@ final class TimeReader {
         Set<String> fields = new HashSet<>();
         Matcher match = PART.matcher(pattern);
         for (int at = 0; at < pattern.length(); at = match.end()) {
-            String part = match.region(at, pattern.length()).lookingAt() ? match.group().toUpperCase(Locale.ROOT) : "";
+            String part = match.region(at, pattern.length()).lookingAt()
+                    ? match.group().toUpperCase(Locale.ROOT)
+                    : "";
             String field = part.equals("MON") ? "MM" : part;
             if (part.isEmpty() || NUMBERS.contains(field) && !fields.add(field)) {
                 throw SqlException.notSupported("The pattern \"" + pattern.substring(at) + "\" for reading a time");
@@ -100,7 +102,10 @@ final class TimeReader {
                 throw guess();
             }
             int width = field.equals("YYYY") ? 4 : 2;
-            while (at < text.length() && text.charAt(at) >= '0' && text.charAt(at) <= '9' && !(numberFollows && at - start == width)) {
+            while (at < text.length()
+                    && text.charAt(at) >= '0'
+                    && text.charAt(at) <= '9'
+                    && !(numberFollows && at - start == width)) {
                 at++;
             }
             int digits = at - start;
@@ -132,7 +137,8 @@ final class TimeReader {
 
         /** For a blank text, a sign, a short year, too many digits, or a zero in the date. */
         private SqlException guess() {
-            return SqlException.notSupported("Guessing what \"%s\" means by the pattern \"%s\"".formatted(text, written));
+            return SqlException.notSupported(
+                    "Guessing what \"%s\" means by the pattern \"%s\"".formatted(text, written));
         }
     }
 

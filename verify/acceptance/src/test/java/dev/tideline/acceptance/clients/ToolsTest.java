@@ -150,7 +150,8 @@ class ToolsTest {
             assertThat(TestCluster.query(reader, query)).containsExactly("t|f");
             assertThat(TestCluster.query(writer, query)).containsExactly("t|t");
             DatabaseMetaData about = reader.getMetaData();
-            assertThat(pick(about.getTables(null, "public", "parcels", null), "TABLE_NAME")).containsExactly("parcels");
+            assertThat(pick(about.getTables(null, "public", "parcels", null), "TABLE_NAME"))
+                    .containsExactly("parcels");
             assertThat(pick(about.getSchemas(), "TABLE_SCHEM")).contains("public");
             assertThat(pick(about.getTypeInfo(), "TYPE_NAME")).contains("int8");
         }
