@@ -1,16 +1,15 @@
 package dev.tideline.cli.parquet;
 
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
-import io.airlift.compress.Decompressor;
 import io.airlift.compress.lz4.Lz4Decompressor;
 import io.airlift.compress.lz4.Lz4HadoopStreams;
-import io.airlift.compress.snappy.SnappyDecompressor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.GZIPInputStream;
 import org.apache.parquet.format.CompressionCodec;
 import org.brotli.dec.BrotliInputStream;
+import org.xerial.snappy.Snappy;
 
 /** Hands a page to the library for its codec. */
 final class Codecs {
@@ -26,12 +25,12 @@ final class Codecs {
         InputStream in = new ByteArrayInputStream(packed);
         byte[] page = switch (codec) {
             case UNCOMPRESSED -> packed;
-            case SNAPPY -> block(new SnappyDecompressor(), packed, size);
-            case LZ4_RAW -> block(new Lz4Decompressor(), packed, size);
+            case SNAPPY -> snappy(packed, size);
+            case LZ4_RAW -> lz4Block(packed, size);
             case LZ4 ->
                 hasHadoopFrames(packed)
                         ? stream(new Lz4HadoopStreams().createInputStream(in), packed, size)
-                        : block(new Lz4Decompressor(), packed, size);
+                        : lz4Block(packed, size);
             case GZIP -> stream(new GZIPInputStream(in, 1 << 16), packed, size);
             case ZSTD -> stream(new ZstdInputStreamNoFinalizer(in), packed, size);
             case BROTLI -> stream(new BrotliInputStream(in), packed, size);
@@ -49,10 +48,15 @@ final class Codecs {
         return (packed[0] & 0xF0) == 0;
     }
 
-    private static byte[] block(Decompressor codec, byte[] packed, int size) throws IOException {
+    private static byte[] snappy(byte[] packed, int size) throws IOException {
+        requireStatedSize(size <= BEST_BLOCK_COMPRESSION * packed.length && Snappy.uncompressedLength(packed) == size);
+        return Snappy.uncompress(packed);
+    }
+
+    private static byte[] lz4Block(byte[] packed, int size) throws IOException {
         requireStatedSize(size <= BEST_BLOCK_COMPRESSION * packed.length);
         byte[] page = new byte[size];
-        requireStatedSize(codec.decompress(packed, 0, packed.length, page, 0, size) == size);
+        requireStatedSize(new Lz4Decompressor().decompress(packed, 0, packed.length, page, 0, size) == size);
         return page;
     }
 

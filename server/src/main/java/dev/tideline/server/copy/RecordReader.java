@@ -46,6 +46,7 @@ public final class RecordReader {
     private final byte[] nullText;
     private final boolean[] special = new boolean[256];
     private final boolean[] specialInQuotes = new boolean[256];
+    private final boolean[] endsPlainText;
     private final byte[] input = new byte[1 << 16];
     private int position;
     private int limit;
@@ -83,6 +84,9 @@ public final class RecordReader {
         if (dialect == Dialect.COPY) {
             special[format.csv() ? format.quote() : '\\'] = true;
         }
+        endsPlainText = special.clone();
+        endsPlainText[format.quote()] = true;
+        endsPlainText[' '] |= dialect == Dialect.SPACED_FILE;
     }
 
     /** Moves to the next record, or returns false at the end of the data. */
@@ -99,6 +103,7 @@ public final class RecordReader {
         }
         int terminator;
         do {
+            readPlainFields();
             terminator = readField();
         } while (terminator == format.delimiter());
         if (terminator != END) {
@@ -169,7 +174,11 @@ public final class RecordReader {
 
     /** Whether the field would be NULL without its quotes. */
     public boolean isNullText(int field) {
-        return Arrays.equals(bytes, start(field), end(field), nullText, 0, nullText.length);
+        return isNullText(start(field), end(field));
+    }
+
+    private boolean isNullText(int from, int to) {
+        return to - from == nullText.length && Arrays.equals(bytes, from, to, nullText, 0, nullText.length);
     }
 
     public String text(int field) {
@@ -202,6 +211,28 @@ public final class RecordReader {
         return true;
     }
 
+    /** Takes the next fields in one pass, for as long as they are in the buffer, end in a delimiter and need no decoding. */
+    private void readPlainFields() {
+        byte[] source = input;
+        byte[] target = bytes;
+        int delimiter = format.delimiter();
+        int written = size;
+        int end = Math.min(limit, position + target.length - written);
+        for (int at = position; at < end; at++) {
+            byte character = source[at];
+            if (!endsPlainText[character & 0xFF]) {
+                target[written++] = character;
+            } else if (character == delimiter) {
+                boolean isNull = isNullText(size, written);
+                size = written;
+                position = at + 1;
+                endField(isNull);
+            } else {
+                return;
+            }
+        }
+    }
+
     /** Returns the byte that ended the field. */
     private int readField() throws IOException {
         int start = size;
@@ -226,7 +257,7 @@ public final class RecordReader {
                 append(readEscaped());
             }
         }
-        boolean isNull = !quoted && Arrays.equals(bytes, start, size, nullText, 0, nullText.length);
+        boolean isNull = !quoted && isNullText(start, size);
         if (escaped && !isNull && !Arrays.equals(bytes, 0, size, END_MARKER, 0, END_MARKER.length)) {
             size = Backslashes.decode(bytes, start, size);
             quoted = true;
