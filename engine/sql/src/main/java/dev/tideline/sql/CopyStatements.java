@@ -4,6 +4,13 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Tokens;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.ExpressionNode.ColumnName;
+import dev.tideline.sql.tree.ExpressionNode.Star;
+import dev.tideline.sql.tree.FromNode.TableName;
+import dev.tideline.sql.tree.QueryNode.Select;
+import dev.tideline.sql.tree.SelectItem;
+import dev.tideline.sql.tree.Span;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,7 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Parses COPY, with its options in parentheses or in the older form that psql still sends. */
 final class CopyStatements {
@@ -22,7 +29,7 @@ final class CopyStatements {
 
     static Statement read(Tokens tokens) {
         if (tokens.accept("(")) {
-            Statement.Query query = QueryParser.parse(tokens);
+            Statement.Query query = Statement.Query.read(tokens);
             tokens.expect(")", "to");
             return new Statement.CopyTo(query, format(tokens, "stdout"));
         }
@@ -35,11 +42,7 @@ final class CopyStatements {
             return new Statement.CopyFrom(table, columns, format(tokens, "stdin"));
         }
         tokens.expect("to");
-        String chosen = columns.isEmpty()
-                ? "*"
-                : columns.stream().map(CopyStatements::quote).collect(Collectors.joining(", "));
-        Statement.Query query = QueryParser.parse(new Tokens("SELECT " + chosen + " FROM " + quote(table)));
-        return new Statement.CopyTo(query, format(tokens, "stdout"));
+        return new Statement.CopyTo(rowsOf(table, columns), format(tokens, "stdout"));
     }
 
     private static Statement.CopyFormat format(Tokens tokens, String stream) {
@@ -152,7 +155,13 @@ final class CopyStatements {
         return options.getOrDefault(name, new Option(name, usual));
     }
 
-    private static String quote(String name) {
-        return '"' + name.replace("\"", "\"\"") + '"';
+    /** An empty list of columns means all of them. */
+    private static Statement.Query rowsOf(String table, List<String> columns) {
+        Stream<ExpressionNode> values = columns.isEmpty()
+                ? Stream.of(new Star(List.of(), Span.NONE))
+                : columns.stream().map(name -> new ColumnName(List.of(name), Span.NONE));
+        List<SelectItem> items =
+                values.map(value -> new SelectItem(value, null, Span.NONE)).toList();
+        return new Statement.Query(new Select(items, new TableName(List.of(table), Span.NONE), Span.NONE), List.of());
     }
 }

@@ -9,6 +9,7 @@ import dev.tideline.plan.Plan;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,10 +28,36 @@ class StoredViewsTest {
         assertThat(plan("SELECT * FROM saved", query).columns()).hasSize(1);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
+        SELECT user, to, localtime, (table) FROM check; SELECT "user", "to", "localtime", "table" FROM "check"
+        SELECT create, a desc FROM t primary ORDER BY desc desc; SELECT "create", a AS desc FROM t "primary" ORDER BY "desc" DESC
+        SELECT f(variadic - 1), a BETWEEN asymmetric - 1 AND 2; SELECT f("variadic" - 1), a BETWEEN "asymmetric" - 1 AND 2
+        SELECT 1 FROM t AS order; SELECT 1 FROM t "order"
+        SELECT 1 AS 'A', t.a 'b', abs(1) 'c'; SELECT 1 "A", t.a b, abs(1) c
+        SELECT a = b = c, a = b = ANY (SELECT c); SELECT (a = b) = c, a = (b = ANY (SELECT c))
+        SELECT a IS DISTINCT FROM b IS NULL; SELECT (a IS DISTINCT FROM b) IS NULL
+        SELECT cast(a, 'int'), substring(a FROM 1, 2); SELECT a::int, substring(a, 1, 2)
+        SELECT extract(('day') FROM a) ilike; SELECT extract(day FROM a) AS ilike
+        SELECT abs(SELECT 1); SELECT abs((SELECT 1))
+        SELECT normalize(a, b) OVER (), json_value(a); SELECT "normalize"(a, b) OVER (), "json_value"(a)
+        VALUES 1, (2) + 3, ROW(4), (SELECT 5); VALUES (1), (2 + 3), (4), ((SELECT 5))
+        """)
+    void anOldViewIsReadAsItsReleaseReadIt(String old, String today) {
+        assertThat(Statements.parseOldView(old)).isEqualTo(Statements.parse(today));
+    }
+
+    @Test
+    void anOldViewMayListValuesAfterWhen() {
+        String view = "SELECT CASE %s THEN 3 END FROM generate_series(1, 3) n";
+        assertThat(plan("TABLE saved", view.formatted("n WHEN 1, 2")))
+                .isEqualTo(plan("TABLE saved", view.formatted("WHEN n IN (1, 2)")));
+    }
+
     private static Plan plan(String query, String view) {
         Planner.Context context = new Planner.Context(
                 _ -> Optional.empty(),
-                _ -> Optional.of(new Planner.View(view, List.of("a"))),
+                _ -> Optional.of(new Planner.View(view, List.of("a"), true)),
                 _ -> Optional.empty(),
                 List.of(),
                 "tideline",

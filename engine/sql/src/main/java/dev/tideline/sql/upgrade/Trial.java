@@ -63,7 +63,7 @@ final class Trial {
         return new Planner.Context(
                 context.tables(),
                 name -> name.equals(NAME)
-                        ? Optional.of(new Planner.View(query, List.of()))
+                        ? Optional.of(new Planner.View(query, List.of(), true))
                         : context.views().apply(name),
                 context.aggregates(),
                 List.of(),
