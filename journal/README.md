@@ -114,6 +114,9 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Dealing tiles to writers](dealing-tiles-to-writers.md): why stored results scaled badly, and why they still trail DuckDB.
 - [Tables behind one interface](table-sources.md): what a second source shares with segments, and what it does not.
 - [Loading](loading.md): 800 partitions from one write, in little memory.
+- [Files as people save them](files-as-people-save-them.md): `load` reads a file in the one way that it shows, or names the option that decides.
+- [Which library reads Parquet](parquet-reader.md): 4,200 generated files, and the 59 that the first library misread.
+- [CSV exports and spreadsheets](csv-exports-and-spreadsheets.md): a mark that keeps text from running as a formula, and that `load` removes.
 - [Transactions without locks](transactions-without-locks.md): one catalog command, premises in place of locks, and Spark's 17,000 rows of 10,000.
 - [Deletion and compaction](deletion-and-compaction.md): a file goes on proof, never after a grace period.
 - [Upkeep in spare time](upkeep-in-spare-time.md): repair and the scrub take a share of the time that queries leave idle, between a floor and a ceiling.
@@ -134,6 +137,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Obeyed or refused](obeyed-or-refused.md): time zones, ignored settings, and columns in folder names.
 - [The wire protocol](wire-protocol.md): speaking PostgreSQL without losing "early" or "final".
 - [A catalog of views](a-catalog-of-views.md): what tools ask of `pg_catalog`, and how the shell hears of progress.
+- [Catalog queries that only look alike](catalog-queries-by-whole-text.md): hashes for psql, and a proof of emptiness for drivers.
 - [Measuring each step](measuring-each-step.md): counts that pass through the ledger, hints that are certified, and a console without libraries.
 
 ### Security
@@ -227,6 +231,7 @@ One entry for each: how it showed, its cause, the fix, its test and its cost. Th
 - [A savepoint hid a failure from the load id](savepoint-hides-a-failure-from-a-load-id.md): the next write took it.
 - [pandas saved a frame twice under one load id](pandas-commits-before-its-rows.md): it commits the table before the rows.
 - [`load` saved JSON as CSV](load-takes-json-for-csv.md), braces and all.
+- [Paused loads held up every COPY](paused-loads-block-every-copy.md): a batch kept its turn while its client was silent.
 - [One writer could use up everybody's load ids](one-user-fills-the-load-ids.md): each user now has a share.
 - [CSV with a value of over 16 MB could not be loaded](csv-with-a-huge-value-cannot-be-loaded.md)
 - [Some writes were refused needlessly, or with the wrong error](refusals-after-the-load-id-fixes.md): after a `DROP`, or after `40003`.

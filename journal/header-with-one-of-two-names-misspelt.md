@@ -1,5 +1,7 @@
 # A header with one of two names misspelt was loaded as a row
 
+Replaced by [Files as people save them](files-as-people-save-them.md).
+
 2027-01-06
 
 **How it showed.** Found by an independent tester of the clients. `load` saved `carrier,depot_name` as a row of `(depot, carrier)`, and the rows below it by position.

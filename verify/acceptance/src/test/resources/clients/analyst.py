@@ -30,7 +30,7 @@ zoned.to_sql("zoned_from_pandas", engine, index=False)
 pandas.testing.assert_frame_equal(pandas.read_sql_table("zoned_from_pandas", engine), zoned)
 for attempt in range(2):
     with engine.begin() as connection:
-        connection.exec_driver_sql("SET tideline.load_id = 'frame'")
+        connection.exec_driver_sql("SET LOCAL tideline.load_id = 'frame'")
         written.to_sql("from_pandas_once", connection, index=False, if_exists="append")
 assert len(pandas.read_sql_table("from_pandas_once", engine)) == len(written)
 inspector = sqlalchemy.inspect(engine)
