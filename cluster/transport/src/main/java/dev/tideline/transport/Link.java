@@ -2,6 +2,7 @@ package dev.tideline.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ConnectTimeoutException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.Queue;
@@ -23,6 +24,9 @@ final class Link {
     private static final int BOOKKEEPING_BYTES = 64;
     private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** Queries judge a silent node themselves, so their messages outlast so many dials that time out. */
+    private static final int MAX_SLOW_DIALS = 3;
+
     private record Outgoing(FrameHeader header, byte[] bytes) {}
 
     private final Transport transport;
@@ -35,6 +39,7 @@ final class Link {
     private boolean dialling;
     private long nextDialNanos = System.nanoTime();
     private int sentOfFirst;
+    private int slowDials;
 
     Link(Transport transport, Hello hello) {
         this.transport = transport;
@@ -155,7 +160,11 @@ final class Link {
                     .addListener(attempt -> {
                         refused = attempt.cause() instanceof ConnectException failure
                                 && String.valueOf(failure.getMessage()).contains("refused");
-                        if (!attempt.isSuccess()) {
+                        if (attempt.cause() instanceof ConnectTimeoutException
+                                && hello.lane() == Lane.DATAFLOW
+                                && ++slowDials <= MAX_SLOW_DIALS) {
+                            connect(address);
+                        } else if (!attempt.isSuccess()) {
                             dialFailed();
                         }
                     });
@@ -187,6 +196,7 @@ final class Link {
     private void adopt(Connection opened) {
         if (connection == null) {
             connection = opened;
+            slowDials = 0;
             refused = false;
             pump();
         }

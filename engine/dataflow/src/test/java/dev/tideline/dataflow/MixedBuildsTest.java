@@ -33,7 +33,7 @@ class MixedBuildsTest {
 
         record Assign(JobId job, int sequence, byte[] definition, int[] splits, List<Work> work) implements Later {}
 
-        record Delivered(JobId job, TaskOutput piece, boolean novelty) implements Later {}
+        record Delivered(JobId job, TaskOutput piece, long processorNanos, boolean novelty) implements Later {}
 
         record Delegate(
                 JobId job,
@@ -63,7 +63,7 @@ class MixedBuildsTest {
 
     @Test
     void soDoesAGatewayThatCannotReadTheirOutput() {
-        assertRefused(8, Message.Delivered.class, it -> new Later.Delivered(it.job(), it.piece(), true));
+        assertRefused(8, Message.Delivered.class, it -> new Later.Delivered(it.job(), it.piece(), 0, true));
     }
 
     @Test

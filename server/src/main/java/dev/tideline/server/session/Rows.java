@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 
 /** A result that is being read. It ends in null only if it is final; any other end is an exception, every time. */
 public final class Rows implements AutoCloseable {
@@ -24,9 +23,9 @@ public final class Rows implements AutoCloseable {
     public record Running(Certificate certificate, RunningQuery query, BooleanSupplier isCancelled) {}
 
     private final List<Column> columns;
-    private final Running running;
-    private final LongFunction<Batch> source;
-    private final Runnable onClose;
+    private volatile Running running;
+    private LongFunction<Batch> source;
+    private Runnable onClose;
     /** The result on which this is a window, or itself. */
     private final Rows whole;
 
@@ -36,9 +35,9 @@ public final class Rows implements AutoCloseable {
     private boolean isFinal;
     private boolean closed;
 
-    /** The source blocks for its next batch, and gives null once the result is final. */
-    public Rows(List<Column> columns, Supplier<Batch> source, Runnable onClose, Running running) {
-        this(columns, _ -> source.get(), onClose, running, null, running == null ? 0 : planBytes(running));
+    /** The source blocks for its next batch, of no more rows than it is asked for, and gives null once the result is final. */
+    public Rows(List<Column> columns, LongFunction<Batch> source, Runnable onClose, Running running) {
+        this(columns, source, onClose, running, null, running == null ? 0 : planBytes(running));
     }
 
     private Rows(
@@ -106,6 +105,8 @@ public final class Rows implements AutoCloseable {
             for (Batch batch; sent < limit && (batch = next(limit - sent)) != null; sent += batch.size()) {
                 out.accept(batch);
             }
+            releaseDelivered();
+            whole.releaseDelivered();
             return sent;
         } catch (RuntimeException | Error failure) {
             close();
@@ -125,7 +126,7 @@ public final class Rows implements AutoCloseable {
 
     /** From any thread: whether CANCEL QUERY has named its query. */
     public boolean isCancelled() {
-        return running != null && running.isCancelled().getAsBoolean();
+        return running instanceof Running query && query.isCancelled().getAsBoolean();
     }
 
     /** Some of these rows. The source must give no more than it is asked for. Closing the window leaves these open. */
@@ -140,6 +141,18 @@ public final class Rows implements AutoCloseable {
             closed = true;
             current = null;
             onClose.run();
+        }
+    }
+
+    /** A portal may now rest for hours. It keeps no rows that have left, nor a finished query with its lists of segments. */
+    private void releaseDelivered() {
+        if (current != null && position == current.size()) {
+            current = null;
+        }
+        if (isFinal) {
+            running = null;
+            source = _ -> null;
+            onClose = () -> {};
         }
     }
 

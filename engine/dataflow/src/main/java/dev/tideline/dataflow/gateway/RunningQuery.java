@@ -6,6 +6,8 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.ProcessorMeter;
 import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.outlook.Outlook;
 import dev.tideline.dataflow.outlook.OutlookKeeper;
@@ -38,10 +40,11 @@ public final class RunningQuery implements AutoCloseable {
 
     private volatile boolean stranded;
 
-    private int unreadBatches;
+    private long unreadRows;
     private volatile long batchesTaken;
     private volatile long aheadBytes;
-    private volatile Counts counts = Counts.NONE;
+    private Counts counts = Counts.NONE;
+    private ProcessorMeter gatewayMeter;
     private final List<PassProgress> passes = new CopyOnWriteArrayList<>();
     private final Set<Tactic> tactics = new ConcurrentSkipListSet<>();
     private volatile Analysis analysis = Analysis.OFF;
@@ -62,23 +65,31 @@ public final class RunningQuery implements AutoCloseable {
 
     /** Waits for more rows. Empty means final. An error is thrown only after the rows that came before it. */
     public Optional<Batch> next() {
+        return next(Long.MAX_VALUE);
+    }
+
+    /** Likewise, for a client that wants only so many now. */
+    public Optional<Batch> next(long maxRows) {
         if (!awaitBatch()) {
             return Optional.empty();
         }
         // The disk is read without this object's lock, which the control thread needs.
+        boolean beginsBatch = !unread.isInMidBatch();
         Batch batch = null;
         try {
-            batch = unread.poll();
+            batch = unread.poll(maxRows);
         } catch (SqlException lost) {
             cancel(lost);
         }
         synchronized (this) {
-            if (batch == null || unreadBatches == 0) {
+            if (batch == null || unreadRows == 0) {
                 throw error;
             }
-            unreadBatches--;
-            batchesTaken++;
-            aheadBytes = 0;
+            unreadRows -= batch.size();
+            if (beginsBatch) {
+                batchesTaken++;
+                aheadBytes = 0;
+            }
             return Optional.of(batch);
         }
     }
@@ -94,7 +105,7 @@ public final class RunningQuery implements AutoCloseable {
 
     /** Whether it has ended, and all its rows have been taken or dropped. */
     public synchronized boolean isOver() {
-        return unreadBatches == 0 && (complete || error != null);
+        return unreadRows == 0 && (complete || error != null);
     }
 
     /** Moves the rows that wait for the client to disk. */
@@ -141,7 +152,7 @@ public final class RunningQuery implements AutoCloseable {
 
     /** Whether {@link #next} would return at once. */
     public synchronized boolean isReady() {
-        return unreadBatches > 0 || complete || error != null;
+        return unreadRows > 0 || complete || error != null;
     }
 
     /** Waits at most so long until {@link #isReady}. An interrupt cancels the query. */
@@ -172,8 +183,17 @@ public final class RunningQuery implements AutoCloseable {
         written = segments;
     }
 
-    public Counts counts() {
+    public synchronized Counts counts() {
+        if (gatewayMeter != null) {
+            count(Counts.ofProcessor(gatewayMeter.takeNanos()));
+        }
         return counts;
+    }
+
+    /** For the operators on this node, in all the query's runs. */
+    synchronized ProcessorMeter gatewayMeter(Host host) {
+        gatewayMeter = gatewayMeter == null ? new ProcessorMeter(host) : gatewayMeter;
+        return gatewayMeter;
     }
 
     public List<Tactic> tactics() {
@@ -227,10 +247,10 @@ public final class RunningQuery implements AutoCloseable {
 
     /** Drops the rows not yet taken, frees the work on all nodes, and has {@link #next} throw the reason. */
     public synchronized void cancel(SqlException reason) {
-        if (complete && unreadBatches == 0) {
+        if (complete && unreadRows == 0) {
             return;
         }
-        unreadBatches = 0;
+        unreadRows = 0;
         unread.close();
         complete = false;
         fail(reason);
@@ -239,7 +259,7 @@ public final class RunningQuery implements AutoCloseable {
 
     @Override
     public synchronized void close() {
-        if (!complete || unreadBatches > 0) {
+        if (!complete || unreadRows > 0) {
             cancel(new SqlException(SqlState.CANCELLED, "The query was cancelled."));
         }
     }
@@ -273,8 +293,7 @@ public final class RunningQuery implements AutoCloseable {
         return Math.max(0, unread.bytes() - aheadBytes);
     }
 
-    /** Only the control thread counts. */
-    void count(Counts more) {
+    synchronized void count(Counts more) {
         counts = counts.plus(more);
     }
 
@@ -282,7 +301,7 @@ public final class RunningQuery implements AutoCloseable {
         if (error == null && batch.size() > 0) {
             unread.add(batch);
             synchronized (this) {
-                unreadBatches += error == null ? 1 : 0;
+                unreadRows += error == null ? batch.size() : 0;
                 notifyAll();
             }
         }
@@ -306,10 +325,10 @@ public final class RunningQuery implements AutoCloseable {
         while (!isReady()) {
             awaitReady(Duration.ofMinutes(1));
         }
-        if (unreadBatches == 0 && error != null) {
+        if (unreadRows == 0 && error != null) {
             unread.close();
             throw error;
         }
-        return unreadBatches > 0;
+        return unreadRows > 0;
     }
 }
