@@ -34,6 +34,8 @@ Times are a thread's CPU time, old and new in turn, as the range of three runs o
 | | Calcite, respelled | ours |
 |---|--:|--:|
 | regression queries that parse | 14,860 (76.3%) | 18,985 (97.5%) |
+| the jars of a node | 118, of 154 MB | 80, of 129 MB |
+| to parse and bind a JVM's first query | 1,050 to 1,157 ms; 2,620 classes | 509 to 540 ms; 1,074 classes |
 | the first parse in a JVM | 532 to 752 ms | 69 to 76 ms |
 | a freight query, second pass over 18 | 1,606 to 2,281 µs | 390 to 452 µs |
 | the same, 300th pass | 231 to 494 µs | 41 to 53 µs |
@@ -69,5 +71,5 @@ We also compared trees with libpg_query's on 50,000 random chains of two to six 
   Reading the code found most of that. Damaging 400,000 short queries, and comparing whatever the old front end still bound, found the rest: `x desc` as an alias, and `t.a 'name'`.
   Chains of operators showed that `a = b = ANY (...)` grouped to the right. `OldViewGrammar` holds all of it, for views of an earlier dialect only.
   To read every view leniently would not do: `localtime` was a column's name, and is a function's.
-  We did not follow the old parser into nonsense such as `DISTINCT ON ()`, `SELECT LATERAL count(*)` or `ORDER BY (id LIMIT ALL)`. Such a view gets `55000`.
+  We did not follow the old parser into nonsense such as `DISTINCT ON ()`, `SELECT LATERAL count(*)` or `ORDER BY (id LIMIT ALL)`. Such a view gets `55000`. They were 69 of the 31,486 damaged queries that it bound.
 - **"To bind a `CASE`'s operand once makes its limit needless."** The plan still repeats the operand for each `WHEN`, so 40 nested ones ran until they were cancelled. The limit is back.

@@ -33,6 +33,7 @@ class StoredViewsTest {
         SELECT user, to, localtime, (table) FROM check; SELECT "user", "to", "localtime", "table" FROM "check"
         SELECT create, a desc FROM t primary ORDER BY desc desc; SELECT "create", a AS desc FROM t "primary" ORDER BY "desc" DESC
         SELECT f(variadic - 1), a BETWEEN asymmetric - 1 AND 2; SELECT f("variadic" - 1), a BETWEEN "asymmetric" - 1 AND 2
+        SELECT a LIKE grant, b grant; SELECT a LIKE "grant", b AS grant
         SELECT 1 FROM t AS order; SELECT 1 FROM t "order"
         SELECT 1 AS 'A', t.a 'b', abs(1) 'c'; SELECT 1 "A", t.a b, abs(1) c
         SELECT a = b = c, a = b = ANY (SELECT c); SELECT (a = b) = c, a = (b = ANY (SELECT c))

@@ -58,7 +58,6 @@ import java.util.function.BiFunction;
 
 /** Resolves the names in an expression and gives each part its type. */
 final class ExpressionBinder {
-
     private static final int MAX_CASE_SIZE = 2_000_000;
 
     private final Scope scope;
@@ -202,7 +201,8 @@ final class ExpressionBinder {
         if (AggregateCalls.isAggregate(call, scope.binding())) {
             throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed here");
         }
-        if (call.distinct() || call.arguments().stream().anyMatch(Star.class::isInstance)) {
+        if (call.name().equals("user")) { throw SqlException.notSupported("USER (write current_user, or \"user\" for a column)"); }
+ if (call.distinct() || call.arguments().stream().anyMatch(Star.class::isInstance)) {
             throw SqlException.notSupported("The aggregate function " + call.name());
         }
         List<TypedExpression> terms =

@@ -23,10 +23,9 @@ final class Keywords {
 
     /** The words that can follow a select list. Any other word after an output is its alias. */
     private static final Set<String> AFTER_OUTPUTS = words("""
-            create except fetch for from grant group having intersect into limit offset on order returning union where
-            window with""");
+            except fetch for from group having intersect into limit offset on order returning union where window with""");
 
-    private static final Set<String> NEED_AS = words("array as isnull notnull overlaps to");
+    private static final Set<String> NEED_AS = words("array as create grant isnull notnull overlaps to");
 
     private Keywords() {}
 

@@ -28,7 +28,7 @@ final class SelectGrammar {
         boolean isEmpty = !distinct
                 && distinctOn.isEmpty()
                 && Keywords.endsSelectList(tokens.peek())
-                && !OldViewGrammar.seesName(tokens);
+                ;
         List<SelectItem> items = isEmpty ? List.of() : tokens.separated(() -> item(tokens));
         if (tokens.sees("into")) {
             throw tokens.peek().notSupported("SELECT INTO (use CREATE TABLE AS)");
