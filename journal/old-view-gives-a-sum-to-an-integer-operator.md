@@ -1,5 +1,7 @@
 # An old view with `sum(n) & 7` failed after the upgrade
 
+Replaced by [Views keep their dialect](views-keep-their-dialect.md).
+
 2027-01-06
 
 **How it showed.** Suspected by an independent tester of operations. A view that 43ed0e0 saved got `42883` if it gave a sum of `BIGINT`s to a function or an operator that takes only integers.

@@ -1,5 +1,7 @@
 # Tables that earlier builds made from a query still round (open)
 
+Replaced by [Which old scales were declared](which-old-scales-were-declared.md).
+
 2027-01-05
 
 **How it shows.** Who found it was not recorded. A table that an earlier build made by `CREATE TABLE AS` [still rounds later writes](table-from-a-query-rounds-later-inserts.md) to the scale of its computed decimals: 0.25 is saved as 0.3 in a column made from 0.5.
