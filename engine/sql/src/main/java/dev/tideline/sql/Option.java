@@ -10,6 +10,9 @@ import dev.tideline.sql.syntax.Tokens;
 record Option(String name, String value) {
     static Option read(Tokens tokens) {
         String name = tokens.name();
+        if (tokens.sees("(") || tokens.sees("*")) {
+            throw SqlException.notSupported("The option " + name + " with a list of columns");
+        }
         return new Option(name, tokens.sees(",") || tokens.sees(")") ? "true" : value(tokens));
     }
 
