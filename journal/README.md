@@ -142,6 +142,8 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Fuzzing the ports](fuzzing-the-ports.md): one null that stopped every voter for good, and a Parquet file that never ended.
 
 ### Building and testing
+- [One queue for the tests](one-queue-for-the-tests.md): a JVM for each class, weights for cores and memory, and simulations that took every core.
+- [Linting only new files](linting-only-new-files.md): a list of the old ones, a second compilation, and a prefix that hid new classes.
 - [The drill](the-drill.md): finding the snapshot that a query read, and testing for a third copy from outside.
 - [The soak](the-soak.md): telling a leak from noise, and what it found.
 
