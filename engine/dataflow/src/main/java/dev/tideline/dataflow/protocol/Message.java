@@ -3,6 +3,7 @@ package dev.tideline.dataflow.protocol;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Ignorable;
 import java.util.List;
+import java.util.Optional;
 
 /** All that nodes say to one another about queries. Any message may be lost, late or repeated. */
 public sealed interface Message {
@@ -91,9 +92,14 @@ public sealed interface Message {
     record Queued(long request) implements Message {}
 
     /** A worker is running low, as of the assignment with this sequence number. Rivals are other work waiting there. */
-    record Progress(JobId job, int sequence, long remainingWeight, int rivals) implements ToCoordinator {}
+    record Progress(JobId job, int sequence, long remainingWeight, int rivals, Optional<NodeLoad> load)
+            implements ToCoordinator {}
 
-    record Delivered(JobId job, TaskOutput piece) implements ToCoordinator {}
+    /** @param processorNanos what the job has taken on this worker since it last said */
+    record Delivered(JobId job, TaskOutput piece, long processorNanos) implements ToCoordinator {}
+
+    /** The answer to a poll: it is still at work, and has taken so much more. */
+    record Working(JobId job, long processorNanos) implements ToCoordinator {}
 
     record Returned(JobId job, int[] splits, Reason reason) implements ToCoordinator {
         public enum Reason {
@@ -182,5 +188,5 @@ public sealed interface Message {
     record Ping(long sentAt) implements Message {}
 
     /** @param wasStopped the node has just found that it was kept from running */
-    record Pong(long sentAt, @Ignorable boolean wasStopped) implements Message {}
+    record Pong(long sentAt, @Ignorable boolean wasStopped, Optional<NodeLoad> load) implements Message {}
 }

@@ -9,6 +9,7 @@ import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.NodeLoad;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.QueryId;
@@ -135,6 +136,7 @@ public final class Scheduler implements StageScheduler {
     public void start() {
         LOG.debug("Job {} of {} starts, with {} splits", id.number(), id.query(), splits.size());
         splits.forEach(this::enlistReplicas);
+        suspicion.hedgeBudget().earn(splits.size());
         int[] ranks = new int[assignees.isEmpty() ? 0 : assignees.lastKey() + 1];
         assignees.forEach((node, nodeProgress) -> ranks[node] = rank(nodeProgress));
         IntFunction<IntUnaryOperator> firstRanks = affinity.firstRanks(node -> ranks[node], weights);
@@ -160,12 +162,17 @@ public final class Scheduler implements StageScheduler {
                     client.progressed();
                 }
                 nodeProgress.rivals = progress.rivals();
+                suspicion.loads().note(from, progress.load().orElse(NodeLoad.NONE));
                 if (progress.sequence() == nodeProgress.sequence) {
                     noteProgress(nodeProgress, progress.remainingWeight());
                     feed(nodeProgress, true);
                 }
             }
-            case Message.Delivered delivered -> deliver(nodeProgress, delivered.piece());
+            case Message.Delivered delivered -> {
+                client.attempted(Counts.ofProcessor(delivered.processorNanos()));
+                deliver(nodeProgress, delivered.piece());
+            }
+            case Message.Working working -> client.attempted(Counts.ofProcessor(working.processorNanos()));
             case Message.Returned returned -> takeBack(nodeProgress, returned);
             case Message.Recalled recalled -> takeBack(nodeProgress, recalled);
             case Message.Idle idle -> {
@@ -470,6 +477,7 @@ public final class Scheduler implements StageScheduler {
     private void feedIfSettled(NodeProgress nodeProgress) {
         if (nodeProgress.owed.isEmpty()) {
             noteProgress(nodeProgress, 0);
+            nodeProgress.hedgeRefusedAt = Long.MAX_VALUE;
             nodeProgress.straggling = false;
             feed(nodeProgress, true);
             stealForIdle();
@@ -499,7 +507,7 @@ public final class Scheduler implements StageScheduler {
         if (stopped || uncovered.isEmpty() || client.congested()) {
             return;
         }
-        SecondAttempts attempts = new SecondAttempts(justFailed);
+        SecondAttempts attempts = new SecondAttempts(justFailed, suspicion.loads());
         for (int split : uncovered.stream().toArray()) {
             List<NodeProgress> replicas = new ArrayList<>();
             splits.get(split).replicas().forEach(node -> replicas.add(assignees.get(node)));
@@ -608,7 +616,7 @@ public final class Scheduler implements StageScheduler {
                     assignees.values(),
                     backlog.isEmpty(),
                     now,
-                    job.prefersFirstReplica() ? this::giveUpIfVeryLate : this::hedge);
+                    job.prefersFirstReplica() ? this::giveUpIfVeryLate : this::hedgeIfAffordable);
             watchForStutter();
             relieveShunned();
         }
@@ -718,6 +726,27 @@ public final class Scheduler implements StageScheduler {
             client.failing(home.node);
             hedge(home);
         }
+    }
+
+    private void hedgeIfAffordable(NodeProgress late) {
+        long now = clock.now();
+        late.hedgeRefusedAt = Math.min(late.hedgeRefusedAt, now);
+        HedgeBudget.Suspect suspect = new HedgeBudget.Suspect(
+                late.node,
+                late.owed.cardinality(),
+                suspicion.silence(late.node),
+                now - late.hedgeRefusedAt,
+                late.hedgeRefusedAt);
+        if (suspicion
+                .hedgeBudget()
+                .trySpend(suspect, () -> late.owed.stream().allMatch(split -> hasIdleReplica(split, late)))) {
+            hedge(late);
+        }
+    }
+
+    private boolean hasIdleReplica(int split, NodeProgress besides) {
+        return splits.get(split).replicas().stream()
+                .anyMatch(node -> node != besides.node && suspicion.loads().hasSpareTime(node));
     }
 
     private void hedge(NodeProgress straggler) {

@@ -7,12 +7,14 @@ import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.NodeLoad;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.shuffle.ShuffleStore;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -37,6 +39,7 @@ public final class Worker {
         final Map<JobId, Relay> relays = new LinkedHashMap<>();
         final Map<Integer, IndexCache> indexes = new LinkedHashMap<>();
         final AtomicInteger excuses = new AtomicInteger();
+        final AtomicInteger jobsAtWork = new AtomicInteger();
         long vouchedAt = Long.MIN_VALUE;
         int unanswered;
         boolean hasRunShort;
@@ -54,6 +57,11 @@ public final class Worker {
         }
 
         @Override
+        public Optional<NodeLoad> load() {
+            return Worker.this.load();
+        }
+
+        @Override
         public boolean runAlone() {
             return hasRunShort;
         }
@@ -62,6 +70,15 @@ public final class Worker {
         public void dropped(boolean ranShort) {
             hasRunShort |= ranShort;
             makeRoom();
+        }
+
+        @Override
+        public void atWork(boolean now) {
+            if (now && jobsAtWork.getAndIncrement() == 0) {
+                queriesAtWork.incrementAndGet();
+            } else if (!now && jobsAtWork.decrementAndGet() == 0) {
+                queriesAtWork.decrementAndGet();
+            }
         }
 
         @Override
@@ -86,6 +103,7 @@ public final class Worker {
     private final MemoryBudget nodeBudget;
     private final Consumer<QueryId> whenAbandoned;
     private final Map<QueryId, Visit> visits = new LinkedHashMap<>();
+    private final AtomicInteger queriesAtWork = new AtomicInteger();
 
     public Worker(
             JobRegistry jobRegistry,
@@ -109,6 +127,8 @@ public final class Worker {
                 TaskQueue assignment = assignment(poll.job());
                 if (assignment == null || assignment.isIdle()) {
                     post.reply(new Message.Idle(poll.job(), poll.sequence()));
+                } else {
+                    assignment.reportProcessorTime();
                 }
             }
             case Message.Recall recall -> {
@@ -146,6 +166,11 @@ public final class Worker {
                 // A repeat, or news for a relay that is gone.
             }
         }
+    }
+
+    /** Any thread may ask. */
+    public Optional<NodeLoad> load() {
+        return new NodeLoad(queriesAtWork.get(), post.host().lagNanos()).unlessLight();
     }
 
     public void stillRunning(Message.Running news) {
