@@ -75,7 +75,7 @@ class CommandTextTest extends SharedCluster {
         CLUSTER.execute(0, "INSERT INTO spelled VALUES (1, '\033[2J')");
         Finished run = bash("""
                 tideline sql -c 'SELECT depot::INTEGER FROM spelled'
-                echo $'\\e[2J,x' >"$here/part.csv"; tideline load spelled "$here"
+                echo $'\\e[2J,x' >"$here/part.csv"; tideline load --no-header spelled "$here"
                 """);
         assertThat(run.errors().lines()).hasSize(2).allMatch(line -> line.contains("\\x1b[2J"));
     }
