@@ -1,0 +1,49 @@
+# One queue for the tests
+
+2027-01-08.
+
+**The problem.** CI took 31 minutes on 32 cores. It compiled everything twice, and then tested 17 modules in turn, most of them in one JVM. It also stopped at the first module that failed.
+The aim was under 15 minutes, with every seed, limit and timeout unchanged.
+
+| option | verdict |
+|---|---|
+| Maven's `-T` | Not tried. The modules are nearly a chain, and each waits for the tests of those beneath it. |
+| Compile once, and run a Surefire for each of four groups, on cores of their own | Not built. A group that ends early leaves its cores idle, and a cluster of 32 nodes counts the same as one of five. |
+| JUnit's parallel execution in one JVM | Not built. Some tests fill the heap or guard it, and the modules' class paths differ. |
+| **JUnit's console launcher, in a JVM for each class, from one queue** | Built. Two semaphores hand out cores and memory, to the longest class first. |
+
+The queue keeps its order strictly. Letting small classes pass would starve the one that needs twelve cores, so that one simply starts first.
+
+A JVM for each class costs something: 27 classes used to share a cluster in each of five JVMs, and now each starts its own, at about 50 s of processor. In return no test sees another's tables,
+and a crash takes only its own class. A class passes only if its JVM exits with 0 and both engines have written their reports, since `halt(0)` also exits with 0.
+
+## What we measured
+We sampled each class's processes every second. The machine was shared with other work throughout, at load averages of 170 to 380, so the times on the clock say little.
+The first whole run took 25 minutes there, and all 2,987 tests passed.
+
+| first run | classes | seconds of processor |
+|---|--:|--:|
+| acceptance, but for its last few classes | 86 | 10,500 |
+| dataflow, mostly simulations | 94 | 9,200 |
+| all others | 168 | 3,200 |
+
+So 32 cores need about 12 minutes however well they are packed, and format, compilation and lint take another 42 to 67 s. The time on an idle machine was not measured.
+Those two modules cannot be tested in three minutes even alone. The SQL files take 20 s on nodes in one process.
+
+**A wrong guess.** A comment in the build said that a simulation uses one core, and we believed it. Twenty-five classes play their seeds in parallel streams, so each ran 32 threads, and grew to its whole heap.
+They now get one thread more than they reserve cores, and the parallel collector with a fixed young generation and huge pages:
+
+| seconds of processor; most memory, GB | before | after |
+|---|---|---|
+| `RangedStepsTest` | 1,084; 8.5 | 751; 5.3 |
+| `SimulationTest` | 981; 8.5 | 715; 8.3 |
+| `AwkwardValuesTest` | 589; 8.4 | 340; 5.1 |
+| `LittleMemoryTest` | 459; 7.2 | 299; 2.4 |
+
+The collector alone is a small part of that. On one core, two classes took 127 s with G1, 119 with the serial collector and a young generation of 512 MB, 117 with huge pages too, and 114 with 1 GB.
+
+**Sharing by session.** Linux here divides processors between sessions before it looks at `nice`. Each node is a session, so all the tests' JVMs together would have weighed as much as one node. Each now has its own.
+
+**Ports.** The storage tests drew from 10,000 to 32,767, and the drill from 20,000 to 32,000. Side by side with acceptance tests, either could have taken the port of a node that was down. They now have an address or a range of their own.
+
+**A class that was nearly skipped.** Our first reading of JUnit's list of tests missed a `@ParameterizedClass`. The rule that every `*Test.java` must be found caught it at once.
