@@ -101,8 +101,8 @@ public final class Main implements Callable<Integer> {
         command.addAll(List.of(
                 "--target_class=" + Harness.class.getName(),
                 "--target_args=" + target.name() + " " + folder,
-                "--instrumentation_includes=dev.tideline.**:dev.hardwood.**",
-                "--custom_hook_includes=dev.tideline.**:dev.hardwood.**",
+                "--instrumentation_includes=dev.tideline.**:org.apache.parquet.**",
+                "--custom_hook_includes=dev.tideline.**:org.apache.parquet.**",
                 // The nodes rightly connect to one another.
                 "--disabled_hooks=com.code_intelligence.jazzer.sanitizers.ServerSideRequestForgery",
                 "--keep_going=40",
