@@ -201,8 +201,10 @@ final class ExpressionBinder {
         if (AggregateCalls.isAggregate(call, scope.binding())) {
             throw new SqlException(SqlState.GROUPING_ERROR, "aggregate functions are not allowed here");
         }
-        if (call.name().equals("user")) { throw SqlException.notSupported("USER (write current_user, or \"user\" for a column)"); }
- if (call.distinct() || call.arguments().stream().anyMatch(Star.class::isInstance)) {
+        if (call.name().equals("user")) {
+            throw SqlException.notSupported("USER (write current_user, or \"user\" for a column)");
+        }
+        if (call.distinct() || call.arguments().stream().anyMatch(Star.class::isInstance)) {
             throw SqlException.notSupported("The aggregate function " + call.name());
         }
         List<TypedExpression> terms =

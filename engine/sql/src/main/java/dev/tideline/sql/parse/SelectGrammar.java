@@ -25,10 +25,7 @@ final class SelectGrammar {
         Token first = tokens.next();
         List<ExpressionNode> distinctOn = tokens.accept("distinct", "on") ? ExpressionGrammar.list(tokens) : List.of();
         boolean distinct = distinctOn.isEmpty() && isDistinct(tokens);
-        boolean isEmpty = !distinct
-                && distinctOn.isEmpty()
-                && Keywords.endsSelectList(tokens.peek())
-                ;
+        boolean isEmpty = !distinct && distinctOn.isEmpty() && Keywords.endsSelectList(tokens.peek());
         List<SelectItem> items = isEmpty ? List.of() : tokens.separated(() -> item(tokens));
         if (tokens.sees("into")) {
             throw tokens.peek().notSupported("SELECT INTO (use CREATE TABLE AS)");
