@@ -97,7 +97,7 @@ final class ParquetFiles {
             while (cause.getCause() != null) {
                 cause = cause.getCause();
             }
-            throw cause instanceof UnsupportedOperationException
+            throw cause instanceof UnsupportedOperationException && cause.getMessage() != null
                     ? new SqlException(SqlState.NOT_SUPPORTED, file + ": " + cause.getMessage(), e)
                     : new SqlException(
                             SqlState.BAD_COPY_FORMAT, file + " is not a sound Parquet file: " + cause.getMessage(), e);
