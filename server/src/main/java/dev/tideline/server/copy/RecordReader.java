@@ -45,6 +45,8 @@ public final class RecordReader {
     private final Runnable beforeHugeRecord;
     private final byte[] nullText;
     private final boolean[] special = new boolean[256];
+    private final boolean[] specialInQuotes = new boolean[256];
+    private final boolean[] endsPlainText;
     private final byte[] input = new byte[1 << 16];
     private int position;
     private int limit;
@@ -76,9 +78,15 @@ public final class RecordReader {
         for (int character : new int[] {'\n', '\r', format.delimiter()}) {
             special[character] = true;
         }
+        for (int character : new int[] {'\n', format.quote(), format.escape()}) {
+            specialInQuotes[character] = true;
+        }
         if (dialect == Dialect.COPY) {
             special[format.csv() ? format.quote() : '\\'] = true;
         }
+        endsPlainText = special.clone();
+        endsPlainText[format.quote()] = true;
+        endsPlainText[' '] |= dialect == Dialect.SPACED_FILE;
     }
 
     /** Moves to the next record, or returns false at the end of the data. */
@@ -95,6 +103,7 @@ public final class RecordReader {
         }
         int terminator;
         do {
+            readPlainFields();
             terminator = readField();
         } while (terminator == format.delimiter());
         if (terminator != END) {
@@ -165,7 +174,11 @@ public final class RecordReader {
 
     /** Whether the field would be NULL without its quotes. */
     public boolean isNullText(int field) {
-        return Arrays.equals(bytes, start(field), end(field), nullText, 0, nullText.length);
+        return isNullText(start(field), end(field));
+    }
+
+    private boolean isNullText(int from, int to) {
+        return to - from == nullText.length && Arrays.equals(bytes, from, to, nullText, 0, nullText.length);
     }
 
     public String text(int field) {
@@ -198,6 +211,28 @@ public final class RecordReader {
         return true;
     }
 
+    /** Takes the next fields in one pass, for as long as they are in the buffer, end in a delimiter and need no decoding. */
+    private void readPlainFields() {
+        byte[] source = input;
+        byte[] target = bytes;
+        int delimiter = format.delimiter();
+        int written = size;
+        int end = Math.min(limit, position + target.length - written);
+        for (int at = position; at < end; at++) {
+            byte character = source[at];
+            if (!endsPlainText[character & 0xFF]) {
+                target[written++] = character;
+            } else if (character == delimiter) {
+                boolean isNull = isNullText(size, written);
+                size = written;
+                position = at + 1;
+                endField(isNull);
+            } else {
+                return;
+            }
+        }
+    }
+
     /** Returns the byte that ended the field. */
     private int readField() throws IOException {
         int start = size;
@@ -208,7 +243,7 @@ public final class RecordReader {
         }
         int character;
         while (true) {
-            copyOrdinary();
+            copyUntil(special);
             character = read();
             if (character == END || character == format.delimiter() || character == '\n' || character == '\r') {
                 break;
@@ -222,7 +257,7 @@ public final class RecordReader {
                 append(readEscaped());
             }
         }
-        boolean isNull = !quoted && Arrays.equals(bytes, start, size, nullText, 0, nullText.length);
+        boolean isNull = !quoted && isNullText(start, size);
         if (escaped && !isNull && !Arrays.equals(bytes, 0, size, END_MARKER, 0, END_MARKER.length)) {
             size = Backslashes.decode(bytes, start, size);
             quoted = true;
@@ -246,9 +281,9 @@ public final class RecordReader {
         }
     }
 
-    private void copyOrdinary() {
+    private void copyUntil(boolean[] stops) {
         int end = position;
-        while (end < limit && !special[input[end] & 0xFF]) {
+        while (end < limit && !stops[input[end] & 0xFF]) {
             end++;
         }
         makeRoom(end - position);
@@ -261,6 +296,7 @@ public final class RecordReader {
         quoted = true;
         hasQuotes = true;
         while (true) {
+            copyUntil(specialInQuotes);
             int character = read();
             if (character == END) {
                 throw new BadQuotes("a quoted field never ends");
