@@ -49,8 +49,9 @@ What is left is probably the call for each row. A batch within one stretch could
 - PostgreSQL 15 is not the reference for everything. It merge-joins `timestamptz = timestamp` as if the conversion kept order. Over skipped hours it failed with "mergejoin input data is out of order" in three zones, and gave 472 rows for 473 in Lord Howe. With an explicit cast it agrees.
 
 ## Checked
-`time-zones.sql` runs beside PostgreSQL in eight zones, with skipped midnights, half-hour changes and a date that ran backwards. `ZoneTest` compares every region with the JDK.
+`time-zones.sql` runs beside PostgreSQL in eight zones, with skipped midnights, half-hour changes and a date that ran backwards. `ZoneTest` compares every region with its library's own conversions.
 
 Once, 300 moments since 1970 were compared in each of PostgreSQL's 599 names. Three names are unknown here (`Factory`, `ROC`, `localtime`), and six differ in old rules (Tijuana's four names, `EET` and `WET`).
 
-Nodes take the rules from their own JDKs, and nothing checks that those agree.
+At first nodes took the rules from their own JDKs, so two with different patches could have put one moment on different days. Our JDK had 2026a when 2026e was out.
+Refusing such a peer would make each JDK patch a full stop. A fingerprint in the plan would miss zones named by a column. So the rules ship with the build, in ThreeTen-Backport, and `ZoneTest` ties their version to `WIRE`.

@@ -10,6 +10,15 @@
   <artifactId>tideline-columns</artifactId>
   <description>Types, vectors, batches and the segment format.</description>
 
+  <dependencies>
+    <dependency>
+      <!-- For its time zone database, since nodes' JDKs may have different ones. -->
+      <groupId>org.threeten</groupId>
+      <artifactId>threetenbp</artifactId>
+      <version>1.7.5</version>
+    </dependency>
+  </dependencies>
+
   <build>
     <plugins>
       <plugin>

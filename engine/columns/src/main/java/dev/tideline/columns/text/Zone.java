@@ -3,12 +3,6 @@ package dev.tideline.columns.text;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.time.zone.ZoneOffsetTransition;
-import java.time.zone.ZoneRules;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -19,8 +13,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.threeten.bp.Instant;
+import org.threeten.bp.LocalDate;
+import org.threeten.bp.ZoneId;
+import org.threeten.bp.ZoneOffset;
+import org.threeten.bp.zone.ZoneOffsetTransition;
+import org.threeten.bp.zone.ZoneRules;
 
-/** A time zone, named and applied as in PostgreSQL, with the JDK's rules. Immutable. */
+/** A time zone, named and applied as in PostgreSQL, by rules that ship with the build, so that nodes agree. Immutable. */
 public final class Zone {
     /** The first timestamp, of either kind. */
     static final long EARLIEST = LocalDate.of(-4713, 11, 24).toEpochDay() * Interval.DAY;

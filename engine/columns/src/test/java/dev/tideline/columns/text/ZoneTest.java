@@ -1,20 +1,13 @@
 package dev.tideline.columns.text;
 
-import static java.time.temporal.ChronoUnit.MICROS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.threeten.bp.temporal.ChronoUnit.MICROS;
 
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
-import java.time.Instant;
-import java.time.LocalDateTime;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.time.ZonedDateTime;
-import java.time.temporal.ChronoField;
-import java.time.zone.ZoneRules;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongUnaryOperator;
@@ -22,13 +15,28 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.threeten.bp.Instant;
+import org.threeten.bp.LocalDateTime;
+import org.threeten.bp.ZoneId;
+import org.threeten.bp.ZoneOffset;
+import org.threeten.bp.ZonedDateTime;
+import org.threeten.bp.temporal.ChronoField;
+import org.threeten.bp.zone.ZoneRules;
+import org.threeten.bp.zone.ZoneRulesProvider;
 
 class ZoneTest {
     private static final long STEP = Interval.MINUTE;
 
     /** The years around 2500 are where the listed changes end, and the calendar's cycle takes over. */
     @Test
-    void everyRegionConvertsAsTheJdkDoes() {
+    void buildsThatCanShareAClusterHaveTheSameRules() {
+        assertThat(ZoneRulesProvider.getVersions("Europe/Berlin").lastKey())
+                .as("With new rules, raise Versions.WIRE, or nodes could disagree about a local day")
+                .isEqualTo("2026egtz");
+    }
+
+    @Test
+    void everyRegionConvertsAsTheLibraryDoes() {
         for (String name : ZoneId.getAvailableZoneIds()) {
             ZoneId region = ZoneId.of(name);
             Zone zone = Zone.named(Zone.ofSetting(name).id());
