@@ -53,5 +53,6 @@ What is left is probably the call for each row. A batch within one stretch could
 
 Once, 300 moments since 1970 were compared in each of PostgreSQL's 599 names. Three names are unknown here (`Factory`, `ROC`, `localtime`), and six differ in old rules (Tijuana's four names, `EET` and `WET`).
 
-At first nodes took the rules from their own JDKs, so two with different patches could have put one moment on different days. Our JDK had 2026a when 2026e was out.
-Refusing such a peer would make each JDK patch a full stop. A fingerprint in the plan would miss zones named by a column. So the rules ship with the build, in ThreeTen-Backport, and `ZoneTest` ties their version to `WIRE`.
+At first nodes took the rules from their own JDKs, so two with different patches could have put one moment on different days. Our JDK had 2026a, which is an hour off 2026f for this winter in Vancouver, Edmonton and Winnipeg.
+Refusing such a peer would make each JDK patch a full stop. A fingerprint in the plan would miss zones named by a column. So the rules ship with the build, in Joda-Time, and `ZoneTest` ties their version to `WIRE`.
+We tried ThreeTen-Backport first (88fec484), since only imports change. It has no region UTC, and its rules for Gaza are wrong after 2073.

@@ -13,9 +13,9 @@
   <dependencies>
     <dependency>
       <!-- For its time zone database, since nodes' JDKs may have different ones. -->
-      <groupId>org.threeten</groupId>
-      <artifactId>threetenbp</artifactId>
-      <version>1.7.5</version>
+      <groupId>joda-time</groupId>
+      <artifactId>joda-time</artifactId>
+      <version>2.15.2</version>
     </dependency>
   </dependencies>
 

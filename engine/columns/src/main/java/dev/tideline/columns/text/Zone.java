@@ -3,8 +3,9 @@ package dev.tideline.columns.text;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -12,20 +13,17 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.threeten.bp.Instant;
-import org.threeten.bp.LocalDate;
-import org.threeten.bp.ZoneId;
-import org.threeten.bp.ZoneOffset;
-import org.threeten.bp.zone.ZoneOffsetTransition;
-import org.threeten.bp.zone.ZoneRules;
+import java.util.stream.LongStream;
+import org.joda.time.DateTimeZone;
 
 /** A time zone, named and applied as in PostgreSQL, by rules that ship with the build, so that nodes agree. Immutable. */
 public final class Zone {
     /** The first timestamp, of either kind. */
     static final long EARLIEST = LocalDate.of(-4713, 11, 24).toEpochDay() * Interval.DAY;
 
-    public static final Zone UTC = new Zone("UTC", ZoneOffset.UTC.getRules());
+    private static final long MILLISECOND = Interval.SECOND / 1000;
+
+    public static final Zone UTC = new Zone("UTC", DateTimeZone.UTC);
 
     private static final int MOST_OFFSET_SECONDS = ZoneOffset.MAX.getTotalSeconds();
     /** As in POSIX, such an offset counts westwards: UTC+3 is three hours behind UTC. */
@@ -38,7 +36,7 @@ public final class Zone {
     private static final String REGION_MARK = ":";
 
     /** By their names in upper case, as is the next. */
-    private static final Map<String, String> REGION_NAMES = ZoneId.getAvailableZoneIds().stream()
+    private static final Map<String, String> REGION_NAMES = DateTimeZone.getAvailableIDs().stream()
             .collect(Collectors.toUnmodifiableMap(name -> name.toUpperCase(Locale.ROOT), name -> name));
 
     private static final Map<String, Zone> REGIONS = new ConcurrentHashMap<>();
@@ -58,27 +56,19 @@ public final class Zone {
     private final ZoneConversion toLocal;
     private final ZoneConversion toMoment;
 
-    private Zone(String name, ZoneRules rules) {
-        this.name = name;
-        this.isUtc = rules.isFixedOffset() && rules.getOffset(Instant.EPOCH).equals(ZoneOffset.UTC);
-        Instant first = Instant.ofEpochSecond(EARLIEST / Interval.SECOND);
-        List<ZoneOffsetTransition> changes = Stream.iterate(
-                        rules.nextTransition(first),
-                        change -> change != null && micros(change) < ZoneConversion.LISTED_UNTIL,
-                        change -> rules.nextTransition(change.getInstant()))
-                .toList();
-        long[] offsets = Stream.concat(
-                        Stream.of(rules.getOffset(first)), changes.stream().map(ZoneOffsetTransition::getOffsetAfter))
-                .mapToLong(Zone::micros)
+    private Zone(String name, DateTimeZone rules) {
+        long[] changes = changes(rules);
+        long[] offsets = LongStream.concat(LongStream.of(EARLIEST), Arrays.stream(changes))
+                .map(moment -> rules.getOffset(moment / MILLISECOND) * MILLISECOND)
                 .toArray();
-        this.toLocal =
-                new ZoneConversion(changes.stream().mapToLong(Zone::micros).toArray(), offsets);
+        this.name = name;
+        this.isUtc = changes.length == 0 && offsets[0] == 0;
+        this.toLocal = new ZoneConversion(changes, offsets);
         // A new offset counts from the first local time that shows it.
+        long[] localChanges = new long[changes.length];
+        Arrays.setAll(localChanges, change -> changes[change] + offsets[change + 1]);
         this.toMoment = new ZoneConversion(
-                changes.stream()
-                        .mapToLong(change -> micros(change) + micros(change.getOffsetAfter()))
-                        .toArray(),
-                Arrays.stream(offsets).map(offset -> -offset).toArray());
+                localChanges, Arrays.stream(offsets).map(offset -> -offset).toArray());
     }
 
     /** The zone of SET TIME ZONE: a region, a POSIX offset, or hours or an interval east of UTC. */
@@ -92,10 +82,7 @@ public final class Zone {
                     IntervalText.parse(name.substring(INTERVAL.length()).replace("'", ""));
             zone = eastOfUtc(offset.span() / Interval.SECOND);
         } else {
-            // The time zone database has these three as regions, though the JDK leaves them out.
-            zone = List.of("EST", "MST", "HST").contains(name)
-                    ? find(name)
-                    : region(name).or(() -> posix(name));
+            zone = region(name).or(() -> posix(name));
         }
         return zone.orElseThrow(() -> unknown(setting));
     }
@@ -157,8 +144,7 @@ public final class Zone {
 
     private static Optional<Zone> region(String upperCase) {
         return Optional.ofNullable(REGION_NAMES.get(upperCase))
-                .map(name -> REGIONS.computeIfAbsent(
-                        upperCase, _ -> new Zone(name, ZoneId.of(name).getRules())));
+                .map(name -> REGIONS.computeIfAbsent(upperCase, _ -> new Zone(name, DateTimeZone.forID(name))));
     }
 
     private static Optional<Zone> posix(String name) {
@@ -185,16 +171,22 @@ public final class Zone {
     private static Optional<Zone> fixed(String name, long secondsEast) {
         return Math.abs(secondsEast) > MOST_OFFSET_SECONDS
                 ? Optional.empty()
-                : Optional.of(new Zone(
-                        name, ZoneOffset.ofTotalSeconds((int) secondsEast).getRules()));
+                : Optional.of(new Zone(name, DateTimeZone.forOffsetMillis((int) secondsEast * 1000)));
     }
 
-    private static long micros(ZoneOffsetTransition change) {
-        return change.toEpochSecond() * Interval.SECOND;
-    }
-
-    private static long micros(ZoneOffset offset) {
-        return offset.getTotalSeconds() * Interval.SECOND;
+    /** The moments at which the offset changes. */
+    private static long[] changes(DateTimeZone rules) {
+        LongStream.Builder changes = LongStream.builder();
+        long millis = EARLIEST / MILLISECOND;
+        long next;
+        while ((next = rules.nextTransition(millis)) > millis && next * MILLISECOND < ZoneConversion.LISTED_UNTIL) {
+            if (rules.getOffset(next) != rules.getOffset(millis)) {
+                // The library puts a change at the very end of a year one millisecond early.
+                changes.add(Math.ceilDiv(next, 1000) * Interval.SECOND);
+            }
+            millis = next;
+        }
+        return changes.build().toArray();
     }
 
     private static SqlException unknown(String name) {

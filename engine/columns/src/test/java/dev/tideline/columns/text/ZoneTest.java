@@ -2,62 +2,58 @@ package dev.tideline.columns.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.threeten.bp.temporal.ChronoUnit.MICROS;
 
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
+import org.joda.time.DateTimeZone;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.threeten.bp.Instant;
-import org.threeten.bp.LocalDateTime;
-import org.threeten.bp.ZoneId;
-import org.threeten.bp.ZoneOffset;
-import org.threeten.bp.ZonedDateTime;
-import org.threeten.bp.temporal.ChronoField;
-import org.threeten.bp.zone.ZoneRules;
-import org.threeten.bp.zone.ZoneRulesProvider;
 
 class ZoneTest {
     private static final long STEP = Interval.MINUTE;
 
     /** The years around 2500 are where the listed changes end, and the calendar's cycle takes over. */
     @Test
-    void buildsThatCanShareAClusterHaveTheSameRules() {
-        assertThat(ZoneRulesProvider.getVersions("Europe/Berlin").lastKey())
-                .as("With new rules, raise Versions.WIRE, or nodes could disagree about a local day")
-                .isEqualTo("2026egtz");
-    }
-
-    @Test
-    void everyRegionConvertsAsTheLibraryDoes() {
-        for (String name : ZoneId.getAvailableZoneIds()) {
-            ZoneId region = ZoneId.of(name);
+    void everyRegionConvertsByItsRules() {
+        for (String name : DateTimeZone.getAvailableIDs()) {
+            DateTimeZone region = DateTimeZone.forID(name);
             Zone zone = Zone.named(Zone.ofSetting(name).id());
             LongUnaryOperator toLocal = zone.localTimes().remembering(false);
             for (String year : List.of("1800", "1945", "2011", "2499", "2500", "2899", "9000")) {
                 for (long change : changes(region, year)) {
                     for (long moment :
                             new long[] {change - Interval.HOUR, change - 1, change, change + Interval.HOUR}) {
-                        LocalDateTime local = LocalDateTime.ofInstant(Instant.EPOCH.plus(moment, MICROS), region);
+                        long local = moment + offset(region, moment);
                         assertThat(zone.toLocal(moment))
                                 .as(name)
-                                .isEqualTo(micros(local.atZone(ZoneOffset.UTC)))
+                                .isEqualTo(local)
                                 .isEqualTo(toLocal.applyAsLong(moment));
-                        LocalDateTime near = local.plusMinutes(10);
-                        assertThat(zone.toMoment(micros(near.atZone(ZoneOffset.UTC))))
+                        long near = local + 10 * Interval.MINUTE;
+                        long byNewOffset = near - offset(region, change);
+                        assertThat(zone.toMoment(near))
                                 .as(name)
-                                .isEqualTo(micros(near.atZone(region).withLaterOffsetAtOverlap()));
+                                .isEqualTo(byNewOffset >= change ? byNewOffset : near - offset(region, change - 1));
                     }
                 }
             }
         }
+    }
+
+    @Test
+    void theRulesComeWithTheBuildAndNotFromTheJdk() {
+        assertThat(DateTimeZone.class.getPackage().getImplementationVersion())
+                .as("With new rules, raise Versions.WIRE, or nodes could disagree about a local day")
+                .isEqualTo("2.15.2");
+        Object moment = ValueText.parse(Type.TIMESTAMPTZ, "2026-12-01 12:00+00");
+        assertThat(ValueText.format(Type.TIMESTAMPTZ, moment, Zone.named("America/Vancouver")))
+                .isEqualTo("2026-12-01 05:00:00-07");
     }
 
     /** Letters and a number would make a POSIX zone, and the hour would be lost. */
@@ -80,8 +76,8 @@ class ZoneTest {
     })
     void boundsAreTheExtremesOfAllLaterAndEarlierTimes(String name, String year) {
         Zone zone = Zone.named(name);
-        assertThat(changes(ZoneId.of(name), year)).isNotEmpty();
-        for (long change : changes(ZoneId.of(name), year)) {
+        assertThat(changes(DateTimeZone.forID(name), year)).isNotEmpty();
+        for (long change : changes(DateTimeZone.forID(name), year)) {
             for (ZoneConversion conversion : List.of(zone.localTimes(), zone.moments())) {
                 long greatest = Long.MIN_VALUE;
                 long least = Long.MAX_VALUE;
@@ -95,18 +91,15 @@ class ZoneTest {
         }
     }
 
-    private static List<Long> changes(ZoneId region, String fromYear) {
-        ZoneRules rules = region.getRules();
-        return Stream.iterate(
-                        rules.nextTransition(Instant.parse(fromYear + "-01-01T00:00:00Z")),
-                        Objects::nonNull,
-                        change -> rules.nextTransition(change.getInstant()))
+    private static List<Long> changes(DateTimeZone region, String fromYear) {
+        long from = Instant.parse(fromYear + "-01-01T00:00:00Z").toEpochMilli();
+        return Stream.iterate(from, millis -> region.nextTransition(millis) > millis, region::nextTransition)
                 .limit(3)
-                .map(change -> change.toEpochSecond() * Interval.SECOND)
+                .map(millis -> Math.ceilDiv(region.nextTransition(millis), 1000) * Interval.SECOND)
                 .toList();
     }
 
-    private static long micros(ZonedDateTime time) {
-        return time.toEpochSecond() * Interval.SECOND + time.getLong(ChronoField.MICRO_OF_SECOND);
+    private static long offset(DateTimeZone region, long moment) {
+        return region.getOffset(Math.floorDiv(moment, Interval.SECOND) * 1000) * 1000L;
     }
 }
