@@ -1,5 +1,6 @@
 package dev.tideline.catalog;
 
+import java.util.concurrent.CompletableFuture;
 import static dev.tideline.catalog.CatalogCluster.await;
 import static dev.tideline.catalog.CatalogCluster.table;
 import static dev.tideline.catalog.CatalogCluster.votersBut;
@@ -42,6 +43,15 @@ class ReplicatedCatalogTest {
             cluster.create(5, "t");
         }
     }
+
+@Test
+void aNodeThatIsBehindWithItsOwnMessagesDoesNotBlameTheVoters() throws Exception {
+try (var cluster = new CatalogCluster(directory, 6).startAll()) {
+cluster.create(0, "saved");
+cluster.node(5).transport().execute(() -> new CompletableFuture<Void>().completeOnTimeout(null, 5, TimeUnit.SECONDS).join());
+
+assertThat(cluster.node(5).read(Duration.ofSeconds(4)).snapshot().tables()).containsKey("saved");
+}}
 
     @Test
     void aWriteThroughOneNodeIsSeenThroughEveryOtherAndSurvivesARestartOfAll() throws Exception {

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.host;
 
+import dev.tideline.columns.PassingValues;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.columns.Threads;
@@ -59,7 +60,7 @@ final class ComputePool {
             } catch (InterruptedException closing) {
                 thread.interrupt();
             }
-            surplusThreads.decrementAndGet();
+            countSurplus(-1);
         }
     }
 
@@ -126,7 +127,7 @@ final class ComputePool {
         if (isOverdue
                 && hasThreadsToSpare()
                 && Threads.tryExecute(work -> ComputeThreads.unstarted(work).start(), this::runUrgent)) {
-            surplusThreads.incrementAndGet();
+            countSurplus(1);
         }
         if (++looks % LOOKS_BEFORE_RELIEF == 0) {
             relieve();
@@ -139,10 +140,12 @@ final class ComputePool {
                 task.run();
             }
         }
-        surplusThreads.decrementAndGet();
+        countSurplus(-1);
     }
 
-    private boolean hasThreadsToSpare() {
+    private synchronized void countSurplus(int more) { PassingValues.shareAmong(surplusThreads.addAndGet(more)); }
+
+private boolean hasThreadsToSpare() {
         return surplusThreads.get() < MOST_RELIEVED_PER_CORE * runners.size();
     }
 
@@ -154,7 +157,7 @@ final class ComputePool {
             runner.turnsAtLastLook = turns;
             if (sameTask && hasThreadsToSpare()) {
                 runners.set(core, startRunner());
-                surplusThreads.incrementAndGet();
+                countSurplus(1);
                 runner.relieved = true;
             }
         }

@@ -1,10 +1,11 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.PassingValues;
 import dev.tideline.columns.ValueTooLargeException;
 
 /** No budget is charged for values in passing, so they are bounded instead. Whoever can tries again with fewer rows. */
 public final class BatchTooLargeException extends ValueTooLargeException {
-    private static final long MOST_BYTES = 16 << 20;
+    
 
     private BatchTooLargeException() {
         super("The values of one batch of rows take too much memory.");
@@ -12,7 +13,7 @@ public final class BatchTooLargeException extends ValueTooLargeException {
 
     /** One row cannot be cut, and is left to the limits on each value. */
     public static void check(long bytes, int rows) {
-        if (bytes > MOST_BYTES && rows > 1) {
+        if (bytes > PassingValues.limitBytes() && rows > 1) {
             throw new BatchTooLargeException();
         }
     }
