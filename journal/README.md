@@ -124,6 +124,8 @@ One entry for each: the problem, the options and their numbers, and what we gues
 
 ### SQL and clients
 - [A queue without a keeper](a-queue-without-a-keeper.md): fair seats for 400 clients, with no coordinator to wait for.
+- [Overload makes queries wait](overload-makes-queries-wait.md): admission that fails closed, and seats that a slow gateway cannot take.
+- [Second attempts are a budget](second-attempts-are-a-budget.md): when all nodes are busy, none is slow.
 - [A parser of our own](a-parser-of-our-own.md): recursive descent with no backtracking, compared with libpg_query and with the old plans, and what old views could say.
 - [A statement has one handler](a-statement-has-one-handler.md): sealed families decide its role and its load id, and the compiler finds the rest.
 - [How much of Calcite](how-much-of-calcite.md): it parses, and our own binder does the rest.

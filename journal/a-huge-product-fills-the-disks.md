@@ -21,3 +21,6 @@ Test: `UnforeseenSizesTest.aLimitDoesNotWaitForTheWholeProduct`.
 `UnforeseenSizesTest.aProductWithALargeTableGivesItsFirstRows` is expected to fail. Stopping the task does not serve a cursor, which may want the rest.
 A split is counted whole or not at all, and its rows come in another order when it is done again, so none may leave before its end. Smaller splits are no cure either: in that test one row of the left table makes a hundred million.
 Keeping all products on the gateway would not do, since a join there cannot pause for its client: rows that are left unread get 53200 once they take a quarter of the disk.
+
+**The disks, 2027-01-08.** Each spill file looked at the free space once in 32 MB of its own, so 32 files together could pass the last gigabyte. And a gigabyte is little for a node that is loading.
+`SpillRoom` now counts all of a node's files together, and also leaves a fifth of the rest of the room. That costs queries a fifth of their largest possible spill. The cursor still gets no rows.

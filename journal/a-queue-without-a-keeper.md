@@ -1,5 +1,7 @@
 # A queue without a keeper
 
+*[Overload makes queries wait](overload-makes-queries-wait.md) has replaced its rules for silence and for turns.*
+
 *[Heavy queries take turns](heavy-queries-take-turns.md) later added admission by memory, and had controllers remember a grant until it is taken.*
 
 ## The problem

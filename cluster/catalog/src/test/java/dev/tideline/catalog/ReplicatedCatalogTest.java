@@ -1,6 +1,5 @@
 package dev.tideline.catalog;
 
-import java.util.concurrent.CompletableFuture;
 import static dev.tideline.catalog.CatalogCluster.await;
 import static dev.tideline.catalog.CatalogCluster.table;
 import static dev.tideline.catalog.CatalogCluster.votersBut;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -44,14 +44,20 @@ class ReplicatedCatalogTest {
         }
     }
 
-@Test
-void aNodeThatIsBehindWithItsOwnMessagesDoesNotBlameTheVoters() throws Exception {
-try (var cluster = new CatalogCluster(directory, 6).startAll()) {
-cluster.create(0, "saved");
-cluster.node(5).transport().execute(() -> new CompletableFuture<Void>().completeOnTimeout(null, 5, TimeUnit.SECONDS).join());
+    @Test
+    void aNodeThatIsBehindWithItsOwnMessagesDoesNotBlameTheVoters() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
+            cluster.create(0, "saved");
+            cluster.node(5)
+                    .transport()
+                    .execute(() -> new CompletableFuture<Void>()
+                            .completeOnTimeout(null, 5, TimeUnit.SECONDS)
+                            .join());
 
-assertThat(cluster.node(5).read(Duration.ofSeconds(4)).snapshot().tables()).containsKey("saved");
-}}
+            assertThat(cluster.node(5).read(Duration.ofSeconds(4)).snapshot().tables())
+                    .containsKey("saved");
+        }
+    }
 
     @Test
     void aWriteThroughOneNodeIsSeenThroughEveryOtherAndSurvivesARestartOfAll() throws Exception {

@@ -1,7 +1,5 @@
 package dev.tideline.columns;
 
-
-
 /**
  * How large the values that one thread computes for one batch may be. No budget is charged for them, and a crowd of slow
  * queries has many threads for each core, so the threads divide a part of the heap among them. Thread-safe.
@@ -14,13 +12,19 @@ public final class PassingValues {
     private static final int PART_OF_HEAP = 16;
 
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
-    
-private static volatile long limitBytes = MAX_BYTES;
+
+    private static volatile long limitBytes = MAX_BYTES;
 
     private PassingValues() {}
 
     /** Says how many threads work on rows beyond one for each core. */
-public static void shareAmong(int extraThreads) { limitBytes = extraThreads <= 0 ? MAX_BYTES : Math.clamp(HEAP_BYTES / PART_OF_HEAP / extraThreads, MIN_BYTES, MAX_BYTES); }
+    public static void shareAmong(int extraThreads) {
+        limitBytes = extraThreads <= 0
+                ? MAX_BYTES
+                : Math.clamp(HEAP_BYTES / PART_OF_HEAP / extraThreads, MIN_BYTES, MAX_BYTES);
+    }
 
-    public static long limitBytes() { return limitBytes; }
+    public static long limitBytes() {
+        return limitBytes;
+    }
 }

@@ -32,7 +32,7 @@ final class GatewayReports {
     private static final long LEAST_SLOW_NANOS = Duration.ofMillis(20).toNanos();
     private static final int TIMES_USUAL_DELAY = 4;
 
-    /** A gateway looks at its clock only now and then. */
+    /** A gateway looks at its clock only now and then, and less often if it lags. */
     private static final long REPORT_SLACK_NANOS = Duration.ofMillis(100).toNanos();
 
     private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
@@ -114,7 +114,7 @@ final class GatewayReports {
     private static long overdueNanos(Heard last, long nanos) {
         return last.report().claims().isEmpty()
                 ? 0
-                : nanos - last.atNanos() - last.report().intervalNanos() - REPORT_SLACK_NANOS;
+                : nanos - last.atNanos() - last.report().intervalNanos() - REPORT_SLACK_NANOS - TIMES_USUAL_DELAY * last.report().lagNanos();
     }
 
     private static long median(long own, LongStream others) {

@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.host;
 
-import dev.tideline.columns.PassingValues;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
+import dev.tideline.columns.PassingValues;
 import dev.tideline.columns.Threads;
 import java.util.ArrayList;
 import java.util.List;
@@ -143,9 +143,11 @@ final class ComputePool {
         countSurplus(-1);
     }
 
-    private synchronized void countSurplus(int more) { PassingValues.shareAmong(surplusThreads.addAndGet(more)); }
+    private synchronized void countSurplus(int more) {
+        PassingValues.shareAmong(surplusThreads.addAndGet(more));
+    }
 
-private boolean hasThreadsToSpare() {
+    private boolean hasThreadsToSpare() {
         return surplusThreads.get() < MOST_RELIEVED_PER_CORE * runners.size();
     }
 

@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.host;
 
-import dev.tideline.columns.PassingValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.columns.PassingValues;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -50,16 +50,24 @@ class ComputePoolTest {
     }
 
     @Test
-void manyThreadsEachGetLessRoomForValues() throws InterruptedException {
-try (ThreadedHost crowded = new ThreadedHost(null, loop, 64, 1 << 20)) {
-CountDownLatch started = new CountDownLatch(3 * 64);
-for (int task = 0; task < 3 * 64; task++) { crowded.compute(() -> { started.countDown(); release.join(); }); }
-started.await();
+    void manyThreadsEachGetLessRoomForValues() throws InterruptedException {
+        try (ThreadedHost crowded = new ThreadedHost(null, loop, 64, 1 << 20)) {
+            CountDownLatch started = new CountDownLatch(3 * 64);
+            for (int task = 0; task < 3 * 64; task++) {
+                crowded.compute(() -> {
+                    started.countDown();
+                    release.join();
+                });
+            }
+            started.await();
 
-assertThat(64 * PassingValues.limitBytes()).isLessThanOrEqualTo(Runtime.getRuntime().maxMemory() / 16);
-}}
+            assertThat(64 * PassingValues.limitBytes())
+                    .isLessThanOrEqualTo(Runtime.getRuntime().maxMemory() / 16);
+        }
+    }
 
-@Test void urgentWorkGetsAThreadThatTakesNothingElse() throws Exception {
+    @Test
+    void urgentWorkGetsAThreadThatTakesNothingElse() throws Exception {
         CompletableFuture<Void> started = new CompletableFuture<>();
         CompletableFuture<Thread> urgent = new CompletableFuture<>();
         host.compute(() -> {

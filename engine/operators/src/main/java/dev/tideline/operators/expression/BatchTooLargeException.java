@@ -5,7 +5,6 @@ import dev.tideline.columns.ValueTooLargeException;
 
 /** No budget is charged for values in passing, so they are bounded instead. Whoever can tries again with fewer rows. */
 public final class BatchTooLargeException extends ValueTooLargeException {
-    
 
     private BatchTooLargeException() {
         super("The values of one batch of rows take too much memory.");
