@@ -73,8 +73,11 @@ A function whose value is no text now claims one copy, not three: `aSearchClaims
 `initcap` and texts beyond Latin-1 can take more than is claimed, and `GREATEST`, `LEAST` and `IN` claim nothing for their one copy of each value. The only test of all that is of the halt itself, in `OpenHaltsTest`.
 
 ## A crowd of slow filters
-2027-01-06. **Open, and no fix was tried.** Found by an independent tester of the last fixes. 64 queries at once, each with a filter on the gateway that made a text of 64 KB for every row, halted a gateway with
+2027-01-06. **Eased, and not proved fixed.** Found by an independent tester of the last fixes. 64 queries at once, each with a filter on the gateway that made a text of 64 KB for every row, halted a gateway with
 `--memory 512m --cores 4` that was short of processors: in 3 of 4 runs at 5a74b65c, and 1 of 2 at f9857a22. With 48 it once collected garbage for 90 s on end, and counted as down. No answer was wrong.
 
 The cause is not established. The pool counted 50 to 70 MB of a live heap of 170 to 227 MB. We suspect the passing copies on up to 16 relieving threads for each core. It depends on timing, so its only test is that of the halt itself, in `OpenHaltsTest`.
 With 48 long joins on a gateway of one core, a lookup there also waited for over 12 s, in both builds, apparently for one of those threads.
+
+**2027-01-08.** Each of up to 64 relieving threads could make values of 16 MB. They now divide a sixteenth of the heap among them (`PassingValues`).
+Three such crowds of 12 s kept the gateway of 63e37806 in its collector for 28.2 s, and this one for 5.4 s. Neither halted, so the halt itself was not reproduced.

@@ -41,7 +41,18 @@ The middle rows had the first leak described below.
 | with [the hedge budget](second-attempts-are-a-budget.md) | 80 | 39 | 0 | 3,169, then 3,366 |
 | with the leaks closed | 400 | 17 | 0 | 5,731 in the first crowd |
 
-@@MORE@@
+In the last run's second crowd, the nodes got 1.2 cores in all beside other work. Nothing failed and no node was called down, but 376 clients were still waiting after 150 s.
+Whether the queue drains in that time on eight free cores is not known.
+
+For the slow gateway, five one-core nodes counted 1.2 million rows. One was stopped for 95 ms of every 100 for 40 s, and had 48 clients. Each other node had one, whose p99 was about 125 ms when all were healthy.
+
+| build | others: p99; longest in the queue, ms | its own clients: right; `58000`; median |
+|---|--:|--:|
+| 63e37806 | 5,580; 5,542 | 113; 18; 12 s |
+| seats of its own | 94; 21 | 76; 0; 37 s |
+| and its lag stretches its repeats to the voters, and the controllers' patience | 98; 26 | 89; 0; 22 s |
+
+So its own clients pay: they have at most eight seats where they had 16. Only handing their queries to another node would cure that.
 
 ## Wrong guesses
 - **Seats for slow gateways were a leak.** `AdmissionControllerTest` runs the real queues on a simulated network, and found 40 queries running with four seats open.

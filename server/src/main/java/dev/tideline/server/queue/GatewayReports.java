@@ -114,7 +114,11 @@ final class GatewayReports {
     private static long overdueNanos(Heard last, long nanos) {
         return last.report().claims().isEmpty()
                 ? 0
-                : nanos - last.atNanos() - last.report().intervalNanos() - REPORT_SLACK_NANOS - TIMES_USUAL_DELAY * last.report().lagNanos();
+                : nanos
+                        - last.atNanos()
+                        - last.report().intervalNanos()
+                        - REPORT_SLACK_NANOS
+                        - TIMES_USUAL_DELAY * last.report().lagNanos();
     }
 
     private static long median(long own, LongStream others) {

@@ -28,7 +28,7 @@ public final class QuorumReads implements AutoCloseable {
     private static final long USUAL_RETRY_MILLIS = 100;
     private static final long SLOWEST_RETRY_MILLIS = 1000;
     private static final int RETRY_PER_LAG = 4;
-private static final long BACKLOG_BYTES = 1 << 20;
+    private static final long BACKLOG_BYTES = 1 << 20;
 
     private sealed interface Message {}
 
@@ -150,8 +150,10 @@ private static final long BACKLOG_BYTES = 1 << 20;
             waitedMillis += millis;
             long next = Math.min(2 * millis, Math.clamp(waitedMillis / 4, USUAL_RETRY_MILLIS, SLOWEST_RETRY_MILLIS));
             // Nor would it help a node that is behind with reading the answers.
-long ownLagMillis = TimeUnit.NANOSECONDS.toMillis(transport.lag().meanNanos());
-timer = transport.loop().schedule(() -> retry(next), Math.max(millis, RETRY_PER_LAG * ownLagMillis), TimeUnit.MILLISECONDS);
+            long ownLagMillis = TimeUnit.NANOSECONDS.toMillis(transport.lag().meanNanos());
+            timer = transport
+                    .loop()
+                    .schedule(() -> retry(next), Math.max(millis, RETRY_PER_LAG * ownLagMillis), TimeUnit.MILLISECONDS);
             offered.clear();
             advance();
         }
