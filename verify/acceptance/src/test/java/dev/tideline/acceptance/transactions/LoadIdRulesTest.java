@@ -130,6 +130,42 @@ class LoadIdRulesTest extends SharedCluster {
     }
 
     @Test
+    void aRepeatThatFindsNoRowsDoesNotDropThoseOfTheFirstTry() throws IOException, SQLException {
+        String publish = SET + """
+                BEGIN; DROP TABLE id_a; CREATE TABLE id_a AS SELECT x FROM id_b;
+                DROP TABLE id_b; CREATE TABLE id_b (x INTEGER); COMMIT
+                """;
+        first.query("INSERT INTO id_b VALUES (1), (2)");
+        assertThat(first.query(publish)).endsWith("COMMIT, I");
+        String repeat = second.query(publish);
+        assertThat(rows()).containsExactly("1", "2");
+        assertThat(repeat).endsWith("error 23505, I");
+    }
+
+    @Test
+    void norRowsThatCameSince() throws IOException, SQLException {
+        String move = SET + """
+                BEGIN; INSERT INTO id_a SELECT x FROM id_b WHERE x = 1;
+                DROP TABLE id_b; CREATE TABLE id_b (x INTEGER); COMMIT
+                """;
+        first.query("INSERT INTO id_b VALUES (1)");
+        assertThat(first.query(move)).endsWith("COMMIT, I");
+        first.query("INSERT INTO id_b VALUES (2)");
+        String repeat = second.query(move);
+        assertThat(rows()).containsExactly("1", "2");
+        assertThat(repeat).endsWith("error 23505, I");
+    }
+
+    @Test
+    void aFirstTryThatFindsNoRowsStillDropsItsTables() throws IOException, SQLException {
+        first.query("INSERT INTO id_a VALUES (1)");
+        assertThat(first.query(SET + "DROP TABLE id_a; CREATE TABLE id_a AS SELECT x FROM id_b"))
+                .doesNotContain("error");
+        assertThat(first.query("SHOW tideline.load_id")).isEqualTo("(day), SHOW, I");
+        assertThat(rows()).isEmpty();
+    }
+
+    @Test
     void aJdbcBatchThatTheDriverCutsIsNotSavedAgainInPart() throws SQLException {
         sendBatch("id_a", true);
         assertFails("55000", () -> sendBatch("id_a", true));
