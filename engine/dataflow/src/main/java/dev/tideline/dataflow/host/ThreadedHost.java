@@ -23,6 +23,10 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
         boolean isLeaving(int node);
 
+        default long lagNanos() {
+            return 0;
+        }
+
         void send(int node, byte[] message);
 
         Snapshot latestSnapshot();
@@ -91,6 +95,16 @@ public final class ThreadedHost implements Host, AutoCloseable {
     public long processorNanos() {
         long used = SYSTEM.getProcessCpuTime();
         return used < 0 ? nanos() : used;
+    }
+
+    @Override
+    public long processorNanos(Thread thread) {
+        return ComputeThreads.cpuNanos(thread);
+    }
+
+    @Override
+    public long lagNanos() {
+        return cluster.lagNanos();
     }
 
     @Override
