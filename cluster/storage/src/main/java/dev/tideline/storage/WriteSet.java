@@ -171,6 +171,14 @@ public final class WriteSet implements AutoCloseable {
         return all;
     }
 
+    /** Whether it drops a table, and has also run a write, with rows or without. */
+    public boolean writesAndDrops() {
+        return steps.stream().anyMatch(Append.class::isInstance)
+                && steps.stream()
+                        .anyMatch(
+                                step -> step instanceof Define define && define.command() instanceof Command.DropTable);
+    }
+
     private static PMap<String, RowChecksum> plus(PMap<String, RowChecksum> sums, Table table, RowChecksum more) {
         return more.rows() == 0
                 ? sums

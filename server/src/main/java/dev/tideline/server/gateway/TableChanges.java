@@ -6,6 +6,7 @@ import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Plan;
 import dev.tideline.server.session.Request;
@@ -44,6 +45,12 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows) {
             return "SELECT " + rows.addResult(view.state().table(create.name()).orElseThrow(), request, plan, write);
         } catch (SqlException e) {
             if (e.state() == SqlState.DUPLICATE_TABLE && create.ifNotExists()) {
+                if (write.caller().hasLoadId()) {
+                    // A first try may have made it, so the commit must look for the id there.
+                    view.state()
+                            .table(create.name())
+                            .ifPresent(made -> view.changes().append(made.table(), List.of(), RowChecksum.EMPTY));
+                }
                 return "CREATE TABLE AS";
             }
             throw e;

@@ -73,9 +73,12 @@ final class LoadIdSetting {
     Outcome commit(WriteSet changes, long user) {
         LoadId id = ofTransaction();
         Map<String, RowChecksum> rows = changes.checksums();
-        return id.isSet() && !rows.isEmpty()
-                ? id.answer(rows, changes.commit(new Load(id.text(), user, rows)))
-                : changes.commit();
+        // A repeat may find no rows because its first try moved them. It takes no id, but must not drop them.
+        if (!id.isSet() || (rows.isEmpty() && !changes.writesAndDrops())) {
+            return changes.commit();
+        }
+        Outcome outcome = changes.commit(new Load(id.text(), user, rows));
+        return rows.isEmpty() ? outcome : id.answer(rows, outcome);
     }
 
     void endTransaction(boolean committed) {

@@ -26,6 +26,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.apache.ratis.util.IOUtils;
 
 /** Hands other voters' requests to Ratis, if the fence lets them in. */
 final class Inbox implements AutoCloseable {
@@ -133,11 +134,26 @@ final class Inbox implements AutoCloseable {
                     .setTerm(term)
                     .build();
         }
+        dropConflictingEntries(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
         var reply = server.installSnapshot(request);
         if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
             throw new IOException("this voter stood for election just then, and must read its list of voters again");
         }
         return reply;
+    }
+
+    /**
+     * Ratis keeps a file that goes on beyond the snapshot, even if its entries lost to the snapshot's. They would then pass
+     * for committed, and so for a fork. See journal/a-cut-log-meets-a-longer-one.md.
+     */
+    private void dropConflictingEntries(TermIndex snapshot) throws IOException {
+        RaftLog log = run.division().getRaftLog();
+        if (snapshot.getIndex() > log.getLastCommittedIndex()
+                && log.getTermIndex(snapshot.getIndex()) instanceof TermIndex own
+                && own.getTerm() != snapshot.getTerm()) {
+            IOUtils.getFromFuture(log.truncate(snapshot.getIndex()), () -> "dropping entries that a snapshot replaces");
+            run.syncNames(false);
+        }
     }
 
     private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws Exception {

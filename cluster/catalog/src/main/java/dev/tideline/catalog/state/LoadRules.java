@@ -19,6 +19,9 @@ final class LoadRules {
     /** The tables that it changes or drops. Sorted, so that every node words a refusal alike. */
     private final SortedSet<String> names;
 
+    /** The tables that it writes to, even with no rows. */
+    private final SortedSet<String> targets = new TreeSet<>();
+
     /** What those that have the id got under it. */
     private final SortedMap<String, SavedLoads.Sums> saved = new TreeMap<>();
 
@@ -29,20 +32,26 @@ final class LoadRules {
         for (TransactionStep step : steps) {
             if (step instanceof Define define && define.command() instanceof Command.DropTable drop) {
                 names.addAll(drop.names());
+            } else if (step instanceof TransactionStep.Append append) {
+                before.table(append.table())
+                        .ifPresent(content -> targets.add(content.table().name()));
             }
         }
         SavedLoads.Lookup lookup = before.savedLoads.lookUp(load.id());
-        for (String name : names) {
-            before.table(name)
-                    .flatMap(content -> lookup.inTable(content.table().id()))
-                    .ifPresent(sums -> saved.put(name, sums));
-        }
+        Stream.concat(names.stream(), targets.stream())
+                .distinct()
+                .forEach(name -> before.table(name)
+                        .flatMap(content -> lookup.inTable(content.table().id()))
+                        .ifPresent(sums -> saved.put(name, sums)));
     }
 
     /** False if no table has the id, and true if all got these very rows under it. Anything between is refused. */
     boolean isRepeat() {
         if (saved.isEmpty()) {
             return false;
+        }
+        if (load.rows().isEmpty()) {
+            throw alreadySaved("with rows in \"%s\"".formatted(saved.firstKey()));
         }
         for (String name : names) {
             Optional<RowChecksum> rows = Optional.ofNullable(load.rows().get(name));
@@ -64,7 +73,8 @@ final class LoadRules {
         if (before.loads.isEmpty() || !saved.isEmpty()) {
             return;
         }
-        List<String> targets = names.stream()
+        List<String> scope = Stream.concat(names.stream(), targets.stream())
+                .distinct()
                 .filter(name -> before.table(name).isPresent())
                 .map(LoadScope::table)
                 .toList();
@@ -72,7 +82,7 @@ final class LoadRules {
                 Stream.of(Rights.OPERATOR.id()),
                 before.users().byName().values().stream().map(User::id));
         if (users.anyMatch(
-                user -> !new LoadScope(load.id(), user, targets).savedIn(before).isEmpty())) {
+                user -> !new LoadScope(load.id(), user, scope).savedIn(before).isEmpty())) {
             throw alreadySaved("by an earlier release, which kept no checksum of its rows");
         }
     }

@@ -157,6 +157,30 @@ class LoadIdRulesTest extends SharedCluster {
     }
 
     @Test
+    void norDoesOneWhoseQueryIsSkippedSinceItsTableExists() throws IOException, SQLException {
+        String archive = SET + """
+                BEGIN; CREATE TABLE IF NOT EXISTS id_c AS SELECT x FROM id_b;
+                DROP TABLE id_b; CREATE TABLE id_b (x INTEGER); COMMIT
+                """;
+        first.query("INSERT INTO id_b VALUES (1)");
+        assertThat(first.query(archive)).endsWith("COMMIT, I");
+        first.query("INSERT INTO id_b VALUES (2)");
+        String repeat = second.query(archive);
+        assertThat(rows()).containsExactly("2");
+        assertThat(repeat).endsWith("error 23505, I");
+        assertThat(second.query(SET + "CREATE TABLE IF NOT EXISTS id_c AS SELECT 1"))
+                .isEqualTo("SET, CREATE TABLE AS, I");
+    }
+
+    @Test
+    void aRepeatMayFindNoRowsForOneOfItsTables() throws IOException, SQLException {
+        String both = SET + "INSERT INTO id_a SELECT 1 EXCEPT SELECT x FROM id_a; INSERT INTO id_b VALUES (2)";
+        first.query(both);
+        assertThat(second.query(both)).doesNotContain("error");
+        assertThat(rows()).containsExactly("1", "2");
+    }
+
+    @Test
     void aFirstTryThatFindsNoRowsStillDropsItsTables() throws IOException, SQLException {
         first.query("INSERT INTO id_a VALUES (1)");
         assertThat(first.query(SET + "DROP TABLE id_a; CREATE TABLE id_a AS SELECT x FROM id_b"))
