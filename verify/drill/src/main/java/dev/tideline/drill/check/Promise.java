@@ -11,7 +11,8 @@ public enum Promise {
     REFUSED("A write that was refused, with 58000 or for a bad row, is not saved."),
     BLOCK_ATOMIC("Others see all of a transaction block's writes, in every table, or none."),
     BLOCK_UNSEEN("Others never see a write before its COMMIT is sent, nor one that was rolled back or abandoned."),
-    BLOCK_READS("A block sees its own writes once, beside any saved attempt's, and under REPEATABLE READ nobody else's new ones."),
+    BLOCK_READS(
+            "A block sees its own writes once, beside any saved attempt's, and under REPEATABLE READ nobody else's new ones."),
     DURABLE("Every acknowledged write is there after the last fault."),
     THREE_COPIES("An acknowledged write has three copies."),
     DROPPED("A table is there until it is dropped, and stays gone afterwards."),
