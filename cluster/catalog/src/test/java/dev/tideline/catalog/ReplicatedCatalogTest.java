@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -40,6 +41,21 @@ class ReplicatedCatalogTest {
                 }
             });
             cluster.create(5, "t");
+        }
+    }
+
+    @Test
+    void aNodeThatIsBehindWithItsOwnMessagesDoesNotBlameTheVoters() throws Exception {
+        try (var cluster = new CatalogCluster(directory, 6).startAll()) {
+            cluster.create(0, "saved");
+            cluster.node(5)
+                    .transport()
+                    .execute(() -> new CompletableFuture<Void>()
+                            .completeOnTimeout(null, 5, TimeUnit.SECONDS)
+                            .join());
+
+            assertThat(cluster.node(5).read(Duration.ofSeconds(4)).snapshot().tables())
+                    .containsKey("saved");
         }
     }
 
