@@ -1,173 +1,212 @@
 package dev.tideline.plan;
 
-/** The scalar functions, with PostgreSQL's meanings. All arithmetic is checked. */
+import static dev.tideline.columns.Type.BIGINT;
+import static dev.tideline.columns.Type.BOOLEAN;
+import static dev.tideline.columns.Type.DATE;
+import static dev.tideline.columns.Type.DOUBLE;
+import static dev.tideline.columns.Type.TEXT;
+import static dev.tideline.plan.function.Declaration.evaluatedBy;
+import static dev.tideline.plan.function.SqlSignature.sql;
+
+import dev.tideline.plan.function.Declaration;
+import dev.tideline.plan.function.FailureRule;
+import dev.tideline.plan.function.Implementation.IntervalKernel;
+import dev.tideline.plan.function.Implementation.Kernel;
+import dev.tideline.plan.function.Implementation.PowerKernel;
+import dev.tideline.plan.function.Implementation.RoundingKernel;
+import dev.tideline.plan.function.Implementation.TimeKernel;
+import dev.tideline.plan.function.Implementation.ZoneKernel;
+import dev.tideline.plan.function.MathFunctions;
+import dev.tideline.plan.function.NullRule;
+import dev.tideline.plan.function.OrderRule;
+import dev.tideline.plan.function.Stability;
+import dev.tideline.plan.function.TextFunctions;
+
+/**
+ * The scalar functions, with PostgreSQL's meanings, by the names under which plans carry them. All arithmetic is checked.
+ * One with a plain Java body is declared beside that body, in its family's file. One with a kernel is declared here.
+ */
 public enum Function {
     /** Any number of arguments. Each is evaluated only for rows that the earlier ones left undecided. */
-    AND,
-    OR,
-    NOT,
-    IS_NULL,
-    IS_NOT_NULL,
-    IS_TRUE,
+    AND(evaluatedBy(Kernel.AND).neverFails().givesNull(NullRule.ONLY_IF_ANY_IS)),
+    OR(evaluatedBy(Kernel.OR).neverFails().givesNull(NullRule.ONLY_IF_ANY_IS)),
+    NOT(evaluatedBy(Kernel.TRUTH_TEST).neverFails()),
+    IS_NULL(evaluatedBy(Kernel.TRUTH_TEST).neverFails().givesNull(NullRule.NEVER)),
+    IS_NOT_NULL(evaluatedBy(Kernel.TRUTH_TEST).neverFails().givesNull(NullRule.NEVER)),
+    IS_TRUE(evaluatedBy(Kernel.TRUTH_TEST).neverFails().givesNull(NullRule.NEVER)),
 
     /** Comparisons take two arguments of exactly the same type. */
-    EQUAL,
-    NOT_EQUAL,
-    LESS,
-    LESS_OR_EQUAL,
-    GREATER,
-    GREATER_OR_EQUAL,
-    NOT_DISTINCT,
+    EQUAL(evaluatedBy(Kernel.COMPARISON).neverFails()),
+    NOT_EQUAL(evaluatedBy(Kernel.COMPARISON).neverFails()),
+    LESS(evaluatedBy(Kernel.COMPARISON).neverFails()),
+    LESS_OR_EQUAL(evaluatedBy(Kernel.COMPARISON).neverFails()),
+    GREATER(evaluatedBy(Kernel.COMPARISON).neverFails()),
+    GREATER_OR_EQUAL(evaluatedBy(Kernel.COMPARISON).neverFails()),
+    NOT_DISTINCT(evaluatedBy(Kernel.COMPARISON).neverFails().givesNull(NullRule.NEVER)),
     /** A value, then the literals to look for, all of one type. */
-    IN,
+    IN(evaluatedBy(Kernel.IN).neverFails().givesNull(NullRule.ONLY_IF_ANY_IS)),
 
     /**
      * Integer and double operands have the result's type. A decimal result takes integers and decimals
      * of any scale. A quotient of those is a NUMERIC, and is rounded. Dates count in days and timestamps in microseconds.
      */
-    ADD,
-    SUBTRACT,
-    MULTIPLY,
-    DIVIDE,
-    MODULO,
-    NEGATE,
+    ADD(evaluatedBy(Kernel.ARITHMETIC).ordersAs(OrderRule.SUM)),
+    SUBTRACT(evaluatedBy(Kernel.ARITHMETIC).ordersAs(OrderRule.DIFFERENCE)),
+    MULTIPLY(evaluatedBy(Kernel.ARITHMETIC).ordersAs(OrderRule.PRODUCT)),
+    DIVIDE(evaluatedBy(Kernel.ARITHMETIC).ordersAs(OrderRule.QUOTIENT_UNLESS_NUMERIC)),
+    MODULO(evaluatedBy(Kernel.ARITHMETIC)),
+    NEGATE(evaluatedBy(RoundingKernel.NEGATE).ordersAs(OrderRule.NEGATION)),
     /** A DIVIDE that gives a NUMERIC, rounded at a place that the dividend's own digits have no say in. So it keeps order. */
-    ORDERLY_DIVIDE,
+    ORDERLY_DIVIDE(evaluatedBy(Kernel.ARITHMETIC).ordersAs(OrderRule.QUOTIENT)),
 
     /** Converts its argument to the call's type. A TIMESTAMPTZ is converted in UTC: other zones have functions of their own. */
-    CAST,
+    CAST(evaluatedBy(Kernel.CAST).ordersAs(OrderRule.CONVERSION)),
     /**
      * A CAST to a 38-digit decimal of no smaller scale, for a value that is only compared with one of that type. It cannot
      * fail: a value that is too large becomes 10^38 units, with its sign, which lies just beyond all the type's values.
      */
-    SATURATING_CAST,
+    SATURATING_CAST(evaluatedBy(Kernel.SATURATING_CAST).neverFails().ordersAs(OrderRule.CONVERSION)),
     /** A CAST of a number to a decimal that fails rather than round. The column's name follows, for the error. */
-    EXACT_CAST,
+    EXACT_CAST(evaluatedBy(Kernel.EXACT_CAST)),
     /** Conditions and results in pairs, then the ELSE result. Branches not taken cannot fail. */
-    CASE,
-    COALESCE,
+    CASE(evaluatedBy(Kernel.CHOICE).neverFails().givesNull(NullRule.ONLY_IF_ANY_IS)),
+    COALESCE(evaluatedBy(Kernel.CHOICE).neverFails().givesNull(NullRule.ONLY_IF_ALL_ARE)),
     /** These skip NULLs. */
-    GREATEST,
-    LEAST,
+    GREATEST(evaluatedBy(Kernel.GREATEST_OR_LEAST).neverFails().givesNull(NullRule.ONLY_IF_ANY_IS)),
+    LEAST(evaluatedBy(Kernel.GREATEST_OR_LEAST).neverFails().givesNull(NullRule.ONLY_IF_ANY_IS)),
     /** A literal unit, then a timestamp. */
-    DATE_TRUNC,
+    DATE_TRUNC(evaluatedBy(TimeKernel.DATE_TRUNC).ordersAs(OrderRule.ROUNDED_TIME)),
     /** A literal field, then a timestamp. Seconds, milliseconds and the epoch are decimals that count microseconds. */
-    EXTRACT,
-    /** A timestamp, then a number of months. */
-    ADD_MONTHS,
-    MAKE_DATE,
+    EXTRACT(evaluatedBy(TimeKernel.EXTRACT).ordersAs(OrderRule.TIME_FIELD)),
+    /** A timestamp, then months. It keeps no order: 30 January at noon, and the 31st at dawn, both become 28 February. */
+    ADD_MONTHS(evaluatedBy(TimeKernel.ADD_MONTHS)),
+    MAKE_DATE(evaluatedBy(TimeKernel.MAKE_DATE, sql(DATE, "make_date", BIGINT, BIGINT, BIGINT))),
     /** A timestamp, then a literal pattern. */
-    TO_CHAR,
+    TO_CHAR(evaluatedBy(TimeKernel.TO_CHAR).fails(FailureRule.UNLESS_SORTABLE_PATTERN)),
 
     /** A text, then a literal pattern. */
-    TO_TIMESTAMP,
+    TO_TIMESTAMP(evaluatedBy(TimeKernel.TO_TIMESTAMP)),
     /** Months, days and microseconds, as BIGINTs or as doubles. A fraction passes down to the next part. */
-    MAKE_INTERVAL,
+    MAKE_INTERVAL(evaluatedBy(IntervalKernel.MAKE)),
     /** The interval of so many microseconds, with its whole days taken out. */
-    ELAPSED,
+    ELAPSED(evaluatedBy(IntervalKernel.ELAPSED)),
     /** Two local times, then whether the first is the earlier. In a repeated hour the times themselves do not say. */
-    AGE,
+    AGE(evaluatedBy(IntervalKernel.AGE)),
     /** A timestamp plus an interval. */
-    SHIFT,
-    INTERVAL_ADD,
-    INTERVAL_NEGATE,
+    SHIFT(evaluatedBy(IntervalKernel.SHIFT)),
+    INTERVAL_ADD(evaluatedBy(IntervalKernel.ADD)),
+    INTERVAL_NEGATE(evaluatedBy(IntervalKernel.NEGATE)),
     /** An interval, then a double. */
-    INTERVAL_MULTIPLY,
-    INTERVAL_DIVIDE,
+    INTERVAL_MULTIPLY(evaluatedBy(IntervalKernel.MULTIPLY)),
+    INTERVAL_DIVIDE(evaluatedBy(IntervalKernel.DIVIDE)),
     /** A literal field, then an interval. Gives a BIGINT, which counts microseconds wherever a fraction is possible. */
-    INTERVAL_FIELD,
+    INTERVAL_FIELD(evaluatedBy(IntervalKernel.FIELD)),
     /** A seed, then values that identify a row. Gives a double in [0, 1) that depends on nothing else. */
-    RANDOM,
+    RANDOM(evaluatedBy(Kernel.RANDOM).with(Stability.VOLATILE).neverFails().givesNull(NullRule.NEVER)),
     /** A literal number of partitions, then the values of a partition key. Gives the partition that they belong to. */
-    PARTITION_OF,
+    PARTITION_OF(evaluatedBy(Kernel.PARTITION_OF).givesNull(NullRule.ONLY_IF_ANY_IS)),
     /** A value, then whether it sorts descending and whether NULLs come first. Such texts, joined, sort as the rows do. */
-    SORT_KEY,
+    SORT_KEY(evaluatedBy(Kernel.SORT_KEY).givesNull(NullRule.NEVER)),
 
     /** A correlated subquery's value, then how many rows it had: an error if more than one. */
-    ONLY_VALUE,
+    ONLY_VALUE(evaluatedBy(Kernel.ONLY_VALUE).givesNull(NullRule.ONLY_IF_ANY_IS)),
     /** Whether its argument can be worked out for the row without an error. It never fails itself. */
-    SUCCEEDS,
+    SUCCEEDS(evaluatedBy(Kernel.SUCCEEDS).neverFails().givesNull(NullRule.ONLY_IF_ANY_IS)),
 
-    ABS,
-    SIGN,
+    ABS(evaluatedBy(RoundingKernel.ABS)),
+    SIGN(evaluatedBy(RoundingKernel.SIGN).fails(FailureRule.UNLESS_ONE_DOUBLE)),
     /** A number, then perhaps how many digits to keep after the point. */
-    ROUND,
-    TRUNC,
-    FLOOR,
-    CEIL,
-    BIT_AND,
-    BIT_OR,
-    BIT_XOR,
-    GCD,
+    ROUND(evaluatedBy(RoundingKernel.ROUND).fails(FailureRule.UNLESS_ONE_DOUBLE).ordersAs(OrderRule.ROUNDED_NUMBER)),
+    TRUNC(evaluatedBy(RoundingKernel.TRUNC).fails(FailureRule.UNLESS_ONE_DOUBLE).ordersAs(OrderRule.ROUNDED_NUMBER)),
+    FLOOR(evaluatedBy(RoundingKernel.FLOOR).fails(FailureRule.UNLESS_ONE_DOUBLE).ordersAs(OrderRule.ROUNDED_NUMBER)),
+    CEIL(evaluatedBy(RoundingKernel.CEIL).fails(FailureRule.UNLESS_ONE_DOUBLE).ordersAs(OrderRule.ROUNDED_NUMBER)),
+    BIT_AND(MathFunctions.BIT_AND),
+    BIT_OR(MathFunctions.BIT_OR),
+    BIT_XOR(MathFunctions.BIT_XOR),
+    GCD(evaluatedBy(Kernel.GCD)),
 
     /** These take and give doubles, or else take exact numbers and give a decimal. */
-    SQRT,
-    POWER,
-    EXP,
-    LN,
-    LOG10,
+    SQRT(evaluatedBy(PowerKernel.SQRT, sql(DOUBLE, "sqrt", DOUBLE))),
+    POWER(evaluatedBy(PowerKernel.POWER, sql(DOUBLE, "power", DOUBLE, DOUBLE))),
+    EXP(evaluatedBy(PowerKernel.EXP, sql(DOUBLE, "exp", DOUBLE))),
+    LN(evaluatedBy(PowerKernel.LN, sql(DOUBLE, "ln", DOUBLE))),
+    LOG10(evaluatedBy(PowerKernel.LOG10, sql(DOUBLE, "log10", DOUBLE))),
     /** An exact base, then an exact number. Gives a decimal. */
-    LOG,
+    LOG(evaluatedBy(PowerKernel.LOG)),
 
     /** These take and give doubles. */
-    CBRT,
-    SIN,
-    COS,
-    TAN,
-    ASIN,
-    ACOS,
-    ATAN,
-    ATAN2,
-    SINH,
-    COSH,
-    TANH,
+    CBRT(MathFunctions.CBRT),
+    SIN(MathFunctions.SIN),
+    COS(MathFunctions.COS),
+    TAN(MathFunctions.TAN),
+    ASIN(MathFunctions.ASIN),
+    ACOS(MathFunctions.ACOS),
+    ATAN(MathFunctions.ATAN),
+    ATAN2(MathFunctions.ATAN2),
+    SINH(MathFunctions.SINH),
+    COSH(MathFunctions.COSH),
+    TANH(MathFunctions.TANH),
 
     /** Two texts; NULL if either is. Positions and lengths in all text functions count code points. */
-    CONCAT,
-    LENGTH,
-    OCTET_LENGTH,
-    LOWER,
-    UPPER,
-    INITCAP,
-    REVERSE,
-    SUBSTRING,
-    LEFT,
-    RIGHT,
-    STRPOS,
-    STARTS_WITH,
-    REPLACE,
-    SPLIT_PART,
-    LTRIM,
-    RTRIM,
-    LPAD,
-    RPAD,
-    REPEAT,
-    ASCII,
-    CHR,
-    MD5,
-    TRANSLATE,
+    CONCAT(TextFunctions.CONCAT),
+    LENGTH(TextFunctions.LENGTH),
+    OCTET_LENGTH(TextFunctions.OCTET_LENGTH),
+    LOWER(TextFunctions.LOWER),
+    UPPER(TextFunctions.UPPER),
+    INITCAP(TextFunctions.INITCAP),
+    REVERSE(TextFunctions.REVERSE),
+    SUBSTRING(TextFunctions.SUBSTRING),
+    LEFT(TextFunctions.LEFT),
+    RIGHT(TextFunctions.RIGHT),
+    STRPOS(TextFunctions.STRPOS),
+    STARTS_WITH(TextFunctions.STARTS_WITH),
+    REPLACE(TextFunctions.REPLACE),
+    SPLIT_PART(TextFunctions.SPLIT_PART),
+    LTRIM(TextFunctions.LTRIM),
+    RTRIM(TextFunctions.RTRIM),
+    LPAD(TextFunctions.LPAD),
+    RPAD(TextFunctions.RPAD),
+    REPEAT(TextFunctions.REPEAT),
+    ASCII(TextFunctions.ASCII),
+    CHR(TextFunctions.CHR),
+    MD5(TextFunctions.MD5),
+    TRANSLATE(TextFunctions.TRANSLATE),
     /** A text, a pattern and an escape character. */
-    LIKE,
+    LIKE(evaluatedBy(Kernel.LIKE, sql(BOOLEAN, "like", TEXT, TEXT, TEXT).withDefaults("\\"))
+            .fails(FailureRule.IF_BADLY_ESCAPED)),
     /** A text, a pattern and flags. */
-    REGEXP_LIKE,
+    REGEXP_LIKE(evaluatedBy(
+            Kernel.REGEXP_LIKE, sql(BOOLEAN, "regexp_like", TEXT, TEXT, TEXT).withDefaults(""))),
     /** A text, a pattern, a replacement and flags. */
-    REGEXP_REPLACE,
+    REGEXP_REPLACE(evaluatedBy(
+            Kernel.REGEXP_REPLACE,
+            sql(TEXT, "regexp_replace", TEXT, TEXT, TEXT, TEXT).withDefaults(""))),
     /** A text, a pattern and flags. The first group of the first match, or the match if there is no group, or NULL. */
-    REGEXP_EXTRACT,
+    REGEXP_EXTRACT(evaluatedBy(Kernel.REGEXP_EXTRACT).givesNull(NullRule.ANY_TIME)),
 
     /**
      * A TIMESTAMPTZ, then the name of a zone. Gives what its clocks showed. Clocks are put back, so neither this nor any
      * other function of a zone keeps order.
      */
-    TO_LOCAL,
+    TO_LOCAL(evaluatedBy(ZoneKernel.TO_LOCAL)),
     /** A TIMESTAMP, then the name of the zone whose clocks showed it. Gives the moment. */
-    TO_MOMENT,
+    TO_MOMENT(evaluatedBy(ZoneKernel.TO_MOMENT)),
     /** The same, for a value that is only compared. It cannot fail: one that is too late becomes the last moment. */
-    SATURATING_TO_MOMENT,
+    SATURATING_TO_MOMENT(evaluatedBy(ZoneKernel.SATURATING_TO_MOMENT)),
     /** A TIMESTAMPTZ, an interval and a zone. Months and days are added on the zone's clocks, and the rest as time that passes. */
-    SHIFT_IN_ZONE,
+    SHIFT_IN_ZONE(evaluatedBy(ZoneKernel.SHIFT)),
     /** A TIMESTAMPTZ, a literal number of microseconds and a zone. Takes off what the local time has beyond a multiple of those. */
-    TRUNCATE_IN_ZONE,
+    TRUNCATE_IN_ZONE(evaluatedBy(ZoneKernel.TRUNCATE)),
     /** A TIMESTAMPTZ or a text, then a zone. Converts it to the other. */
-    CAST_IN_ZONE,
+    CAST_IN_ZONE(evaluatedBy(ZoneKernel.CAST));
+
+    private final Declaration declaration;
+
+    Function(Declaration declaration) {
+        this.declaration = declaration;
+    }
+
+    public Declaration declaration() {
+        return declaration;
+    }
 }

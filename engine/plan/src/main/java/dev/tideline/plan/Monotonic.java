@@ -9,9 +9,9 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * The planner's one table of the functions that keep order, or reverse it, in one argument while the others are
- * constants. Thresholds, range seals and witnesses all read it. Each function may round, or fail, and gives NULL for
- * NULL and for nothing else. Orders.v proves the arithmetic, and MonotonicTest tries each row on the real evaluator.
+ * Whether a call keeps order, or reverses it, in one argument while the others are constants, by the rule that its
+ * function declares. Thresholds, range seals and witnesses all read it. Such a call may round, or fail, and gives NULL for
+ * NULL and for nothing else. Orders.v proves the arithmetic, and MonotonicTest tries each rule on the real evaluator.
  */
 public final class Monotonic {
     /** The other fields wrap round. */
@@ -38,36 +38,34 @@ public final class Monotonic {
         }
         Expression first = arguments.getFirst();
         Expression last = arguments.getLast();
-        return switch (call.function()) {
-            case CAST, SATURATING_CAST ->
+        return switch (call.function().declaration().orderRule()) {
+            case CONVERSION ->
                 keepsIf(
                         Casts.keepsOrder(call)
                                 || first.type().layout() == Type.Layout.DOUBLE && Casts.isExact(call.type()),
                         first);
-            case NEGATE -> Optional.of(new Slope(first, true));
-            case ADD ->
+            case NEGATION -> Optional.of(new Slope(first, true));
+            case SUM ->
                 keepsIf(isFinite(last), first)
                         .or(() -> keepsIf(isFinite(first) && call.type().isNumber(), last));
-            case SUBTRACT ->
+            case DIFFERENCE ->
                 isFinite(first) && call.type().isNumber()
                         ? Optional.of(new Slope(last, true))
                         : keepsIf(isFinite(last), first);
-            case MULTIPLY -> first instanceof Literal ? scaled(call, last, first) : scaled(call, first, last);
-            // A NUMERIC's own digits decide where its quotient is rounded.
-            case DIVIDE -> first.type().isNumeric() ? Optional.empty() : scaled(call, first, last);
-            case ORDERLY_DIVIDE -> scaled(call, first, last);
-            case FLOOR, CEIL, ROUND, TRUNC ->
+            case PRODUCT -> first instanceof Literal ? scaled(call, last, first) : scaled(call, first, last);
+            case QUOTIENT_UNLESS_NUMERIC -> first.type().isNumeric() ? Optional.empty() : scaled(call, first, last);
+            case QUOTIENT -> scaled(call, first, last);
+            case ROUNDED_NUMBER ->
                 // Rounding to the left of the point could make a finite double infinite.
                 keepsIf(
                         arguments.size() == 1
                                 || last instanceof Literal(Long digits, Type _)
                                         && (digits >= 0 || Casts.isExact(first.type())),
                         first);
-            case DATE_TRUNC -> keepsIf(first instanceof Literal(String _, Type _), last);
-            case EXTRACT ->
+            case ROUNDED_TIME -> keepsIf(first instanceof Literal(String _, Type _), last);
+            case TIME_FIELD ->
                 keepsIf(first instanceof Literal(String field, Type _) && RISING_FIELDS.contains(field), last);
-            // Adding months is not here: 30 January at noon, and the 31st at dawn, both become 28 February.
-            default -> Optional.empty();
+            case NONE -> Optional.empty();
         };
     }
 

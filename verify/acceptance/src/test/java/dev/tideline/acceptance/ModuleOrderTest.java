@@ -77,6 +77,12 @@ class ModuleOrderTest {
         }
     }
 
+    /** A table shared with the planner would let one mistake pass both. */
+    @Test
+    void theCheckerTrustsNoDeclarationOfAFunction() {
+        forbid("plan.check", module("plan.function"));
+    }
+
     @Test
     void bigLibrariesStayInTheirModules() {
         confine("org.apache.ratis..", "catalog");

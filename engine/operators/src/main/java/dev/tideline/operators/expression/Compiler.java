@@ -5,6 +5,14 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.function.Implementation.IntervalKernel;
+import dev.tideline.plan.function.Implementation.Kernel;
+import dev.tideline.plan.function.Implementation.OfDouble;
+import dev.tideline.plan.function.Implementation.OfValues;
+import dev.tideline.plan.function.Implementation.PowerKernel;
+import dev.tideline.plan.function.Implementation.RoundingKernel;
+import dev.tideline.plan.function.Implementation.TimeKernel;
+import dev.tideline.plan.function.Implementation.ZoneKernel;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -36,55 +44,49 @@ final class Compiler {
         for (Expression argument : call.arguments()) {
             arguments.add(compile(argument));
         }
-        return switch (call.function()) {
+        return switch (call.function().declaration().implementation()) {
+            case OfValues plain ->
+                FixedSlice.of(call, arguments.getFirst())
+                        .orElseGet(() -> new RowByRow(call.type(), arguments, plain.body()));
+            case OfDouble plain -> NumberFunctions.onDoubles(arguments.getFirst(), plain.body());
+            case RoundingKernel kernel -> NumberFunctions.rounding(kernel, call, arguments);
+            case PowerKernel kernel ->
+                call.type().equals(Type.DOUBLE)
+                        ? NumberFunctions.powers(kernel, arguments)
+                        : DecimalPowers.of(kernel, call, arguments);
+            case TimeKernel kernel -> TimeFunctions.of(kernel, call, arguments);
+            case IntervalKernel kernel -> new RowByRow(call.type(), arguments, IntervalFunctions.of(kernel));
+            case ZoneKernel kernel -> ZoneFunctions.of(kernel, call, arguments);
+            case Kernel kernel -> compileKernel(kernel, call, arguments);
+        };
+    }
+
+    private static Evaluator compileKernel(Kernel kernel, Call call, List<Evaluator> arguments) {
+        return switch (kernel) {
             case AND -> new Connective(false, arguments);
             case OR -> new Connective(true, arguments);
-            case NOT, IS_NULL, IS_NOT_NULL, IS_TRUE -> new TruthTest(call.function(), arguments.getFirst());
-            case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, NOT_DISTINCT ->
-                ComparisonEvaluator.of(call, arguments.get(0), arguments.get(1));
+            case TRUTH_TEST -> new TruthTest(call.function(), arguments.getFirst());
+            case COMPARISON -> ComparisonEvaluator.of(call, arguments.get(0), arguments.get(1));
             case IN -> new Membership(call, arguments.getFirst());
-            case ADD, SUBTRACT, MULTIPLY, DIVIDE, ORDERLY_DIVIDE, MODULO ->
+            case ARITHMETIC ->
                 call.type().equals(Type.DOUBLE)
                         ? new DoubleArithmetic(call.function(), arguments.get(0), arguments.get(1))
                         : new ExactArithmetic(call, arguments.get(0), arguments.get(1));
-            case NEGATE, ABS, SIGN, ROUND, TRUNC, FLOOR, CEIL -> NumberFunctions.rounding(call, arguments);
-            case BIT_AND, BIT_OR, BIT_XOR -> NumberFunctions.bitwise(call, arguments);
             case GCD ->
                 new RowByRow(
                         call.type(),
                         arguments,
                         values -> NumberFunctions.gcd((long) values[0], (long) values[1], call.type()));
-            case SQRT, POWER, EXP, LN, LOG10, LOG ->
-                call.type().equals(Type.DOUBLE)
-                        ? NumberFunctions.powers(call, arguments)
-                        : DecimalPowers.of(call, arguments);
-            case CBRT, SIN, COS, TAN, ASIN, ACOS, ATAN, SINH, COSH, TANH ->
-                NumberFunctions.onDoubles(call.function(), arguments.getFirst());
-            case ATAN2 ->
-                new RowByRow(
-                        Type.DOUBLE, arguments, values -> StrictMath.atan2((double) values[0], (double) values[1]));
             case CAST -> CastEvaluators.of(call.arguments().getFirst().type(), call.type(), arguments.getFirst());
             case SATURATING_CAST ->
                 CastEvaluators.saturating(call.arguments().getFirst().type(), call.type(), arguments.getFirst());
             case EXACT_CAST ->
                 CastEvaluators.unrounded(call.arguments().getFirst().type(), call.type(), arguments);
-            case CASE, COALESCE ->
+            case CHOICE ->
                 PlainDefault.suits(call, arguments) ? new PlainDefault(arguments) : new Choice(call, arguments);
-            case GREATEST, LEAST -> new GreatestOrLeast(call, arguments);
+            case GREATEST_OR_LEAST -> new GreatestOrLeast(call, arguments);
             case ONLY_VALUE -> new OnlyValue(arguments.get(0), arguments.get(1));
             case SUCCEEDS -> new Success(arguments.getFirst());
-            case DATE_TRUNC, EXTRACT, ADD_MONTHS, MAKE_DATE, TO_CHAR, TO_TIMESTAMP -> TimeFunctions.of(call, arguments);
-            case MAKE_INTERVAL,
-                    ELAPSED,
-                    AGE,
-                    SHIFT,
-                    INTERVAL_ADD,
-                    INTERVAL_NEGATE,
-                    INTERVAL_MULTIPLY,
-                    INTERVAL_DIVIDE,
-                    INTERVAL_FIELD -> new RowByRow(call.type(), arguments, IntervalFunctions.of(call.function()));
-            case TO_LOCAL, TO_MOMENT, SATURATING_TO_MOMENT, SHIFT_IN_ZONE, TRUNCATE_IN_ZONE, CAST_IN_ZONE ->
-                ZoneFunctions.of(call, arguments);
             case RANDOM -> new Chance(arguments);
             case PARTITION_OF -> new PartitionOf(call, arguments);
             case SORT_KEY -> new SortKeyText(call, arguments.getFirst());
@@ -92,31 +94,6 @@ final class Compiler {
             case LIKE -> new Like(arguments);
             case REGEXP_LIKE -> new RowByRow(Type.BOOLEAN, arguments, new RegularExpressions()::like);
             case REGEXP_REPLACE -> new RowByRow(Type.TEXT, arguments, new RegularExpressions()::replace);
-            case CONCAT,
-                    LENGTH,
-                    OCTET_LENGTH,
-                    LOWER,
-                    UPPER,
-                    INITCAP,
-                    REVERSE,
-                    SUBSTRING,
-                    LEFT,
-                    RIGHT,
-                    STRPOS,
-                    STARTS_WITH,
-                    REPLACE,
-                    SPLIT_PART,
-                    LTRIM,
-                    RTRIM,
-                    LPAD,
-                    RPAD,
-                    REPEAT,
-                    ASCII,
-                    CHR,
-                    TRANSLATE,
-                    MD5 ->
-                FixedSlice.of(call, arguments.getFirst())
-                        .orElseGet(() -> new RowByRow(call.type(), arguments, TextFunctions.of(call.function())));
         };
     }
 

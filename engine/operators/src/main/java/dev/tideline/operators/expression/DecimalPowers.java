@@ -9,6 +9,7 @@ import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.function.Implementation.PowerKernel;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -35,20 +36,20 @@ final class DecimalPowers {
         this.leastScale = leastScale;
     }
 
-    static Evaluator of(Call call, List<Evaluator> arguments) {
+    static Evaluator of(PowerKernel kernel, Call call, List<Evaluator> arguments) {
         return new RowByRow(call.type(), arguments, values -> {
             BigDecimal first =
                     Exact.number(values[0], call.arguments().getFirst().type());
             BigDecimal last = Exact.number(
                     values[values.length - 1], call.arguments().getLast().type());
             DecimalPowers powers = new DecimalPowers(Math.max(first.scale(), last.scale()));
-            BigDecimal result = switch (call.function()) {
+            BigDecimal result = switch (kernel) {
                 case SQRT -> powers.root(first);
                 case POWER -> powers.power(first, last);
                 case EXP -> powers.exponential(first);
                 case LN -> powers.logarithm(first);
                 case LOG10 -> powers.logarithm(TEN, first);
-                default -> powers.logarithm(first, last);
+                case LOG -> powers.logarithm(first, last);
             };
             return Exact.box(result, call.type());
         });

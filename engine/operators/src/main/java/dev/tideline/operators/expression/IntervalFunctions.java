@@ -8,7 +8,8 @@ import static dev.tideline.columns.Interval.SECOND;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
-import dev.tideline.plan.Function;
+import dev.tideline.plan.function.Implementation.Body;
+import dev.tideline.plan.function.Implementation.IntervalKernel;
 import java.time.LocalDate;
 import java.util.function.DoubleUnaryOperator;
 
@@ -18,14 +19,11 @@ public final class IntervalFunctions {
 
     private IntervalFunctions() {}
 
-    static RowByRow.Body of(Function function) {
+    static Body of(IntervalKernel kernel) {
         return values -> {
             try {
-                return switch (function) {
-                    case SHIFT -> shift((long) values[0], Interval.unpack(values[1]));
-                    case INTERVAL_FIELD -> field((String) values[0], Interval.unpack(values[1]));
-                    default -> interval(function, values).pack();
-                };
+                Object result = apply(kernel, values);
+                return result instanceof Interval interval ? interval.pack() : result;
             } catch (ArithmeticException _) {
                 throw Interval.outOfRange();
             }
@@ -41,9 +39,11 @@ public final class IntervalFunctions {
         }
     }
 
-    private static Interval interval(Function function, Object[] values) {
-        return switch (function) {
-            case MAKE_INTERVAL ->
+    private static Object apply(IntervalKernel kernel, Object[] values) {
+        return switch (kernel) {
+            case SHIFT -> shift((long) values[0], Interval.unpack(values[1]));
+            case FIELD -> field((String) values[0], Interval.unpack(values[1]));
+            case MAKE ->
                 values[0] instanceof Double months
                         ? ofFractions(months, (double) values[1], (double) values[2])
                         : Interval.of((long) values[0], (long) values[1], (long) values[2]);
@@ -52,10 +52,10 @@ public final class IntervalFunctions {
                 (long) values[2] == 0
                         ? age((long) values[0], (long) values[1])
                         : negate(age((long) values[1], (long) values[0]));
-            case INTERVAL_ADD -> add(Interval.unpack(values[0]), Interval.unpack(values[1]));
-            case INTERVAL_NEGATE -> negate(Interval.unpack(values[0]));
-            case INTERVAL_MULTIPLY -> scale(Interval.unpack(values[0]), part -> part * (double) values[1]);
-            default -> {
+            case ADD -> add(Interval.unpack(values[0]), Interval.unpack(values[1]));
+            case NEGATE -> negate(Interval.unpack(values[0]));
+            case MULTIPLY -> scale(Interval.unpack(values[0]), part -> part * (double) values[1]);
+            case DIVIDE -> {
                 if ((double) values[1] == 0) {
                     throw Exact.divisionByZero();
                 }

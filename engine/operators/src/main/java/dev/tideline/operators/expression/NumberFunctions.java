@@ -1,12 +1,14 @@
 package dev.tideline.operators.expression;
 
+import static dev.tideline.plan.function.MathFunctions.require;
+
 import dev.tideline.columns.DoubleVector;
-import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.plan.Expression.Call;
-import dev.tideline.plan.Function;
+import dev.tideline.plan.function.Implementation.PowerKernel;
+import dev.tideline.plan.function.Implementation.RoundingKernel;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -21,88 +23,75 @@ final class NumberFunctions {
     private NumberFunctions() {}
 
     /** NEGATE, ABS, SIGN and the functions that round. */
-    static Evaluator rounding(Call call, List<Evaluator> arguments) {
-        Function function = call.function();
+    static Evaluator rounding(RoundingKernel kernel, Call call, List<Evaluator> arguments) {
         Type from = call.arguments().getFirst().type();
         if (from.equals(Type.DOUBLE) && arguments.size() == 1) {
-            return onDoubles(function, arguments.getFirst());
+            return onDoubles(arguments.getFirst(), ofDouble(kernel));
         }
-        if (from.layout() == Type.Layout.LONG && (function == Function.NEGATE || function == Function.ABS)) {
+        if (from.layout() == Type.Layout.LONG && (kernel == RoundingKernel.NEGATE || kernel == RoundingKernel.ABS)) {
             return new LongMapping(arguments.getFirst(), value -> {
                 if (value == Long.MIN_VALUE) {
                     throw Exact.outOfRange(from);
                 }
-                return Exact.checked(function == Function.ABS ? Math.abs(value) : -value, from);
+                return Exact.checked(kernel == RoundingKernel.ABS ? Math.abs(value) : -value, from);
             });
         }
         return new RowByRow(call.type(), arguments, values -> {
             int digits = values.length == 1 ? 0 : Math.clamp((long) values[1], -MOST_DIGITS, MOST_DIGITS);
             if (values[0] instanceof Double number) {
                 return Double.isFinite(number)
-                        ? exactly(function, BigDecimal.valueOf(number), digits).doubleValue()
+                        ? exactly(kernel, BigDecimal.valueOf(number), digits).doubleValue()
                         : number;
             }
-            return Exact.box(exactly(function, Exact.number(values[0], from), digits), call.type());
+            return Exact.box(exactly(kernel, Exact.number(values[0], from), digits), call.type());
         });
     }
 
-    private static BigDecimal exactly(Function function, BigDecimal number, int digits) {
-        return switch (function) {
+    private static BigDecimal exactly(RoundingKernel kernel, BigDecimal number, int digits) {
+        return switch (kernel) {
             case NEGATE -> number.negate();
             case ABS -> number.abs();
             case SIGN -> BigDecimal.valueOf(number.signum());
             case ROUND -> number.setScale(digits, RoundingMode.HALF_UP);
             case TRUNC -> number.setScale(digits, RoundingMode.DOWN);
             case FLOOR -> number.setScale(0, RoundingMode.FLOOR);
-            default -> number.setScale(0, RoundingMode.CEILING);
+            case CEIL -> number.setScale(0, RoundingMode.CEILING);
         };
     }
 
-    static Evaluator bitwise(Call call, List<Evaluator> arguments) {
-        return new RowByRow(call.type(), arguments, values -> switch (call.function()) {
-            case BIT_AND -> (long) values[0] & (long) values[1];
-            case BIT_OR -> (long) values[0] | (long) values[1];
-            default -> (long) values[0] ^ (long) values[1];
-        });
+    private static DoubleUnaryOperator ofDouble(RoundingKernel kernel) {
+        return switch (kernel) {
+            case NEGATE -> value -> -value;
+            case ABS -> Math::abs;
+            case SIGN -> value -> value > 0 ? 1 : value < 0 ? -1 : 0;
+            case ROUND -> Math::rint;
+            case TRUNC -> value -> value < 0 ? Math.ceil(value) : Math.floor(value);
+            case FLOOR -> Math::floor;
+            case CEIL -> Math::ceil;
+        };
     }
 
-    /** StrictMath gives the same bits on every machine, so every attempt at a piece of work agrees. */
-    static Evaluator onDoubles(Function function, Evaluator operand) {
-        return new DoubleMapping(
-                operand,
-                switch (function) {
-                    case NEGATE -> value -> -value;
-                    case ABS -> Math::abs;
-                    case SIGN -> value -> value > 0 ? 1 : value < 0 ? -1 : 0;
-                    case ROUND -> Math::rint;
-                    case TRUNC -> value -> value < 0 ? Math.ceil(value) : Math.floor(value);
-                    case FLOOR -> Math::floor;
-                    case CEIL -> Math::ceil;
-                    case SQRT -> value -> Math.sqrt(require(value, !(value < 0), SqlState.INVALID_POWER));
-                    case CBRT -> StrictMath::cbrt;
-                    case EXP -> value -> inRange(StrictMath.exp(value), Double.isFinite(value));
-                    case LN -> value -> StrictMath.log(require(value, !(value <= 0), SqlState.INVALID_LOGARITHM));
-                    case LOG10 -> value -> StrictMath.log10(require(value, !(value <= 0), SqlState.INVALID_LOGARITHM));
-                    case SIN -> value -> defined(StrictMath.sin(value), value);
-                    case COS -> value -> defined(StrictMath.cos(value), value);
-                    case TAN -> value -> defined(StrictMath.tan(value), value);
-                    case ASIN -> value -> defined(StrictMath.asin(value), value);
-                    case ACOS -> value -> defined(StrictMath.acos(value), value);
-                    case SINH -> StrictMath::sinh;
-                    case COSH -> StrictMath::cosh;
-                    case TANH -> StrictMath::tanh;
-                    default -> StrictMath::atan;
-                });
+    static Evaluator onDoubles(Evaluator operand, DoubleUnaryOperator body) {
+        return new DoubleMapping(operand, body);
     }
 
     static Object gcd(long first, long second, Type type) {
         return Exact.box(new BigDecimal(BigInteger.valueOf(first).gcd(BigInteger.valueOf(second))), type);
     }
 
-    static Evaluator powers(Call call, List<Evaluator> arguments) {
-        return call.function() == Function.POWER
-                ? new RowByRow(Type.DOUBLE, arguments, values -> power((double) values[0], (double) values[1]))
-                : onDoubles(call.function(), arguments.getFirst());
+    /** StrictMath gives the same bits on every machine, so every attempt at a piece of work agrees. */
+    static Evaluator powers(PowerKernel kernel, List<Evaluator> arguments) {
+        Evaluator first = arguments.getFirst();
+        return switch (kernel) {
+            case POWER -> new RowByRow(Type.DOUBLE, arguments, values -> power((double) values[0], (double) values[1]));
+            case SQRT -> onDoubles(first, value -> Math.sqrt(require(value, !(value < 0), SqlState.INVALID_POWER)));
+            case EXP -> onDoubles(first, value -> inRange(StrictMath.exp(value), Double.isFinite(value)));
+            case LN ->
+                onDoubles(first, value -> StrictMath.log(require(value, !(value <= 0), SqlState.INVALID_LOGARITHM)));
+            case LOG10 ->
+                onDoubles(first, value -> StrictMath.log10(require(value, !(value <= 0), SqlState.INVALID_LOGARITHM)));
+            case LOG -> throw new IllegalArgumentException("LOG takes only exact numbers");
+        };
     }
 
     static double power(double base, double exponent) {
@@ -119,18 +108,6 @@ final class NumberFunctions {
             throw Exact.outOfRange(Type.DOUBLE);
         }
         return result;
-    }
-
-    private static double defined(double result, double argument) {
-        require(argument, !Double.isNaN(result) || Double.isNaN(argument), SqlState.OVERFLOW);
-        return result;
-    }
-
-    private static double require(double argument, boolean allowed, SqlState state) {
-        if (!allowed) {
-            throw new SqlException(state, "The function is not defined for " + argument);
-        }
-        return argument;
     }
 
     private static final class DoubleMapping extends Evaluator {

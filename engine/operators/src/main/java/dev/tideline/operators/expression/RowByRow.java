@@ -4,20 +4,15 @@ import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Headroom;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.ValueTooLargeException;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
+import dev.tideline.plan.function.Implementation.Body;
+import dev.tideline.plan.function.TextLimits;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /** A function of boxed values that is NULL if any argument is. For what is rare, or costly anyway. */
 final class RowByRow extends Evaluator {
-    interface Body {
-        Object apply(Object[] arguments);
-    }
-
-    private static final int MOST_ADDED_CHARACTERS = 1 << 22;
-
     /** The arguments as strings, and a value as long as they are, both as a string and encoded. Other values take none. */
     private static final int COPIES_OF_TEXT = 3;
 
@@ -88,7 +83,7 @@ final class RowByRow extends Evaluator {
             longest = Math.max(longest, length(values[index]));
         }
         Object value = anyNull ? null : body.apply(values);
-        checkGrowth(length(value) - longest);
+        TextLimits.checkGrowth(length(value) - longest);
         return value;
     }
 
@@ -100,13 +95,6 @@ final class RowByRow extends Evaluator {
             }
         }
         return bytes;
-    }
-
-    static void checkGrowth(long addedCharacters) {
-        if (addedCharacters > MOST_ADDED_CHARACTERS) {
-            throw new ValueTooLargeException(
-                    "A function may add at most %,d characters to a text.".formatted(MOST_ADDED_CHARACTERS));
-        }
     }
 
     private static int length(Object value) {

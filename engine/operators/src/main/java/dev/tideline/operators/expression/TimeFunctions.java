@@ -4,6 +4,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.function.Implementation.TimeKernel;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;
@@ -20,8 +21,8 @@ final class TimeFunctions {
 
     private TimeFunctions() {}
 
-    static Evaluator of(Call call, List<Evaluator> arguments) {
-        return switch (call.function()) {
+    static Evaluator of(TimeKernel kernel, Call call, List<Evaluator> arguments) {
+        return switch (kernel) {
             case DATE_TRUNC -> truncate(literal(call, 0), arguments.get(1));
             case EXTRACT -> extract(literal(call, 0), arguments.get(1), call.type());
             case TO_CHAR -> {
@@ -34,7 +35,7 @@ final class TimeFunctions {
             }
             case ADD_MONTHS ->
                 new RowByRow(Type.TIMESTAMP, arguments, values -> addMonths((long) values[0], (long) values[1]));
-            default ->
+            case MAKE_DATE ->
                 new RowByRow(
                         Type.DATE, arguments, values -> makeDate((long) values[0], (long) values[1], (long) values[2]));
         };

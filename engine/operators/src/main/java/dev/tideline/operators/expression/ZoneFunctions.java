@@ -6,7 +6,7 @@ import dev.tideline.columns.text.ValueText;
 import dev.tideline.columns.text.Zone;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
-import dev.tideline.plan.Function;
+import dev.tideline.plan.function.Implementation.ZoneKernel;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 
@@ -19,35 +19,38 @@ final class ZoneFunctions {
 
     private ZoneFunctions() {}
 
-    static Evaluator of(Call call, List<Evaluator> arguments) {
-        boolean mapsLongs = call.function() != Function.SHIFT_IN_ZONE && call.function() != Function.CAST_IN_ZONE;
+    static Evaluator of(ZoneKernel kernel, Call call, List<Evaluator> arguments) {
+        boolean mapsLongs = kernel != ZoneKernel.SHIFT && kernel != ZoneKernel.CAST;
         if (mapsLongs
                 && call.arguments().getLast() instanceof Literal(String constant, Type _)
                 && Zone.find(constant).orElse(null) instanceof Zone zone) {
-            return new LongMapping(arguments.getFirst(), mapping(call, zone));
+            return new LongMapping(arguments.getFirst(), mapping(kernel, call, zone));
         }
         ZoneFunctions zones = new ZoneFunctions();
         return new RowByRow(
-                call.type(), arguments, values -> apply(call, values, zones.named((String) values[values.length - 1])));
+                call.type(),
+                arguments,
+                values -> apply(kernel, call, values, zones.named((String) values[values.length - 1])));
     }
 
-    private static Object apply(Call call, Object[] values, Zone zone) {
-        return switch (call.function()) {
-            case SHIFT_IN_ZONE -> shift((long) values[0], Interval.unpack(values[1]), zone);
-            case CAST_IN_ZONE ->
+    private static Object apply(ZoneKernel kernel, Call call, Object[] values, Zone zone) {
+        return switch (kernel) {
+            case SHIFT -> shift((long) values[0], Interval.unpack(values[1]), zone);
+            case CAST ->
                 values[0] instanceof String text
                         ? ValueText.parse(Type.TIMESTAMPTZ, text, zone)
                         : ValueText.format(Type.TIMESTAMPTZ, values[0], zone);
-            default -> mapping(call, zone).applyAsLong((long) values[0]);
+            case TO_LOCAL, TO_MOMENT, SATURATING_TO_MOMENT, TRUNCATE ->
+                mapping(kernel, call, zone).applyAsLong((long) values[0]);
         };
     }
 
-    private static LongUnaryOperator mapping(Call call, Zone zone) {
-        if (call.function() == Function.TO_MOMENT || call.function() == Function.SATURATING_TO_MOMENT) {
-            return zone.moments().remembering(call.function() == Function.SATURATING_TO_MOMENT);
+    private static LongUnaryOperator mapping(ZoneKernel kernel, Call call, Zone zone) {
+        if (kernel == ZoneKernel.TO_MOMENT || kernel == ZoneKernel.SATURATING_TO_MOMENT) {
+            return zone.moments().remembering(kernel == ZoneKernel.SATURATING_TO_MOMENT);
         }
         LongUnaryOperator toLocal = zone.localTimes().remembering(false);
-        if (call.function() == Function.TO_LOCAL) {
+        if (kernel == ZoneKernel.TO_LOCAL) {
             return toLocal;
         }
         long step = (long) ((Literal) call.arguments().get(1)).value();

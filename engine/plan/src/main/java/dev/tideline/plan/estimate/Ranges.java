@@ -8,13 +8,14 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Monotonic;
+import dev.tideline.plan.function.NullRule;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
-/** Evaluates an expression over ranges instead of values. A function not listed here can do anything. */
+/** Evaluates an expression over ranges instead of values. Of a function not listed here, only its declaration is known. */
 public final class Ranges {
     static final long MICROSECONDS_PER_DAY = 86_400_000_000L;
     /** Dates within this many days of 1970 are all valid timestamps. */
@@ -93,43 +94,24 @@ public final class Ranges {
     }
 
     private static Range unbounded(Call call, Range[] arguments, boolean nullable, boolean mayFail) {
-        return neverFails(call, arguments)
+        return call.function().declaration().nullRule() == NullRule.STRICT && neverFails(call, arguments)
                 ? new Range(null, null, all(arguments, Range::hasValues), nullable, mayFail)
                 : Range.ANY.withMayFail(true);
     }
 
-    /** All of these also give NULL if, and only if, an argument is NULL. */
     private static boolean neverFails(Call call, Range[] arguments) {
-        return switch (call.function()) {
-            case CONCAT,
-                    LENGTH,
-                    OCTET_LENGTH,
-                    LOWER,
-                    UPPER,
-                    INITCAP,
-                    REVERSE,
-                    LEFT,
-                    RIGHT,
-                    STRPOS,
-                    STARTS_WITH,
-                    REPLACE,
-                    LTRIM,
-                    RTRIM,
-                    ASCII,
-                    TRANSLATE,
-                    MD5 -> true;
-            case BIT_AND, BIT_OR, BIT_XOR -> true;
-
-            case SUBSTRING -> arguments[2].low() instanceof Long length && length >= 0;
-            case SPLIT_PART -> !arguments[2].mayEqual(Range.exactly(0L));
-            case TO_CHAR -> Monotonic.formattedTime(call).isPresent();
-            case ROUND, TRUNC, FLOOR, CEIL, SIGN ->
+        return switch (call.function().declaration().failureRule()) {
+            case NEVER -> true;
+            case POSSIBLY -> false;
+            case IF_LAST_IS_NEGATIVE -> arguments[arguments.length - 1].low() instanceof Long least && least >= 0;
+            case IF_LAST_IS_ZERO -> !arguments[arguments.length - 1].mayEqual(Range.exactly(0L));
+            case UNLESS_SORTABLE_PATTERN -> Monotonic.formattedTime(call).isPresent();
+            case UNLESS_ONE_DOUBLE ->
                 arguments.length == 1 && call.arguments().getFirst().type().equals(Type.DOUBLE);
-            case LIKE ->
+            case IF_BADLY_ESCAPED ->
                 call.arguments().get(1) instanceof Literal(String pattern, Type _)
                         && call.arguments().get(2) instanceof Literal(String escape, Type _)
                         && (escape.isEmpty() || (escape.length() == 1 && !pattern.endsWith(escape)));
-            default -> false;
         };
     }
 

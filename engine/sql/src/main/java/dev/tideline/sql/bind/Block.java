@@ -11,6 +11,7 @@ import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.plan.function.Stability;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Literals;
@@ -168,7 +169,7 @@ final class Block {
 
     private static boolean isDrawn(Expression expression) {
         return expression instanceof Call call
-                && (call.function() == Function.RANDOM
+                && (call.function().declaration().stability() == Stability.VOLATILE
                         || call.arguments().stream().anyMatch(Block::isDrawn));
     }
 

@@ -16,11 +16,12 @@ final class Nullability {
             case Reference reference -> columns.get(reference.column()).nullable();
             case Literal literal -> literal.value() == null;
             case Call call ->
-                switch (call.function()) {
-                    case IS_NULL, IS_NOT_NULL, IS_TRUE, NOT_DISTINCT, RANDOM, SORT_KEY -> false;
-                    case REGEXP_EXTRACT -> true;
-                    case COALESCE -> call.arguments().stream().allMatch(argument -> of(argument, columns));
-                    default -> call.arguments().stream().anyMatch(argument -> of(argument, columns));
+                switch (call.function().declaration().nullRule()) {
+                    case NEVER -> false;
+                    case ANY_TIME -> true;
+                    case ONLY_IF_ALL_ARE -> call.arguments().stream().allMatch(argument -> of(argument, columns));
+                    case STRICT, ONLY_IF_ANY_IS ->
+                        call.arguments().stream().anyMatch(argument -> of(argument, columns));
                 };
         };
     }

@@ -1,0 +1,93 @@
+package dev.tideline.plan.function;
+
+import java.util.function.DoubleUnaryOperator;
+
+/**
+ * How a function is evaluated: by a plain Java body, or by a kernel in {@code operators}. Those switch over the enums
+ * here with no default, so a new constant does not compile until it has its kernel.
+ */
+public sealed interface Implementation {
+    /** Arguments and result are boxed as their types' layouts say. It is not called if an argument is NULL. */
+    interface Body {
+        Object apply(Object[] arguments);
+    }
+
+    record OfValues(Body body) implements Implementation {}
+
+    /** From one double to another, without boxing. */
+    record OfDouble(DoubleUnaryOperator body) implements Implementation {}
+
+    /** Operators and special forms. */
+    enum Kernel implements Implementation {
+        AND,
+        OR,
+        TRUTH_TEST,
+        COMPARISON,
+        IN,
+        ARITHMETIC,
+        CAST,
+        SATURATING_CAST,
+        EXACT_CAST,
+        CHOICE,
+        GREATEST_OR_LEAST,
+        RANDOM,
+        PARTITION_OF,
+        SORT_KEY,
+        ONLY_VALUE,
+        SUCCEEDS,
+        GCD,
+        LIKE,
+        REGEXP_LIKE,
+        REGEXP_REPLACE,
+        REGEXP_EXTRACT
+    }
+
+    enum RoundingKernel implements Implementation {
+        NEGATE,
+        ABS,
+        SIGN,
+        ROUND,
+        TRUNC,
+        FLOOR,
+        CEIL
+    }
+
+    enum PowerKernel implements Implementation {
+        SQRT,
+        POWER,
+        EXP,
+        LN,
+        LOG10,
+        LOG
+    }
+
+    enum TimeKernel implements Implementation {
+        DATE_TRUNC,
+        EXTRACT,
+        ADD_MONTHS,
+        MAKE_DATE,
+        TO_CHAR,
+        TO_TIMESTAMP
+    }
+
+    enum IntervalKernel implements Implementation {
+        MAKE,
+        ELAPSED,
+        AGE,
+        SHIFT,
+        ADD,
+        NEGATE,
+        MULTIPLY,
+        DIVIDE,
+        FIELD
+    }
+
+    enum ZoneKernel implements Implementation {
+        TO_LOCAL,
+        TO_MOMENT,
+        SATURATING_TO_MOMENT,
+        SHIFT,
+        TRUNCATE,
+        CAST
+    }
+}
