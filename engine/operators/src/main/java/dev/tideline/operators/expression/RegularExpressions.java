@@ -6,7 +6,7 @@ import com.google.re2j.PatternSyntaxException;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.plan.function.TextLimits;
+import dev.tideline.plan.function.CallLimits;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -38,7 +38,7 @@ final class RegularExpressions {
             Cancellation.check();
             expand((String) values[2], groups(text, match), match.end(), result.append(text, copied, match.start()));
             copied = match.end();
-            TextLimits.checkGrowth(result.length() - copied);
+            CallLimits.checkGrowth(result.length() - copied);
             if (!((String) values[3]).contains("g")) {
                 break;
             }
@@ -64,7 +64,7 @@ final class RegularExpressions {
                 result.append(replacement.charAt(at));
             } else if (groups.apply(group) instanceof String captured) {
                 result.append(captured);
-                TextLimits.checkGrowth(result.length() - consumed);
+                CallLimits.checkGrowth(result.length() - consumed);
             }
             at += group >= 0 || escapes && replacement.charAt(at + 1) == '\\' ? 1 : 0;
         }

@@ -7,7 +7,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.plan.function.Implementation.Body;
-import dev.tideline.plan.function.TextLimits;
+import dev.tideline.plan.function.CallLimits;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -83,7 +83,7 @@ final class RowByRow extends Evaluator {
             longest = Math.max(longest, length(values[index]));
         }
         Object value = anyNull ? null : body.apply(values);
-        TextLimits.checkGrowth(length(value) - longest);
+        CallLimits.checkGrowth(length(value) - longest);
         return value;
     }
 

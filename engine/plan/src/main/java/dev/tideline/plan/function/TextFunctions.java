@@ -121,7 +121,7 @@ public final class TextFunctions {
     private TextFunctions() {}
 
     private static String concat(String first, String second) {
-        TextLimits.checkGrowth(Math.min(first.length(), second.length()));
+        CallLimits.checkGrowth(Math.min(first.length(), second.length()));
         return first + second;
     }
 
@@ -144,7 +144,7 @@ public final class TextFunctions {
 
     /** As {@link String#indexOf(String, int)}, but a long search can be cancelled. */
     private static int indexOf(String text, String sought, int from) {
-        int places = Math.max(1, TextLimits.BRIEF_STEPS / Math.max(1, sought.length()));
+        int places = Math.max(1, CallLimits.BRIEF_STEPS / Math.max(1, sought.length()));
         for (; (long) from + places + sought.length() < text.length(); from += places) {
             Cancellation.check();
             int found = text.indexOf(sought, from, from + places + sought.length());
@@ -164,7 +164,7 @@ public final class TextFunctions {
         for (int at = indexOf(text, from, 0); at >= 0; at = indexOf(text, from, copied)) {
             result.append(text, copied, at).append(to);
             copied = at + from.length();
-            TextLimits.checkGrowth((long) result.length() - copied);
+            CallLimits.checkGrowth((long) result.length() - copied);
         }
         return copied == 0 ? text : result.append(text, copied, text.length()).toString();
     }

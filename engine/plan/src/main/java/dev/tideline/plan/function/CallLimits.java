@@ -3,13 +3,13 @@ package dev.tideline.plan.function;
 import dev.tideline.columns.ValueTooLargeException;
 
 /** Keeps one call on one text from filling the heap, or from running on after its query is cancelled. */
-public final class TextLimits {
+public final class CallLimits {
     /** Steps of a search that take a few milliseconds. */
     public static final int BRIEF_STEPS = 1 << 20;
 
     private static final int MAX_ADDED_CHARACTERS = 1 << 22;
 
-    private TextLimits() {}
+    private CallLimits() {}
 
     public static void checkGrowth(long addedCharacters) {
         if (addedCharacters > MAX_ADDED_CHARACTERS) {
