@@ -18,16 +18,16 @@ A JVM for each class costs something: 27 classes used to share a cluster in each
 and a crash takes only its own class. A class passes only if its JVM exits with 0 and both engines have written their reports, since `halt(0)` also exits with 0.
 
 ## What we measured
-We sampled each class's processes every second. The machine was shared with other work throughout, at load averages of 170 to 380, so the times on the clock say little.
-The first whole run took 25 minutes there, and all 2,987 tests passed.
+We sampled each class's processes every second. The machine was shared with other work throughout, at load averages of 170 to 600, so the times on the clock say little.
+The first whole run took 25 minutes there, for 2,987 tests. The last took 24, for 3,184, partly on 26 cores.
 
-| first run | classes | seconds of processor |
+| seconds of processor | first run | last run |
 |---|--:|--:|
-| acceptance, but for its last few classes | 86 | 10,500 |
-| dataflow, mostly simulations | 94 | 9,200 |
-| all others | 168 | 3,200 |
+| acceptance | 13,500 | 14,300 |
+| dataflow, mostly simulations | 9,200 | 7,200 |
+| all others | 3,200 | 3,800 |
 
-So 32 cores need about 12 minutes however well they are packed, and format, compilation and lint take another 42 to 67 s. The time on an idle machine was not measured.
+At that cost, 32 cores need about 13 minutes however well they are packed, and format, compilation and lint take another 42 to 67 s. The time on an idle machine was not measured.
 Those two modules cannot be tested in three minutes even alone. The SQL files take 20 s on nodes in one process.
 
 **A wrong guess.** A comment in the build said that a simulation uses one core, and we believed it. Twenty-five classes play their seeds in parallel streams, so each ran 32 threads, and grew to its whole heap.
@@ -45,5 +45,8 @@ The collector alone is a small part of that. On one core, two classes took 127 s
 **Sharing by session.** Linux here divides processors between sessions before it looks at `nice`. Each node is a session, so all the tests' JVMs together would have weighed as much as one node. Each now has its own.
 
 **Ports.** The storage tests drew from 10,000 to 32,767, and the drill from 20,000 to 32,000. Side by side with acceptance tests, either could have taken the port of a node that was down. They now have an address or a range of their own.
+
+**A failure under load.** In one run, `LateStartersTest` got another reason for a node's wait than it expects. Its cluster replaces a voter after three seconds of silence, and our guess is that a starved one was
+replaced too soon. The four classes that run most such clusters at once now reserve four cores each.
 
 **A class that was nearly skipped.** Our first reading of JUnit's list of tests missed a `@ParameterizedClass`. The rule that every `*Test.java` must be found caught it at once.
