@@ -96,6 +96,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 ### Keeping data
 - [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
 - [Races inside Ratis](races-inside-ratis.md): a vote in the middle of an append, and snapshots that overtake writes.
+- [A cut log meets a longer one, and a repeat finds no rows](a-cut-log-meets-a-longer-one.md): a review under faults, with a false fork and a lost table.
 - [Erasing the catalog's past](erasing-the-catalogs-past.md): cutting the log by the clock, so that dropped tables' values leave it.
 - [Salvaging rows by hand](salvaging-rows-by-hand.md): what an operator can do where no node can prove a repair.
 - [Founding by command](founding-by-command.md): why only `init` founds a cluster, and why it can always be repeated.
@@ -127,6 +128,8 @@ One entry for each: the problem, the options and their numbers, and what we gues
 
 ### SQL and clients
 - [A queue without a keeper](a-queue-without-a-keeper.md): fair seats for 400 clients, with no coordinator to wait for.
+- [Overload makes queries wait](overload-makes-queries-wait.md): admission that fails closed, and seats that a slow gateway cannot take.
+- [Second attempts are a budget](second-attempts-are-a-budget.md): when all nodes are busy, none is slow.
 - [A parser of our own](a-parser-of-our-own.md): recursive descent with no backtracking, compared with libpg_query and with the old plans, and what old views could say.
 - [A statement has one handler](a-statement-has-one-handler.md): sealed families decide its role and its load id, and the compiler finds the rest.
 - [How much of Calcite](how-much-of-calcite.md): it parses, and our own binder does the rest.

@@ -47,6 +47,6 @@ The collector alone is a small part of that. On one core, two classes took 127 s
 **Ports.** The storage tests drew from 10,000 to 32,767, and the drill from 20,000 to 32,000. Side by side with acceptance tests, either could have taken the port of a node that was down. They now have an address or a range of their own.
 
 **A failure under load.** In one run, `LateStartersTest` got another reason for a node's wait than it expects. Its cluster replaces a voter after three seconds of silence, and our guess is that a starved one was
-replaced too soon. The four classes that run most such clusters at once now reserve four cores each.
+replaced too soon. Its voters are now fixed until the backup is taken, and the four classes that run most such clusters at once reserve four cores each.
 
 **A class that was nearly skipped.** Our first reading of JUnit's list of tests missed a `@ParameterizedClass`. The rule that every `*Test.java` must be found caught it at once.
