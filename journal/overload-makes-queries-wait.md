@@ -54,6 +54,9 @@ For the slow gateway, five one-core nodes counted 1.2 million rows. One was stop
 
 So its own clients pay: they have at most eight seats where they had 16. Only handing their queries to another node would cure that.
 
+On a quiet machine, with eight nodes of two cores and three runs of each build, one client's times did not change. With 40 clients, the median filter went from 160 to 186 ms to 56 to 62,
+but the p99 of chained queries from 398 to 609 ms to 710 to 784, and the rate from 168 to 178 a second to 162 to 169. That fits cheap queries passing costly ones, though the builds differ in more than admission.
+
 ## Wrong guesses
 - **Seats for slow gateways were a leak.** `AdmissionControllerTest` runs the real queues on a simulated network, and found 40 queries running with four seats open.
   Only gateways that had just been given a seat had a time to confirm it, so only they looked slow, and each freed its seat for the next.
