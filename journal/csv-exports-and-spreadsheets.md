@@ -15,5 +15,5 @@
 A text that starts with the mark gets a second one, so every text comes back. Fields with a semicolon or a tab are quoted, since a spreadsheet may split at those too.
 The same mark keeps two rare rows loadable without an option: one of nothing but NULLs, and one that repeats the header.
 
-**Cost.** Other programs see the mark, as on `+44 20...`, so they need `--raw`. Another program's text that starts with an apostrophe and a tab loses them in `load`.
+**Cost.** Other programs see the mark, as on `+44 20...`, so they need `--raw`. Another program's text that looks just like a marked one needs `load --raw` (see [the review](review-of-inputs.md)).
 `COPY` keeps PostgreSQL's bytes. The tests check bytes, and open no spreadsheet.

@@ -1,5 +1,7 @@
 package dev.tideline.cli.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tideline.cli.output.TextGuard;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
@@ -32,6 +34,9 @@ final class CsvFiles {
     /** The fields that it may have. A spreadsheet can end each line, the header too, with empty ones. */
     private final int mostFields;
 
+    /** The fields of the header, if there is one. */
+    private byte[][] header = {};
+
     /** A column, and the field that gives it. */
     private record Target(int field, Column column, boolean isText, TextValues values) {}
 
@@ -57,7 +62,7 @@ final class CsvFiles {
         CsvStart.Layout layout = new CsvStart(file, content, columns, options).layout();
         List<String> first = layout.first().fields();
         boolean spaced =
-                layout.hasHeader() && first.size() > 1 && first.stream().skip(1).allMatch(name -> name.startsWith(" "));
+                layout.hasHeader() && first.size() > 1 && first.stream().skip(1).allMatch(name -> name.startsWith(" ") && !columns.isExact(name));
         try (InputStream in = content.open()) {
             var records = new CsvRecords(
                     file, in, options, layout.first().delimiter(), spaced ? Dialect.SPACED_FILE : Dialect.FILE);
@@ -80,14 +85,17 @@ final class CsvFiles {
         while (record.line() < headerLine && records.next()) {
             // Only blank lines come before the header.
         }
-        boolean mayRepeatHeader = headerLine > 0 && leastFields > 1 && options.header == null;
-        byte[] header = mayRepeatHeader ? Arrays.copyOf(record.bytes(), recordBytes()) : new byte[0];
+        if (headerLine > 0) {
+            header = new byte[record.fields()][];
+            Arrays.setAll(header, field -> Arrays.copyOfRange(record.bytes(), record.start(field), record.end(field)));
+        }
+        boolean mayRepeatHeader = headerLine > 0 && options.header == null;
         ParsedRows pending = new ParsedRows(reading.mapping());
         while (records.next()) {
             if (isEmpty() && !keepsEmptyRow()) {
                 continue;
             }
-            if (mayRepeatHeader && Arrays.equals(record.bytes(), 0, recordBytes(), header, 0, header.length)) {
+            if (mayRepeatHeader && repeatsHeader()) {
                 throw records.malformed("the header comes again. Remove it, or give --header if this line is data.");
             }
             checkWidth();
@@ -97,6 +105,38 @@ final class CsvFiles {
             }
         }
         pending.flush(reading.out());
+    }
+
+    /** Where files were joined, a byte order mark may come first. It makes the quotes behind it text. */
+    private boolean repeatsHeader() {
+        if (record.fields() != header.length) {
+            return false;
+        }
+        for (int field = 1; field < header.length; field++) {
+            if (!isName(field, record.start(field))) {
+                return false;
+            }
+        }
+        if (record.bytes()[0] >= 0) {
+            return isName(0, 0);
+        }
+        String name = new String(header[0], UTF_8);
+        return List.of(name, "\uFEFF" + name, "\uFEFF\"" + name + '"').contains(record.text(0));
+    }
+
+    /** Whether the field, from this byte of the record on, is the same as in the header. */
+    private boolean isName(int field, int from) {
+        return field < header.length
+                && Arrays.equals(record.bytes(), from, record.end(field), header[field], 0, header[field].length);
+    }
+
+    /** Whether the field starts with an export's mark, in a place where an export has one. Elsewhere it is text. */
+    private boolean isMarked(int field) {
+        if (options.raw || !TextGuard.isAt(record.bytes(), record.start(field), record.end(field))) {
+            return false;
+        }
+        return TextGuard.needsMark(TextGuard.removed(record.text(field)))
+                || (field == 0 && (recordBytes() == TextGuard.LENGTH || isName(0, TextGuard.LENGTH)));
     }
 
     private int recordBytes() {
@@ -157,7 +197,7 @@ final class CsvFiles {
         boolean isNull;
         if (!target.isText()) {
             isNull = isBlank(field) || record.isNullText(field);
-        } else if (TextGuard.isAt(record.bytes(), start, end)) {
+        } else if (isMarked(field)) {
             start += TextGuard.LENGTH;
             isNull = start == end;
         } else {

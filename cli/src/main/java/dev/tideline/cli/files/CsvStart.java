@@ -91,9 +91,7 @@ final class CsvStart {
         boolean unsplit = line.fields().size() == 1
                 && field.chars()
                         .anyMatch(character -> delimiters.indexOf(character) >= 0 && character != line.delimiter())
-                && columns.find(field)
-                        .filter(column -> column.name().equals(field))
-                        .isEmpty();
+                && !columns.isExact(field);
         return !unsplit && !field.isBlank() && columns.isKnown(field);
     }
 

@@ -67,6 +67,10 @@ public final class DataFiles {
         if (format == FileFormat.PARQUET || format == FileFormat.GZIP) {
             throw new SqlException(SqlState.NOT_SUPPORTED, file + " is gzip with no CSV inside. Unpack it first.");
         }
+        if (format == FileFormat.MARKED_UTF8 && !options.encoding.equals(StandardCharsets.UTF_8)) {
+            throw new SqlException(
+                    SqlState.INVALID_ENCODING, file + " is marked as UTF-8. Load it without --encoding.");
+        }
         if (format == FileFormat.WIDE_TEXT && options.encoding.equals(StandardCharsets.UTF_8)) {
             throw new SqlException(
                     SqlState.INVALID_ENCODING,

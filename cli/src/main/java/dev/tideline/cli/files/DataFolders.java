@@ -5,6 +5,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,23 +37,31 @@ public final class DataFolders {
             if (files.size() == before) {
                 throw new IllegalArgumentException(path + " holds no data files.");
             }
-            // A table's log also governs the folders of its partitions.
-            for (Path above = path.toRealPath().getParent(); above != null; above = above.getParent()) {
-                Optional<Path> log = tableLog(above);
-                if (log.isPresent() && Files.isDirectory(path)) {
-                    throw onlyLogKnows(log.get(), path);
-                }
-                log.ifPresent(found -> warnings.accept(
-                        "All of a file's rows are read, even those that " + found + " has deleted", path));
-            }
         }
         Map<Identity, Path> distinct = new LinkedHashMap<>();
+        Set<Path> checked = new HashSet<>();
         for (Path file : files) {
+            // A link may lead into a table, or be part of one.
+            requirePlainFolders(file.toAbsolutePath().normalize(), checked);
+            requirePlainFolders(file.toRealPath(), checked);
             if (distinct.putIfAbsent(new Identity(file.toRealPath(), FolderColumns.of(file)), file) != null) {
                 warnings.accept("A file that is named twice is read once", file);
             }
         }
         return List.copyOf(distinct.values());
+    }
+
+    /** Refuses a file whose rows may not be current, by the folders above it that are not checked yet. */
+    private static void requirePlainFolders(Path file, Set<Path> checked) throws IOException {
+        for (Path above = file.getParent(); above != null && checked.add(above); above = above.getParent()) {
+            if (tableLog(above).orElse(null) instanceof Path log) {
+                throw onlyLogKnows(log, file);
+            }
+            if (above.endsWith("_temporary")) {
+                throw new IllegalArgumentException(
+                        above + " holds the attempts of an unfinished Spark or Hive job. Leave it out.");
+            }
+        }
     }
 
     /** The log of the Delta, Hudi, Iceberg or streamed Spark table whose root is this folder. */
@@ -68,11 +77,11 @@ public final class DataFolders {
         return TABLE_LOGS.stream().map(folder::resolve).filter(Files::exists).findAny();
     }
 
-    private static IllegalArgumentException onlyLogKnows(Path log, Path folder) {
+    private static IllegalArgumentException onlyLogKnows(Path log, Path part) {
         return new IllegalArgumentException(
                 ("%s belongs to a table with a log, as Delta, Hudi and Iceberg keep. Only %s knows which"
                                 + " of its files and rows are current. Export the table to plain Parquet, and load that.")
-                        .formatted(folder, log));
+                        .formatted(part, log));
     }
 
     private static void collect(Path path, List<Path> files) throws IOException {

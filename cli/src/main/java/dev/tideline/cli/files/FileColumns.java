@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +74,12 @@ final class FileColumns {
 
     /** Whether a header may have this name. */
     boolean isKnown(String name) {
-        return find(name).isPresent() || isSkipped(name);
+        return find(name).isPresent() || options.skipColumns.stream().anyMatch(skipped -> plain(skipped).equals(plain(name)));
+    }
+
+    /** Whether a column has just this name, to the letter. */
+    boolean isExact(String name) {
+        return columns.stream().anyMatch(column -> column.name().equals(name));
     }
 
     /** The columns of a file without names. It has all the table's, or all but those of its folders. */
@@ -99,16 +105,21 @@ final class FileColumns {
         List<String> unknown = new ArrayList<>();
         for (int field = 0; field < names.size(); field++) {
             String name = names.get(field);
-            if (!isKnown(name)) {
+            if (options.skipColumns.stream().anyMatch(skipped -> skips(skipped, name, names))) {
+ continue;
+}
+if (find(name).isEmpty()) {
                 unknown.add(name.strip());
-            } else if (!isSkipped(name)) {
+            } else {
                 given.add(find(name).orElseThrow());
                 fields.add(field);
             }
         }
         // While a column is missing, the index may be that column.
         boolean complete = columns.stream().allMatch(column -> given.contains(column) || inFolders.containsKey(column));
-        if (complete && unknown.removeIf(PANDAS_INDEX.asMatchPredicate())) {
+        // An index without a name comes first. Any later gap is above data, as under a merged cell.
+        boolean hasGap = names.stream().dropWhile(String::isBlank).anyMatch(name -> name.isBlank() && !isKnown(name));
+        if (complete && !hasGap && unknown.removeIf(PANDAS_INDEX.asMatchPredicate())) {
             warnings.accept("A column without a name, such as the index that pandas adds, is left out");
         }
         if (!unknown.isEmpty()) {
@@ -120,7 +131,7 @@ final class FileColumns {
                                     unknown.getFirst(),
                                     table,
                                     unknown.stream()
-                                            .map(name -> name.replaceAll("[,']", " "))
+                                            .map(name -> name.replaceAll("[,']|^$", " "))
                                             .collect(Collectors.joining(","))));
         }
         if (given.isEmpty()) {
@@ -129,8 +140,14 @@ final class FileColumns {
         return reading(given, fields, out);
     }
 
-    private boolean isSkipped(String name) {
-        return options.skipColumns.stream().anyMatch(skipped -> plain(skipped).equals(plain(name)));
+    /** Whether a name in {@code --skip-columns} means this one of the file's names. {@code _id} never means the table's {@code id}. */
+    private boolean skips(String skipped, String name, List<String> names) {
+        if (names.stream().map(String::strip).anyMatch(skipped.strip()::equals)) {
+            return name.strip().equals(skipped.strip());
+        }
+        return find(name)
+                .map(column -> Stream.of(column.name(), name.strip()).anyMatch(skipped.strip()::equalsIgnoreCase))
+                .orElseGet(() -> plain(skipped).equals(plain(name)));
     }
 
     private static String plain(String name) {

@@ -15,6 +15,8 @@ enum FileFormat {
     GZIP,
     /** Text whose zero bytes show that it is not UTF-8. */
     WIDE_TEXT,
+    /** Text that starts with UTF-8's byte order mark. */
+    MARKED_UTF8,
     TEXT;
 
     private static final int START_BYTES = 512;
@@ -60,6 +62,9 @@ enum FileFormat {
                 throw new SqlException(
                         SqlState.NOT_SUPPORTED, "%s is %s. %s".formatted(file, format.name(), format.advice()));
             }
+        }
+        if (begins(start, "\\xEF\\xBB\\xBF")) {
+            return MARKED_UTF8;
         }
         return begins(start, "\\xFF\\xFE|\\xFE\\xFF|.?\\x00.\\x00") ? WIDE_TEXT : TEXT;
     }

@@ -53,6 +53,13 @@ public final class ReadOptions {
     @Option(names = "--decimal-comma", description = "Reads numbers that are written like 1.234,5.")
     boolean decimalComma;
 
+    /**
+     * Keeps every text exactly. Off because an export's marks would be saved. Give it for CSV from {@code export --raw}
+     * whose texts may look marked. See journal/csv-exports-and-spreadsheets.md.
+     */
+    @Option(names = "--raw", description = "Keeps the mark that export puts before a formula in CSV as part of the text.")
+    boolean raw;
+
     @Nullable
     Character delimiter;
 

@@ -6,7 +6,10 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.text.TimeText;
 import dev.tideline.columns.text.Utf8;
+import dev.tideline.columns.text.ValueText;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -15,6 +18,13 @@ import java.util.regex.Pattern;
  */
 final class TimeValues {
     private static final Pattern FRACTION = Pattern.compile("\\.\\d+");
+
+    private static final Pattern WORD_BEFORE_OFFSET = Pattern.compile("(?i)(?<=[\\d ])(UTC|GMT)(?=[+-]\\d)");
+
+    /** The time zone database gives these to American zones, and to China and the Philippines. */
+    private static final Pattern SHARED_ABBREVIATION = Pattern.compile("(?i)(?<=[\\d ])[CP]ST$");
+
+    private static final int ASIAN_HOURS = 8;
 
     private TimeValues() {}
 
@@ -29,6 +39,34 @@ final class TimeValues {
         while (from < to && Character.isWhitespace(bytes[to - 1])) {
             to--;
         }
+        // Each zone that needs rewriting has a T, and most texts have none after their date.
+        for (int at = from + "YYYY-MM-DDT".length(); at < to; at++) {
+            if (bytes[at] == 'T' || bytes[at] == 't') {
+                byte[] text = withPlainZone(Utf8.string(bytes, from, to), options).getBytes(StandardCharsets.UTF_8);
+                return parsePlain(type, text, 0, text.length, options);
+            }
+        }
+        return parsePlain(type, bytes, from, to, options);
+    }
+
+    /** Rewrites a zone that SQL would misread. There, as in POSIX, GMT+2 is west of Greenwich. In files it is east. */
+    private static String withPlainZone(String text, ReadOptions options) {
+        Matcher shared = SHARED_ABBREVIATION.matcher(text);
+        if (!shared.find()) {
+            return WORD_BEFORE_OFFSET.matcher(text).replaceFirst("");
+        }
+        if (!options.hasZone()) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER,
+                    "%s is a zone in both America and Asia. Give --time-zone, such as America/Chicago or Asia/Shanghai."
+                            .formatted(shared.group()));
+        }
+        long local = (long) ValueText.parse(Type.TIMESTAMP, text);
+        boolean isAsian = local - options.zone().toMoment(local) == TimeUnit.HOURS.toMicros(ASIAN_HOURS);
+        return isAsian ? shared.replaceFirst("+" + ASIAN_HOURS) : text;
+    }
+
+    private static long parsePlain(Type type, byte[] bytes, int from, int to, ReadOptions options) {
         if (type.kind() == Type.Kind.TIMESTAMPTZ) {
             return TimeText.parseMoment(bytes, from, to, options.zone());
         }

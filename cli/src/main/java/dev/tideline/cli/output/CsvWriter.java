@@ -47,7 +47,7 @@ final class CsvWriter implements RowWriter {
         if (allNull && !raw && fields.length > 0) {
             markAsRow(fields);
         }
-        if (!raw && fields.length > 1 && Arrays.asList(values).equals(names) && isText(0)) {
+        if (!raw && fields.length > 0 && Arrays.asList(values).equals(names) && isText(0)) {
             // Otherwise it would look like the header of a second file that was appended.
             fields[0] = (TextGuard.MARK + values[0]).getBytes(UTF_8);
         }

@@ -10,11 +10,15 @@ public final class TextGuard {
 
     private TextGuard() {}
 
-    /** Marks a text that could be taken for a formula, or for a marked text. */
     static String guarded(String text) {
+        return needsMark(text) ? MARK + text : text;
+    }
+
+    /** Whether a text could be taken for a formula, or for a marked text. */
+    public static boolean needsMark(String text) {
         String visible = text.stripLeading();
         boolean isFormula = !visible.isEmpty() && "=+-@＝＋－＠".indexOf(visible.charAt(0)) >= 0;
-        return isFormula || text.startsWith(MARK) ? MARK + text : text;
+        return isFormula || text.startsWith(MARK);
     }
 
     /** The text without its mark, if it has one. */

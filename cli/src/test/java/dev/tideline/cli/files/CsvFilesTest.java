@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.cli.output.OutputFormat;
 import dev.tideline.cli.output.RowWriter;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -160,6 +162,92 @@ class CsvFilesTest {
         TestTable odd = TestTable.of("=a text, - integer");
         assertThat(odd.rows(file(exported(OutputFormat.CSV, odd, "x|1")))).containsExactly("x|1");
         assertThat(NOTES.rows(file("1,\"'=1+1\"\n"))).containsExactly("1|'=1+1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"_delta_log/0.json", ".hoodie/0.commit", "metadata/1.metadata.json"})
+    void aFileOfATableWithALogIsRefusedHoweverItIsReached(String entry) throws IOException {
+        Path log = folder.resolve("table").resolve(entry);
+        Files.createDirectories(log.getParent());
+        Files.writeString(log, "{}");
+        Path part = Files.writeString(folder.resolve("table/part.csv"), "1,a\n");
+        Path links = Files.createDirectory(folder.resolve("links"));
+        Files.createSymbolicLink(links.resolve("in.csv"), part);
+        Path outward = Files.createSymbolicLink(folder.resolve("table/out.csv"), file("1,a\n"));
+        for (Path path : List.of(part, links, outward)) {
+            assertThatThrownBy(() -> DataFolders.expand(List.of(path), (_, _) -> {}))
+                    .hasMessageContaining("a table with a log");
+        }
+    }
+
+    @Test
+    void theAttemptsOfAnUnfinishedJobAreRefusedIfAGlobNamesThem() throws IOException {
+        Path part = file("1,a\n");
+        Path attempts = Files.createDirectory(folder.resolve("_temporary"));
+        Files.copy(part, attempts.resolve("part.csv"));
+        assertThat(DataFolders.expand(List.of(folder), (_, _) -> {})).containsExactly(part);
+        assertThatThrownBy(() -> DataFolders.expand(List.of(attempts, part), (_, _) -> {}))
+                .hasMessageContaining("unfinished");
+    }
+
+    @Test
+    void anOffsetAfterGmtIsEastOfGreenwich() throws IOException {
+        TestTable times = TestTable.of("moment timestamptz, seen timestamp");
+        for (String zone : List.of("+02:00", " GMT+02:00", " utc+2", "GMT+0200", " Etc/GMT-2", " EET")) {
+            assertThat(times.rows(file("2026-03-04 12:00%s,2026-03-04T12:00%1$s\n".formatted(zone))))
+                    .containsExactly("2026-03-04 10:00:00+00|2026-03-04 10:00:00");
+        }
+    }
+
+    @Test
+    void chinasTimeIsNotTakenForChicagos() throws IOException {
+        TestTable times = TestTable.of("moment timestamptz");
+        String text = "moment\n2026-03-04 12:00:00 CST\n";
+        assertNeeds(times, text, "--time-zone Asia/Shanghai", "2026-03-04 04:00:00+00");
+        assertNeeds(times, text, "--time-zone America/New_York", "2026-03-04 18:00:00+00");
+    }
+
+    @Test
+    void theHeaderOfAnAppendedFileIsNoRow() {
+        assertRefused(DEPOTS, "\uFEFFdepot_code,depot_name\r\nA,Leeds\r\n".repeat(2), "line 3: the header");
+        assertRefused(DEPOTS, "\uFEFF\"depot_code\",\"depot_name\"\nA,Leeds\n".repeat(2), "line 3: the header");
+        assertRefused(CODES, "code\nA\n".repeat(2), "line 3: the header");
+    }
+
+    @Test
+    void aFileMarkedAsUtf8IsNotReadInAnotherEncoding() {
+        assertRefused(DEPOTS, "\uFEFFCGN,Köln\n", "marked as UTF-8", "--no-header", "--encoding", "WIN1252");
+    }
+
+    @Test
+    void skippingAColumnKeepsOneWithALikeName() throws IOException {
+        for (String text : List.of("_id,id,note\nx,1,a\n", "_id,ID,note\nx,1,a\n", "id,note\n1,a\n")) {
+            assertThat(NOTES.rows(file(text), "--skip-columns", "_id")).containsExactly("1|a");
+        }
+        assertThat(DEPOTS.rows(file("Depot Code,Depot Name\nA,Leeds\n"), "--skip-columns", "depot_name"))
+                .containsExactly("A|NULL");
+    }
+
+    @Test
+    void aColumnUnderAMergedCellIsNoIndex() throws IOException {
+        String text = "note,,id\nJohn,Smith,1\n";
+        assertRefused(NOTES, text, "--skip-columns ' '");
+        assertThat(NOTES.rows(file(text), "--skip-columns", " ")).containsExactly("1|John");
+    }
+
+    @Test
+    void theMarkIsRemovedOnlyWhereAnExportPutsIt() throws IOException {
+        assertThat(NOTES.rows(file("1,'\ta\n2,'\t\n"))).containsExactly("1|'\ta", "2|'\t");
+        assertThat(NOTES.rows(file(exported(OutputFormat.RAW_CSV, NOTES, "1|'\t=1")), "--raw"))
+                .containsExactly("1|'\t=1");
+    }
+
+    @Test
+    void anExportLoadsBackWhateverItsNames() throws IOException {
+        TestTable spaced = new TestTable(List.of(new Column("a", Type.TEXT, true), new Column(" b", Type.TEXT, true)));
+        String[] rows = {"x| y", "x| ", "a b|NULL"};
+        assertThat(spaced.rows(file(exported(OutputFormat.CSV, spaced, rows)))).containsExactly(rows);
+        assertThat(CODES.rows(file(exported(OutputFormat.CSV, CODES, "code")))).containsExactly("code");
     }
 
     private static String exported(OutputFormat format, TestTable table, String... rows) throws IOException {

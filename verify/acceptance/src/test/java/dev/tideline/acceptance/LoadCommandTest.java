@@ -299,14 +299,14 @@ class LoadCommandTest extends SharedCluster {
     }
 
     @Test
-    void aPartitionOfADeltaTableIsRefusedButItsFilesMayBeNamed() throws Exception {
+    void aPartitionOfADeltaTableIsRefusedAndSoAreItsFiles() throws Exception {
         CLUSTER.execute(0, "CREATE TABLE governed (id INTEGER, day INTEGER)");
         Path current = file("delta/day=1/new.csv", "1\n");
         file("delta/day=1/old.csv", "1\n");
         file("delta/_delta_log/0.json", "{}");
         assertThat(load("governed", current.getParent()).errors()).contains("_delta_log");
-        load("governed", current);
-        assertThat(CLUSTER.query(1, "SELECT * FROM governed")).containsExactly("1|1");
+        assertThat(load("governed", current).errors()).contains("_delta_log");
+        assertThat(CLUSTER.query(1, "SELECT * FROM governed")).isEmpty();
     }
 
     @Test
