@@ -2,6 +2,7 @@ package dev.tideline.dataflow.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.columns.PassingValues;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -46,6 +47,23 @@ class ComputePoolTest {
         host.compute(release::join);
         host.compute(ran::countDown);
         ran.await();
+    }
+
+    @Test
+    void manyThreadsEachGetLessRoomForValues() throws InterruptedException {
+        try (ThreadedHost crowded = new ThreadedHost(null, loop, 64, 1 << 20)) {
+            CountDownLatch started = new CountDownLatch(3 * 64);
+            for (int task = 0; task < 3 * 64; task++) {
+                crowded.compute(() -> {
+                    started.countDown();
+                    release.join();
+                });
+            }
+            started.await();
+
+            assertThat(64 * PassingValues.limitBytes())
+                    .isLessThanOrEqualTo(Runtime.getRuntime().maxMemory() / 16);
+        }
     }
 
     @Test
