@@ -21,6 +21,7 @@ It then tried each suspect on five nodes that ran from an unpacked release archi
 | The export of a column named `" b"` | Values without their first space | An exact name shows no spacing |
 
 An export with the header `a,b` and the row `ab,` was refused, because the check for a second header ignored where fields end. It now compares fields.
+The first form of that fix refused an exported text made of a byte order mark and the column's name, so the export marks such text.
 
 ## Choices
 

@@ -61,8 +61,9 @@ final class CsvFiles {
             throws IOException {
         CsvStart.Layout layout = new CsvStart(file, content, columns, options).layout();
         List<String> first = layout.first().fields();
-        boolean spaced =
-                layout.hasHeader() && first.size() > 1 && first.stream().skip(1).allMatch(name -> name.startsWith(" ") && !columns.isExact(name));
+        boolean spaced = layout.hasHeader()
+                && first.size() > 1
+                && first.stream().skip(1).allMatch(name -> name.startsWith(" ") && !columns.isExact(name));
         try (InputStream in = content.open()) {
             var records = new CsvRecords(
                     file, in, options, layout.first().delimiter(), spaced ? Dialect.SPACED_FILE : Dialect.FILE);

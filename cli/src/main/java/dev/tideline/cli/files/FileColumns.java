@@ -19,8 +19,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Where each of a table's columns comes from in one file: its content, the names of its folders, or nowhere. */
@@ -74,7 +74,9 @@ final class FileColumns {
 
     /** Whether a header may have this name. */
     boolean isKnown(String name) {
-        return find(name).isPresent() || options.skipColumns.stream().anyMatch(skipped -> plain(skipped).equals(plain(name)));
+        return find(name).isPresent()
+                || options.skipColumns.stream()
+                        .anyMatch(skipped -> plain(skipped).equals(plain(name)));
     }
 
     /** Whether a column has just this name, to the letter. */
@@ -106,9 +108,9 @@ final class FileColumns {
         for (int field = 0; field < names.size(); field++) {
             String name = names.get(field);
             if (options.skipColumns.stream().anyMatch(skipped -> skips(skipped, name, names))) {
- continue;
-}
-if (find(name).isEmpty()) {
+                continue;
+            }
+            if (find(name).isEmpty()) {
                 unknown.add(name.strip());
             } else {
                 given.add(find(name).orElseThrow());

@@ -57,7 +57,9 @@ public final class ReadOptions {
      * Keeps every text exactly. Off because an export's marks would be saved. Give it for CSV from {@code export --raw}
      * whose texts may look marked. See journal/csv-exports-and-spreadsheets.md.
      */
-    @Option(names = "--raw", description = "Keeps the mark that export puts before a formula in CSV as part of the text.")
+    @Option(
+            names = "--raw",
+            description = "Keeps the mark that export puts before a formula in CSV as part of the text.")
     boolean raw;
 
     @Nullable

@@ -42,7 +42,8 @@ final class TimeValues {
         // Each zone that needs rewriting has a T, and most texts have none after their date.
         for (int at = from + "YYYY-MM-DDT".length(); at < to; at++) {
             if (bytes[at] == 'T' || bytes[at] == 't') {
-                byte[] text = withPlainZone(Utf8.string(bytes, from, to), options).getBytes(StandardCharsets.UTF_8);
+                byte[] text =
+                        withPlainZone(Utf8.string(bytes, from, to), options).getBytes(StandardCharsets.UTF_8);
                 return parsePlain(type, text, 0, text.length, options);
             }
         }

@@ -14,11 +14,11 @@ public final class TextGuard {
         return needsMark(text) ? MARK + text : text;
     }
 
-    /** Whether a text could be taken for a formula, or for a marked text. */
+    /** Whether a text could be taken for a formula, a marked text, or the start of an appended file. */
     public static boolean needsMark(String text) {
         String visible = text.stripLeading();
         boolean isFormula = !visible.isEmpty() && "=+-@＝＋－＠".indexOf(visible.charAt(0)) >= 0;
-        return isFormula || text.startsWith(MARK);
+        return isFormula || text.startsWith(MARK) || text.startsWith("\uFEFF");
     }
 
     /** The text without its mark, if it has one. */

@@ -247,7 +247,8 @@ class CsvFilesTest {
         TestTable spaced = new TestTable(List.of(new Column("a", Type.TEXT, true), new Column(" b", Type.TEXT, true)));
         String[] rows = {"x| y", "x| ", "a b|NULL"};
         assertThat(spaced.rows(file(exported(OutputFormat.CSV, spaced, rows)))).containsExactly(rows);
-        assertThat(CODES.rows(file(exported(OutputFormat.CSV, CODES, "code")))).containsExactly("code");
+        assertThat(CODES.rows(file(exported(OutputFormat.CSV, CODES, "code", "\uFEFFcode"))))
+                .containsExactly("code", "\uFEFFcode");
     }
 
     private static String exported(OutputFormat format, TestTable table, String... rows) throws IOException {
