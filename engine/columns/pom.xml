@@ -10,6 +10,15 @@
   <artifactId>tideline-columns</artifactId>
   <description>Types, vectors, batches and the segment format.</description>
 
+  <dependencies>
+    <dependency>
+      <!-- For its time zone database, since nodes' JDKs may have different ones. -->
+      <groupId>joda-time</groupId>
+      <artifactId>joda-time</artifactId>
+      <version>2.15.2</version>
+    </dependency>
+  </dependencies>
+
   <build>
     <plugins>
       <plugin>
