@@ -2,6 +2,8 @@
 
 2027-01-05
 
+The planner's table has since become [rules that functions declare](a-function-is-one-declaration.md).
+
 `HAVING count(*) / 10.0 >= 3`, `round(max(x)) > 3` and `GROUP BY CAST(t + INTERVAL '5' HOUR AS DATE)` all waited for every partition. The planner had two lists of
 functions that keep order, one for thresholds and one for seals, and the checker had two more. They disagreed: a seal knew division and a threshold did not, and
 a threshold could add to a timestamp and a seal could not. Now the planner has `Monotonic`, and the checker `OrderCheck`. We kept those two apart, since a shared table would let one

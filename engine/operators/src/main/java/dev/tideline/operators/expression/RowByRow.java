@@ -6,8 +6,8 @@ import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
-import dev.tideline.plan.function.Implementation.Body;
 import dev.tideline.plan.function.CallLimits;
+import dev.tideline.plan.function.Implementation.Body;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
