@@ -17,7 +17,7 @@ It was started six minutes later, and **all five nodes stopped** with "the catal
 | Compare no entries below the snapshot | The voter would still stand for election by its lost entries, and could send them as a leader. |
 | **Truncate the log at the snapshot's index first, if the terms there differ** | Chosen. An append of that entry would do the same. Ratis then purges the rest, and a crash in between leaves an ordinary short log. |
 
-`CutLogTest` fails without it.
+`CutLogTest` fails without it. With it, a copy of those five folders starts and takes writes.
 
 ## A repeat that found no rows dropped the first try's
 ```sql
@@ -35,3 +35,31 @@ The test of a block that drops what it read had gone with the old design, and it
 | **Also look in each table that a write names, though it finds no rows or `IF NOT EXISTS` skips it** | Chosen. With no rows at all, the id is checked only if the transaction also drops a table, and is not taken. |
 
 Such a repeat now gets `23505`. `LoadIdRulesTest` has three forms of it.
+
+## Runs under faults
+A checker from outside the project recorded what clients sent and got back, and judged it against the promises. It needed no change. The machine had 32 cores and a load of 160 to 600.
+The first three runs came before these fixes and the new admission, and the rest after both. None showed a wrong answer, or a lost or doubled write.
+
+| faults | answers | writes | verdict |
+|---|---|---|---|
+| Kills, pauses, and old, empty and damaged disks | 1,800 | 1,212 | held |
+| Those, with stopped and slow nodes and failing tasks | 1,539 | 435 | **Failed:** with two nodes killed, a write waited 35 s, and 30 are allowed. With no fault, one waited 25 s. |
+| Two full disks, and then an outage | 636 | 202 | **Failed:** two writes got `58000` from a late catalog, and the run stopped when 16 statements took over 90 s. |
+| The first again, with another seed | 1,855 | 1,060 | held |
+| What the stopped run had not reached: power cut, drain, all disks full | 915 | 277 | held |
+| Five scripted restarts: an override, three empty disks, two old, two empty, and one of each | 220 | 27 | held |
+| Probes of blocks, load ids, roles and commands | 83 | | held |
+
+Both failures are time-outs from the minutes of the highest load, when saving a snapshot of 185 KB took 1.3 s. Starvation is the likely cause. It is not proved, since neither run was repeated on a quiet machine.
+
+## What held
+- **Checksums:** 66 pairs of writes, with swapped columns and values, NULL against zero and empty text, -0.0, NaN, wide decimals, intervals, zones, and 1,200,000 rows by workers with a fifth of their tasks failing.
+- **Cursors:** 16 read 30,000 rows of 1 KB each, in uneven fetches with rests of up to 7 s. No row was lost, repeated or out of order.
+- **Only read, with their tests:** interrupted and doubled `init`, `salvage`, and ids across snapshots and upgrades.
+
+## Fault tests that had changed
+Those of founding, late starters, commits in doubt, repeated blocks, held snapshots and admission are as strict as before, given the new rules. The one gap is named above.
+The deleted tests that were expected to fail are of mended bugs, stated limits, or faults that are not covered. Three in `RemakeTest` now assert less than they had hoped for: that the rows are kept for `salvage`, and not that they come back by themselves.
+
+## What stays open
+An id that an earlier release saved is kept under its user. If that user has been dropped, it cannot be found, and a repeat is saved again.
