@@ -50,6 +50,7 @@ class UnsupportedSyntaxTest {
         SELECT a FROM t »TABLESAMPLE system (1); TABLESAMPLE
         SELECT a FROM t »JOIN t u USING (a) AS j; alias for USING
         SELECT * FROM »generate_series(1, 2) WITH ORDINALITY; WITH ORDINALITY
+        SELECT * FROM »generate_series(DISTINCT 1, 2); The function generate_series in FROM
         SELECT * FROM »ROWS FROM (generate_series(1, 2), generate_series(1, 3)); ROWS FROM
         SELECT * FROM »unnest('{1}'); unnest
         WITH RECURSIVE r AS (TABLE t UNION TABLE r) »SEARCH DEPTH FIRST BY a SET o TABLE r; SEARCH

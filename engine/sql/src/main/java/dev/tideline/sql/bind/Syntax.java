@@ -33,9 +33,9 @@ final class Syntax {
         return !find(node, QueryNode.class::isInstance).isEmpty();
     }
 
-    /** Whether the node calls this function, with no clause of an aggregate. */
+    /** Whether the node calls this function, with neither DISTINCT nor a clause of an aggregate. */
     static boolean calls(SyntaxNode node, String function) {
-        return node instanceof FunctionCall call && call.name().equals(function) && !call.hasAggregateClause();
+        return node instanceof FunctionCall call && call.name().equals(function) && !call.distinct() && !call.hasAggregateClause();
     }
 
     /** The outermost nodes that pass a test, without looking inside subqueries. */
