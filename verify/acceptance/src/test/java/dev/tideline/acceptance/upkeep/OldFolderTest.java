@@ -19,10 +19,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A crashed cluster's folders open in place: those that build 43ed0e0 wrote in disk format 2, and those of 82c65289 in
- * format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
+ * A crashed cluster's folders open in place: those that build 43ed0e0 wrote in disk format 2, and those of 82c65289,
+ * 63e37806 and revision 5 in format 3. The script beside the archives says what is in them: what is named "early" is in the catalog's snapshot, and "late" in the log after it.
  *
- * <p>A third, also by 82c65289, holds only {@code CREATE TABLE figures AS SELECT 0.5 AS figure}.
+ * <p>Another, by 82c65289, holds only {@code CREATE TABLE figures AS SELECT 0.5 AS figure}.
  *
  * <p>Never write an archive again with a later build. A new format gets an archive of its own.
  */
@@ -37,7 +37,12 @@ class OldFolderTest {
             FROM generate_series(1, 1000) AS numbers (n) ORDER BY n""";
 
     @ParameterizedTest
-    @CsvSource({"folder-2.tar.xz, 8750", "folder-3.tar.xz, 8850", "folder-3-revision-4.tar.xz, 10850"})
+    @CsvSource({
+        "folder-2.tar.xz, 8750",
+        "folder-3.tar.xz, 8850",
+        "folder-3-revision-4.tar.xz, 10850",
+        "folder-3-revision-5.tar.xz, 10750"
+    })
     void itOpensWithAllThatWasInItThoughTheFirstStartCrashes(String archive, int portInArchive) throws Exception {
         try (TestCluster cluster = TestCluster.createAt(portInArchive, 5, "768m")) {
             unpack(archive, cluster);
@@ -48,6 +53,9 @@ class OldFolderTest {
                 assertDefinitions(cluster, age);
                 assertViewKeepsItsTypes(cluster, age, archive);
                 assertUser(cluster, age);
+                if (archive.contains("revision-5")) {
+                    assertMomentsScalesAndChecksums(cluster, age);
+                }
             }
             assertThat(cluster.query(1, "SELECT table_name FROM system.tables"))
                     .containsExactlyInAnyOrder("early", "early_copy", "late", "late_copy", "ticks");
@@ -155,6 +163,25 @@ class OldFolderTest {
                 0,
                 "CREATE OR REPLACE VIEW " + age + "_totals AS SELECT sum(id) AS total, avg(id) AS average FROM " + age);
         assertThat(cluster.query(0, types)).containsExactly("DECIMAL", "NUMERIC");
+    }
+
+    private static void assertMomentsScalesAndChecksums(TestCluster cluster, String age) throws SQLException {
+        String table = age + "_moments";
+        cluster.execute(
+                0,
+                "SET tideline.load_id = 'moments'",
+                "INSERT INTO " + table + " VALUES ('2026-06-01 11:00+00', 0.25)");
+        assertThat(cluster.query(0, "SELECT at AT TIME ZONE 'UTC', figure FROM " + table + " ORDER BY at"))
+                .containsExactly("2026-06-01 10:00:00|0.5", "2026-06-01 11:00:00|0.3");
+        assertThat(cluster.query(0, "SELECT figure FROM " + age + "_noon")).containsExactly("0.5");
+        cluster.execute(0, "DROP TABLE " + table + " CASCADE");
+
+        // A repeat, only while values of every type have the checksums that they had.
+        cluster.execute(
+                0,
+                "SET tideline.load_id = '" + age + "'",
+                "INSERT INTO %s SELECT * FROM %<s WHERE id > 0".formatted(age));
+        assertThat(cluster.query(0, "SELECT count(*) FROM " + age)).containsExactly("1001");
     }
 
     private static void assertUser(TestCluster cluster, String age) throws SQLException {
