@@ -156,7 +156,7 @@ class OldFolderTest {
                 .isEqualTo(
                         isOfFormat2
                                 ? List.of("BIGINT", "DOUBLE")
-                                : List.of("DECIMAL", archive.contains("revision-4") ? "NUMERIC" : "DECIMAL"));
+                                : List.of("DECIMAL", archive.contains("revision") ? "NUMERIC" : "DECIMAL"));
         assertThat(cluster.query(0, "SELECT total / 8 * 8 = total, average FROM " + age + "_totals"))
                 .containsExactly(isOfFormat2 ? "f|500" : "t|500.000000000000000000");
         cluster.execute(
