@@ -208,7 +208,7 @@ class OldFolderTest {
                 .formatted(cluster.local().sqlPort(2)))) {
             for (String loadId : List.of("early", "tick-1", "tick-4400", "late", "tick-1", "late")) {
                 String set = "SET tideline.load_id = '" + loadId + "'";
-                String again = set + "; INSERT INTO " + (AGES.contains(loadId) ? loadId : "ticks") + " VALUES (1)";
+                String again = set + "; INSERT INTO " + (AGES.contains(loadId) ? loadId : "ticks") + " VALUES (2)";
                 TestCluster.assertFails("23505", () -> cluster.execute(2, again));
                 TestCluster.assertFails(
                         "23505", () -> newcomer.createStatement().execute(again));
