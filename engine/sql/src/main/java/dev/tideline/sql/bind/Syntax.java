@@ -35,7 +35,10 @@ final class Syntax {
 
     /** Whether the node calls this function, with neither DISTINCT nor a clause of an aggregate. */
     static boolean calls(SyntaxNode node, String function) {
-        return node instanceof FunctionCall call && call.name().equals(function) && !call.distinct() && !call.hasAggregateClause();
+        return node instanceof FunctionCall call
+                && call.name().equals(function)
+                && !call.distinct()
+                && !call.hasAggregateClause();
     }
 
     /** The outermost nodes that pass a test, without looking inside subqueries. */
