@@ -50,11 +50,12 @@ The first three runs came before these fixes and the new admission, and the rest
 | Five scripted restarts: an override, three empty disks, two old, two empty, and one of each | 220 | 27 | held |
 | Probes of blocks, load ids, roles and commands | 83 | | held |
 
-Both failures are time-outs from the minutes of the highest load, when saving a snapshot of 185 KB took 1.3 s. Starvation is the likely cause. It is not proved, since neither run was repeated on a quiet machine.
+Both failures are time-outs from the minutes of the highest load, when saving a snapshot of 185 KB took 1.3 s. Starvation is the likely cause. To test that, both were run once more with the same seed, on later code, with about a quarter of the processors idle.
+Both held (2,455 answers and 1,626 writes; 2,633 and 1,653), as did a run of cut links (1,115 and 515). That supports the guess, and does not prove it.
 
 ## What held
 - **Checksums:** 66 pairs of writes, with swapped columns and values, NULL against zero and empty text, -0.0, NaN, wide decimals, intervals, zones, and 1,200,000 rows by workers with a fifth of their tasks failing.
-- **Cursors:** 16 read 30,000 rows of 1 KB each, in uneven fetches with rests of up to 7 s. No row was lost, repeated or out of order.
+- **Cursors:** 16 read 30,000 rows of 1 KB each, in uneven fetches with rests of up to 7 s. No row was lost, repeated or out of order. That run came before the change to idle cursors, which was only read.
 - **Only read, with their tests:** interrupted and doubled `init`, `salvage`, and ids across snapshots and upgrades.
 
 ## Fault tests that had changed

@@ -42,7 +42,9 @@ The middle rows had the first leak described below.
 | with the leaks closed | 400 | 17 | 0 | 5,731 in the first crowd |
 
 In the last run's second crowd, the nodes got 1.2 cores in all beside other work. Nothing failed and no node was called down, but 376 clients were still waiting after 150 s.
-Whether the queue drains in that time on eight free cores is not known.
+On eight free cores it drains. In one run, 400 clients on all 40 nodes got 566 right answers, with none failed or left waiting, and at most 25 large queries ran at once.
+That is 18,600 answers an hour, with a median of 40 s and a p99 of 74 s. Lookups beside them took 245 ms, and 954 at p99. It is still under half of what 63e37806 did through a single gateway in an earlier run (46,300).
+From cold the rate was 9,700 an hour, and the benchmark's client cut off 221 of its 422 queries after its own 60 s.
 
 For the slow gateway, five one-core nodes counted 1.2 million rows. One was stopped for 95 ms of every 100 for 40 s, and had 48 clients. Each other node had one, whose p99 was about 125 ms when all were healthy.
 

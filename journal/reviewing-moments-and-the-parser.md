@@ -12,7 +12,7 @@ Only final results were compared. The tables were too small to make rows leave e
 
 ## What was found
 - **`DISTINCT` was ignored in `generate_series` and `grouping`.** Calls that the binder recognises by name go through `Syntax.calls`, which ruled out every mark of an aggregate but that one. It now rules out that one too.
-- **Open: two `arg_max` calls whose key is a subquery settle ties apart.** Keys are compared once bound, and each subquery is bound by itself.
+- **Two `arg_max` calls whose key is a subquery settled ties apart.** Keys are compared once bound, and each subquery is bound by itself. A key or a filter with the same text now stands for its first binding.
 - `to_char(DATE '2011-12-30', 'YYYY-MM-DD')` in Apia gives that day, where PostgreSQL gives the next. Left, since it is the date that was stored.
 - `[[:alpha:]]` does not match an Arabic digit, which PostgreSQL under C.UTF-8 does. Left: the manual says Alphabetic.
 

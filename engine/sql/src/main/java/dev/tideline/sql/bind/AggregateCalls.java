@@ -114,8 +114,7 @@ final class AggregateCalls {
             throw Syntax.unsupported(call.span(), "ORDER BY inside a call of " + call.name());
         }
         boolean filtered = call.filter() != null;
-        Expression condition =
-                filtered ? new ExpressionBinder(scope).condition(call.filter(), "FILTER") : Expression.TRUE;
+        Expression condition = filtered ? filter(call, scope) : Expression.TRUE;
         SubqueryGuard guard = filtered ? SubqueryGuard.NONE.ifTrue(condition) : SubqueryGuard.NONE;
         Measure measure = isPercentile(call) ? percentile(call, scope) : ordinary(call, scope, guard, windowOrder);
         List<Expression> arguments = new ArrayList<>(measure.arguments());
@@ -127,6 +126,17 @@ final class AggregateCalls {
                     argument -> Conditions.choose(condition, argument, new Literal(null, argument.type())));
         }
         return Compound.of(new Measure(measure.function(), arguments, measure.distinct()));
+    }
+
+    private static Expression filter(FunctionCall call, Scope scope) {
+        Expression condition = new ExpressionBinder(scope).condition(call.filter(), "FILTER");
+        return picksRow(call) ? scope.block().asFirstBound(call.filter(), SubqueryGuard.NONE, condition) : condition;
+    }
+
+    /** {@link SharedTies} must be able to see that such calls have one key and one filter. */
+    private static boolean picksRow(FunctionCall call) {
+        BuiltIn function = BY_NAME.get(call.name());
+        return function == BuiltIn.ARG_MIN || function == BuiltIn.ARG_MAX;
     }
 
     static boolean isChangedByRepeats(AggregateFunction function) {
@@ -143,7 +153,7 @@ final class AggregateCalls {
         }
         int expected = function instanceof Defined defined
                 ? defined.definition().parameters().size()
-                : function == BuiltIn.ARG_MIN || function == BuiltIn.ARG_MAX ? 2 : 1;
+                : picksRow(call) ? 2 : 1;
         if (call.arguments().size() != expected) {
             throw new SqlException(
                     SqlState.UNDEFINED_FUNCTION, "%s takes %d argument(s)".formatted(call.name(), expected));
@@ -157,6 +167,10 @@ final class AggregateCalls {
                 .map(operand -> new ExpressionBinder(scope, guard).term(operand))
                 .map(TypedExpression::value)
                 .toList();
+        if (picksRow(call)) {
+            Expression key = scope.block().asFirstBound(call.arguments().getLast(), guard, arguments.getLast());
+            return new Measure(function, List.of(arguments.getFirst(), key));
+        }
 
         return new Measure(function, arguments, distinct && isChangedByRepeats(function));
     }

@@ -17,6 +17,7 @@ import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ final class Block {
     private Map<Expression, Expression> groupKeys = Map.of();
     private final Map<ExpressionNode, Expression> alreadyBound = new IdentityHashMap<>();
     private final List<Map.Entry<ExpressionNode, Expression>> boundByText = new ArrayList<>();
+    private final Map<List<Object>, Expression> firstBindings = new HashMap<>();
     private boolean hasGroupingSets;
     private final List<TypedExpression> reads = new ArrayList<>();
 
@@ -192,6 +194,7 @@ final class Block {
             boolean manySets) {
         hasGroupingSets = manySets;
         ungrouped = relation;
+        firstBindings.clear();
         beforeSubqueries = null;
         relation = groups;
         groupKeys = keys;
@@ -225,6 +228,11 @@ final class Block {
     /** Says what some aggregate calls, window calls or subqueries stand for, by identity. */
     void remember(Map<ExpressionNode, Expression> bound) {
         alreadyBound.putAll(bound);
+    }
+
+    /** What the same text was first bound to under this guard. A subquery gets a new variable each time that it is bound. */
+    Expression asFirstBound(ExpressionNode node, SubqueryGuard reaching, Expression value) {
+        return RandomDraws.occursIn(node) ? value : firstBindings.computeIfAbsent(List.of(node, reaching), _ -> value);
     }
 
     /** A key that holds a subquery is one value, wherever its text is repeated. */

@@ -38,6 +38,15 @@ class OneRowOnATieTest extends SharedCluster {
     }
 
     @Test
+    void whenTheKeyAndTheFilterRepeatASubquery() throws SQLException {
+        String pick = "arg_min(%s, (SELECT day)) FILTER (WHERE depot > (SELECT min(depot) FROM tied_scans))";
+        assertSameRows(
+                "SELECT parcel, %s, %s FROM tied_scans GROUP BY 1"
+                        .formatted(pick.formatted("kilos"), pick.formatted("status")),
+                "SELECT DISTINCT ON (parcel) parcel, kilos, status FROM tied_scans WHERE depot > 0 ORDER BY 1, day, 2, 3");
+    }
+
+    @Test
     void overAWindow() throws SQLException {
         assertSameRows(
                 "SELECT DISTINCT parcel, arg_min(depot, day) OVER w, arg_min(kilos, day) OVER w FROM tied_scans WINDOW w AS (PARTITION BY parcel)",
