@@ -23,7 +23,7 @@ The oracle generates the settled rows a million at a time, and feeds them to all
 It runs after the nodes have been told to stop, or later from the record, so 200 machines need not wait for it.
 
 Its cost, on an overloaded machine: 2,000 queries over 10 million rows took 71 s of processor, with every answer wrong on purpose. Over 100 million rows they had not finished after 162 s, half of it in the hash table.
-From that we expect about a minute on 32 cores for a whole day. That has not been measured.
+From that we expect about a minute on 32 cores for a whole day. [At full size](the-working-day-at-full-size.md), a day of half the length took 73 to 109 s.
 
 ## Which snapshots are allowed
 "Any subset of the commits that overlap the query" is too many: a query of ten seconds overlaps 300. It is also too weak, since it accepts a later commit without an earlier one.
