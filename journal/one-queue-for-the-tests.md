@@ -27,7 +27,7 @@ The first whole run took 25 minutes there, for 2,987 tests. The last took 24, fo
 | dataflow, mostly simulations | 9,200 | 7,200 |
 | all others | 3,200 | 3,800 |
 
-At that cost, 32 cores need about 13 minutes however well they are packed, and format, compilation and lint take another 42 to 67 s. The time on an idle machine was not measured.
+At that cost, 32 cores need about 13 minutes however well they are packed, and format, compilation and lint take another 42 to 67 s. With only a little other work in its first minutes, a run of 3,242 tests took 15 min 35 s, and 25,500 s of processor. That misses the aim, and the rest must come from cheaper tests or a faster engine.
 Those two modules cannot be tested in three minutes even alone. The SQL files take 20 s on nodes in one process.
 
 **A wrong guess.** A comment in the build said that a simulation uses one core, and we believed it. Twenty-five classes play their seeds in parallel streams, so each ran 32 threads, and grew to its whole heap.
