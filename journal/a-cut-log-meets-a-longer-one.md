@@ -34,7 +34,7 @@ The test of a block that drops what it read had gone with the old design, and it
 | Check only the dropped tables | The id is with the table that got the rows. The repeat would still drop what had reached `staging` since. |
 | **Also look in each table that a write names, though it finds no rows or `IF NOT EXISTS` skips it** | Chosen. With no rows at all, the id is checked only if the transaction also drops a table, and is not taken. |
 
-Such a repeat now gets `23505`. `LoadIdRulesTest` has three forms of it.
+Such a repeat now gets `23505`. `LoadIdRulesTest` has four forms of it. A second model's reading found the last: a skipped query named its table only if the id was set by then. It now always does.
 
 ## Runs under faults
 A checker from outside the project recorded what clients sent and got back, and judged it against the promises. It needed no change. The machine had 32 cores and a load of 160 to 600.
@@ -63,4 +63,6 @@ Those of founding, late starters, commits in doubt, repeated blocks, held snapsh
 The deleted tests that were expected to fail are of mended bugs, stated limits, or faults that are not covered. Three in `RemakeTest` now assert less than they had hoped for: that the rows are kept for `salvage`, and not that they come back by themselves.
 
 ## What stays open
+A first try that commits no rows takes no id, so its repeat runs its `DROP`s again.
+That reading also found the test of starvation for memory less strict than it was: it now supplies the usage that real queries would be charged.
 An id that an earlier release saved is kept under its user. If that user has been dropped, it cannot be found, and a repeat is saved again.

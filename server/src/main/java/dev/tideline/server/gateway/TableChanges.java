@@ -45,12 +45,10 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows) {
             return "SELECT " + rows.addResult(view.state().table(create.name()).orElseThrow(), request, plan, write);
         } catch (SqlException e) {
             if (e.state() == SqlState.DUPLICATE_TABLE && create.ifNotExists()) {
-                if (write.caller().hasLoadId()) {
-                    // A first try may have made it, so the commit must look for the id there.
-                    view.state()
-                            .table(create.name())
-                            .ifPresent(made -> view.changes().append(made.table(), List.of(), RowChecksum.EMPTY));
-                }
+                // A first try may have made it, so the commit must look for any load id there.
+                view.state()
+                        .table(create.name())
+                        .ifPresent(made -> view.changes().append(made.table(), List.of(), RowChecksum.EMPTY));
                 return "CREATE TABLE AS";
             }
             throw e;

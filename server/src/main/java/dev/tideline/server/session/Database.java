@@ -14,10 +14,6 @@ public interface Database {
             settings.loadId().countAsTry();
         }
 
-        public boolean hasLoadId() {
-            return !settings.loadId().text().isEmpty();
-        }
-
         /** Commits under the session's load id, if it has one. */
         public Outcome commit(WriteSet changes) {
             Outcome outcome = settings.loadId().commit(changes, account.id());

@@ -173,6 +173,20 @@ class LoadIdRulesTest extends SharedCluster {
     }
 
     @Test
+    void anIdThatIsSetAfterTheSkippedQueryIsCheckedToo() throws IOException, SQLException {
+        String archive = """
+                BEGIN; CREATE TABLE IF NOT EXISTS id_c AS SELECT x FROM id_b;
+                DROP TABLE id_b; CREATE TABLE id_b (x INTEGER); SET LOCAL tideline.load_id = 'late'; COMMIT
+                """;
+        first.query("INSERT INTO id_b VALUES (1)");
+        assertThat(first.query(archive)).endsWith("COMMIT, I");
+        first.query("INSERT INTO id_b VALUES (2)");
+        String repeat = second.query(archive);
+        assertThat(rows()).containsExactly("2");
+        assertThat(repeat).endsWith("error 23505, I");
+    }
+
+    @Test
     void aRepeatMayFindNoRowsForOneOfItsTables() throws IOException, SQLException {
         String both = SET + "INSERT INTO id_a SELECT 1 EXCEPT SELECT x FROM id_a; INSERT INTO id_b VALUES (2)";
         first.query(both);
