@@ -4,6 +4,7 @@ import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.control.MembersCommand;
 import dev.tideline.bench.control.SegmentsCommand;
 import dev.tideline.bench.day.DayCommand;
+import dev.tideline.bench.kernels.KernelsCommand;
 import dev.tideline.bench.large.LargeCommand;
 import dev.tideline.bench.report.Scorecard;
 import dev.tideline.bench.run.Condition;
@@ -35,7 +36,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "bench",
-        subcommands = {DayCommand.class, LargeCommand.class, MembersCommand.class, SegmentsCommand.class},
+        subcommands = {DayCommand.class, KernelsCommand.class, LargeCommand.class, MembersCommand.class, SegmentsCommand.class},
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         sortOptions = false,

@@ -1,0 +1,160 @@
+package dev.tideline.bench.kernels;
+
+import dev.tideline.bench.check.Reference;
+import dev.tideline.bench.peers.Peer;
+import dev.tideline.bench.run.Runner;
+import dev.tideline.bench.run.Timing;
+import dev.tideline.bench.run.Timings;
+import dev.tideline.bench.run.Venue;
+import dev.tideline.bench.workload.Kernels;
+import dev.tideline.bench.workload.Template;
+import dev.tideline.bench.workload.Workload;
+import dev.tideline.cli.client.StreamingClient;
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "kernels",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        sortOptions = false,
+        description = {
+            "Times single loops and whole queries beside DuckDB, and checks every answer. The last line is the"
+                    + " geometric mean of our processor time over DuckDB's."
+        })
+public final class KernelsCommand implements Callable<Integer> {
+    /** In milliseconds. */
+    private record Cost(double wall, double processor) {}
+
+    private record Row(Template query, Cost ours, Cost theirs) {}
+
+    @Mixin
+    private Venue venue = new Venue("2g");
+
+    @Option(names = "--rows", description = "Rows in the largest table.")
+    private long rows = 10_000_000;
+
+    @Option(names = "--seed", description = "For the data.")
+    private long seed = 1;
+
+    @Option(names = "--only", description = "A regular expression for the names or kinds of the queries to run.")
+    private String only = ".*";
+
+    @Option(names = "--warm-up", description = "Untimed runs of each query.")
+    private int warmUp = 5;
+
+    @Option(names = "--repeats", description = "Timed runs of each query, whose median is shown.")
+    private int repeats = 5;
+
+    @Override
+    public Integer call() throws Exception {
+        Workload workload = Kernels.workload(rows, seed)
+                .only((Template query) -> query.name().matches(only) || query.kind().matches(only));
+        try (var _ = venue.open();
+                Reference reference = new Reference(
+                        workload, venue.directory().resolve("reference-kernels-%d-%d.duckdb".formatted(rows, seed)))) {
+            Runner runner = new Runner(venue, reference, new Runner.Severity(0, 0), new Random(seed));
+            runner.prepare(workload);
+            List<Template.Instance> queries = workload.drawRounds(1, new Random(seed));
+            List<Timing> timings = new ArrayList<>();
+            Map<Template.Instance, Cost> ours = timeOurs(queries, timings);
+            runner.check("kernels", new Timings(timings));
+            Map<Template.Instance, Cost> theirs = timeDuckDb(queries, reference);
+            List<Row> table = queries.stream()
+                    .map(query -> new Row(query.template(), ours.get(query), theirs.get(query)))
+                    .toList();
+            print(table);
+            System.out.println(
+                    runner.wrong() == 0 ? "%.2f".formatted(meanRatio(table, Cost::processor)) : "WRONG ANSWERS");
+            return runner.wrong() == 0 ? 0 : 1;
+        }
+    }
+
+    private Map<Template.Instance, Cost> timeOurs(List<Template.Instance> queries, List<Timing> timings)
+            throws Exception {
+        try (var _ = venue.clientCpus().occupy();
+                StreamingClient client = new StreamingClient(venue.urls().getLast())) {
+            return medians(queries, warmUp, venue.processes(), query -> timings.add(Timing.of(query, client::run)));
+        }
+    }
+
+    private Map<Template.Instance, Cost> timeDuckDb(List<Template.Instance> queries, Reference reference)
+            throws Exception {
+        reference.execute("SET threads = "
+                + Math.min(venue.cores(), venue.nodeCpus().numbers().size()));
+        try (var _ = venue.nodeCpus().occupy();
+                Connection connection = reference.connect()) {
+            // Checking the answers has warmed it up.
+            return medians(queries, 0, List.of(ProcessHandle.current()), query -> Peer.over(connection)
+                    .countRows(query.sql()));
+        }
+    }
+
+    private interface Engine {
+        void run(Template.Instance query) throws Exception;
+    }
+
+    /** The queries take turns, so that none runs on code that was compiled for it alone. */
+    private Map<Template.Instance, Cost> medians(
+            List<Template.Instance> queries, int untimed, List<ProcessHandle> processes, Engine engine)
+            throws Exception {
+        Map<Template.Instance, List<Cost>> costs = new LinkedHashMap<>();
+        for (int round = -untimed; round < repeats; round++) {
+            for (Template.Instance query : queries) {
+                ProcessorClock clock = new ProcessorClock(processes);
+                long start = System.nanoTime();
+                engine.run(query);
+                Cost cost = new Cost((System.nanoTime() - start) / 1e6, clock.millis());
+                if (round >= 0) {
+                    costs.computeIfAbsent(query, _ -> new ArrayList<>()).add(cost);
+                }
+            }
+        }
+        return costs.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey,
+                        runs -> new Cost(
+                                median(runs.getValue(), Cost::wall), median(runs.getValue(), Cost::processor))));
+    }
+
+    private static double median(List<Cost> runs, ToDoubleFunction<Cost> figure) {
+        return runs.stream().mapToDouble(figure).sorted().toArray()[(runs.size() - 1) / 2];
+    }
+
+    private static void print(List<Row> table) {
+        System.out.printf("%-18s%23s |%23s%n", "ms", "wall DuckDB ratio", "processor DuckDB ratio");
+        for (Row row : table) {
+            System.out.printf(
+                    "%-18s%9.0f%7.0f%7.2f |%9.0f%7.0f%7.2f%n",
+                    row.query.name(),
+                    row.ours.wall,
+                    row.theirs.wall,
+                    row.ours.wall / row.theirs.wall,
+                    row.ours.processor,
+                    row.theirs.processor,
+                    row.ours.processor / row.theirs.processor);
+        }
+        table.stream()
+                .collect(Collectors.groupingBy(row -> row.query.kind(), LinkedHashMap::new, Collectors.toList()))
+                .forEach((kind, some) -> System.out.printf(
+                        "%-18s%23.2f |%23.2f%n",
+                        "kind: " + kind, meanRatio(some, Cost::wall), meanRatio(some, Cost::processor)));
+    }
+
+    private static double meanRatio(List<Row> table, ToDoubleFunction<Cost> figure) {
+        return Math.exp(table.stream()
+                .mapToDouble(row -> Math.log(figure.applyAsDouble(row.ours) / figure.applyAsDouble(row.theirs)))
+                .average()
+                .orElseThrow());
+    }
+}
