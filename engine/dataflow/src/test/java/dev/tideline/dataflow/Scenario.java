@@ -181,7 +181,7 @@ final class Scenario {
                 options.partitionDeadline(),
                 false,
                 Optional.of(new QueryOptions.Target(table, 1)),
-                false);
+                false, options.reuse());
     }
 
     private Table anyTableFor(List<Column> columns) {

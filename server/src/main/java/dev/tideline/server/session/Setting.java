@@ -32,6 +32,7 @@ enum Setting {
      */
     BARRIERS("tideline.barriers", "needed", oneOf("needed", "all")),
     HEDGING("tideline.hedging", "on", Setting::checkSwitch),
+    REUSE("tideline.reuse", "on", Setting::checkSwitch),
     WAIT_FOR_MEMORY("tideline.wait_for_memory", "on", Setting::checkSwitch),
     /**
      * Fails this share of a session's task attempts on purpose, which tests their retries. Off because it only wastes

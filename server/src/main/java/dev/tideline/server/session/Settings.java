@@ -60,6 +60,10 @@ public final class Settings {
         return values.get(Setting.HEDGING).equals("on");
     }
 
+    public boolean reuse() {
+ return values.get(Setting.REUSE).equals("on");
+ }
+
     public boolean waitsForMemory() {
         return values.get(Setting.WAIT_FOR_MEMORY).equals("on");
     }

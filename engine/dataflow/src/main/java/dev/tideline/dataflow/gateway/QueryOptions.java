@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param measured for EXPLAIN ANALYZE
  * @param target where workers may store the rows, if they are many
  * @param watched someone may ask for its {@linkplain RunningQuery#outlook outlook}
+ * @param reuse workers may keep partial states, and use those that earlier queries left
  */
 public record QueryOptions(
         boolean allBarriers,
@@ -19,7 +20,8 @@ public record QueryOptions(
         Duration partitionDeadline,
         boolean measured,
         Optional<Target> target,
-        boolean watched) {
+        boolean watched,
+ boolean reuse) {
 
     /** A table whose columns the rows have, and the open upload under which to store them. */
     public record Target(Table table, long upload) {}
@@ -32,7 +34,7 @@ public record QueryOptions(
             double taskFailureRate,
             Duration partitionDeadline,
             boolean measured) {
-        this(allBarriers, hedging, taskFailureRate, partitionDeadline, measured, Optional.empty(), false);
+        this(allBarriers, hedging, taskFailureRate, partitionDeadline, measured, Optional.empty(), false, true);
     }
 
     public QueryOptions(boolean allBarriers, boolean hedging, double taskFailureRate, Duration partitionDeadline) {

@@ -61,14 +61,15 @@ public record Job(
     /**
      * @param brief the query may run a great many such jobs, so workers forget each one when it ends
      * @param measured pieces bring {@link Readings}
+     * @param reuse workers may keep partial states, and use those that earlier jobs left
      */
-    public record Policy(boolean hedging, double failureRate, long deadlineNanos, boolean brief, boolean measured) {
+    public record Policy(boolean hedging, double failureRate, long deadlineNanos, boolean brief, boolean measured, boolean reuse) {
         public Policy forBriefJob() {
-            return new Policy(hedging, failureRate, deadlineNanos, true, measured);
+            return new Policy(hedging, failureRate, deadlineNanos, true, measured, reuse);
         }
 
         public Policy unmeasured() {
-            return new Policy(hedging, failureRate, deadlineNanos, brief, false);
+            return new Policy(hedging, failureRate, deadlineNanos, brief, false, reuse);
         }
     }
 }

@@ -34,7 +34,7 @@ record WatchedRun(List<Outlook> outlooks, List<Integer> rowsSentBefore, Client c
             cluster.node(order.get(turn)).pause((turn + 1) * TURN);
         }
         QueryOptions options =
-                new QueryOptions(false, true, 0.2, Duration.ofSeconds(30), false, Optional.empty(), true);
+                new QueryOptions(false, true, 0.2, Duration.ofSeconds(30), false, Optional.empty(), true, true);
         Client client = new Client(cluster, 0, certificate, options, MILLISECOND / 2);
         List<Outlook> outlooks = new ArrayList<>(List.of(Outlook.NOTHING));
         List<Integer> sent = new ArrayList<>(List.of(0));

@@ -19,6 +19,17 @@ record Measurement(
         Template.Instance query, double firstRow, double halfOfRows, double millis, Digest digest, String failure) {
     static final String WRONG = "WRONG";
 
+    /** A build that does not know the setting reuses nothing. */
+    private static void turnOffReuse(StreamingClient client) throws SQLException {
+        try {
+            client.run("SET tideline.reuse = off");
+        } catch (SQLException refusal) {
+            if (!"42704".equals(refusal.getSQLState())) {
+                throw refusal;
+            }
+        }
+    }
+
     /** Asks on a connection of its own, which it cuts if the time runs out. */
     static Measurement take(String url, String settings, Template.Instance query, Duration limit, Runnable onStart) {
         StoredResult stored = StoredResult.of(query);
@@ -31,6 +42,7 @@ record Measurement(
             if (stored != null) {
                 client.run(stored.preparation());
             }
+            turnOffReuse(client);
             client.run(settings);
             onStart.run();
             start[0] = System.nanoTime();

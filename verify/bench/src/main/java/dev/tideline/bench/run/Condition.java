@@ -34,8 +34,9 @@ public record Condition(String name, Set<Part> parts) {
         return parts.contains(part);
     }
 
+    /** Reuse is off: these runs repeat their queries, and their times are compared with other engines'. */
     public String settings(double failureRate) {
-        return "SET tideline.barriers = '%s'; SET tideline.hedging = %s; SET tideline.task_failure_rate = %s"
+        return "SET tideline.reuse = off; SET tideline.barriers = '%s'; SET tideline.hedging = %s; SET tideline.task_failure_rate = %s"
                 .formatted(
                         has(Part.BARRIERS) ? "all" : "needed",
                         has(Part.UNHEDGED) ? "off" : "on",
