@@ -181,7 +181,8 @@ final class Scenario {
                 options.partitionDeadline(),
                 false,
                 Optional.of(new QueryOptions.Target(table, 1)),
-                false, options.reuse());
+                false,
+                options.reuse());
     }
 
     private Table anyTableFor(List<Column> columns) {

@@ -115,7 +115,8 @@ final class Queries {
                 settings.partitionDeadline(),
                 measured,
                 target,
-                settings.showsBounds(), settings.reuse());
+                settings.showsBounds(),
+                settings.reuse());
     }
 
     private QueryPlans certify(Plan plan, StatementSnapshot view, Caller caller, boolean measured) {

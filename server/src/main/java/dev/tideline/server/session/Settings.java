@@ -61,8 +61,8 @@ public final class Settings {
     }
 
     public boolean reuse() {
- return values.get(Setting.REUSE).equals("on");
- }
+        return values.get(Setting.REUSE).equals("on");
+    }
 
     public boolean waitsForMemory() {
         return values.get(Setting.WAIT_FOR_MEMORY).equals("on");

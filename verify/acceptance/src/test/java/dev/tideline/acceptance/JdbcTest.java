@@ -215,7 +215,8 @@ class JdbcTest extends SharedCluster {
                     "SET tideline.hedging = off; SET tideline.task_failure_rate = 0.01; SET tideline.partition_deadline = '2min'");
             assertThat(query(connection, "SHOW ALL"))
                     .contains(
-                            "tideline.hedging|off", "tideline.reuse|on",
+                            "tideline.hedging|off",
+                            "tideline.reuse|on",
                             "tideline.task_failure_rate|0.01",
                             "tideline.partition_deadline|2min");
             assertFails("22023", () -> statement.execute("SET tideline.barriers = 'some'"));

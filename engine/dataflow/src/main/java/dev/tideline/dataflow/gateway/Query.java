@@ -383,7 +383,8 @@ public final class Query {
                 options.taskFailureRate(),
                 options.partitionDeadline().toNanos(),
                 false,
-                options.measured(), options.reuse());
+                options.measured(),
+                options.reuse());
     }
 
     StageScheduler coordinate(Job job, List<Split> splits, StageScheduler.Client client) {

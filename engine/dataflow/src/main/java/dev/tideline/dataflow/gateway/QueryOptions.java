@@ -21,7 +21,7 @@ public record QueryOptions(
         boolean measured,
         Optional<Target> target,
         boolean watched,
- boolean reuse) {
+        boolean reuse) {
 
     /** A table whose columns the rows have, and the open upload under which to store them. */
     public record Target(Table table, long upload) {}

@@ -63,7 +63,8 @@ public record Job(
      * @param measured pieces bring {@link Readings}
      * @param reuse workers may keep partial states, and use those that earlier jobs left
      */
-    public record Policy(boolean hedging, double failureRate, long deadlineNanos, boolean brief, boolean measured, boolean reuse) {
+    public record Policy(
+            boolean hedging, double failureRate, long deadlineNanos, boolean brief, boolean measured, boolean reuse) {
         public Policy forBriefJob() {
             return new Policy(hedging, failureRate, deadlineNanos, true, measured, reuse);
         }
