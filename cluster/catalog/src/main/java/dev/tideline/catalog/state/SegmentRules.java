@@ -1,5 +1,7 @@
 package dev.tideline.catalog.state;
 
+import java.util.ArrayList;
+import dev.tideline.columns.SqlState;
 import static dev.tideline.catalog.state.CommandRules.require;
 
 import dev.tideline.catalog.state.Command.ChangeReplicas;
@@ -26,15 +28,30 @@ record SegmentRules(Tables tables, List<Member> members) {
     }
 
     private void merge(Edits edits, long table, List<Long> parts, Segment merged) {
-        long rows = 0;
+        
+List<Segment> listed = new ArrayList<>();
         for (long part : parts) {
             Segment old = edits.segment(part);
             require(edits.table(old) == table && old.partition() == merged.partition(), "compaction mixed partitions");
-            rows += old.rows();
+            listed.add(old);
             edits.replace(old, part == parts.getFirst() ? Optional.of(merged) : Optional.empty());
         }
-        require(rows == merged.rows(), "compaction changed the row count");
-    }
+        requireSameLiveRows(listed, List.of(merged));
+}
+
+/**
+ * For whatever puts new segments in the place of listed ones. The successors' masks were made from the parts', which
+ * only grow. So if the counts agree, no row has been deleted since, and none comes back. The upload stays open, for
+ * another try with larger masks.
+ */
+static void requireSameLiveRows(List<Segment> parts, List<Segment> successors) {
+long before = parts.stream().mapToLong(Segment::liveRows).sum();
+long after = successors.stream().mapToLong(Segment::liveRows).sum();
+if (after > before && parts.stream().anyMatch(part -> part.mask().isPresent())) {
+throw new Refusal(SqlState.CONCURRENT_CHANGE, "rows were deleted while they were being rewritten");
+}
+require(after == before, "compaction changed the row count");
+}
 
     Tables changeReplicas(ChangeReplicas command) {
         Edits edits = new Edits(tables);

@@ -1,5 +1,6 @@
 package dev.tideline.columns.chunk;
 
+import dev.tideline.columns.table.RowSet;
 import java.util.Arrays;
 
 /** The rows of a chunk that a scan still wants, one bit each. Filters only ever clear bits. */
@@ -41,7 +42,20 @@ public final class RowMask {
         }
     }
 
-    public int count() {
+    /** Drops a segment's deleted rows, given the number of the stripe that this is for. */
+public void dropAll(RowSet deleted, int stripe) {
+if (deleted.isEmpty() || !deleted.clearIn(stripe, words)) {
+return;
+}
+Arrays.fill(verdicts, -1L);
+for (int block = 0; block < blocks; block++) {
+if (count(block) > 0) {
+keepVerdicts(block);
+}
+}
+}
+
+public int count() {
         return count;
     }
 

@@ -1,5 +1,7 @@
 package dev.tideline.columns.table;
 
+import java.util.Collections;
+import java.util.Optional;
 import dev.tideline.columns.Droppable;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.wire.MalformedException;
@@ -25,6 +27,8 @@ public final class SegmentPage {
     /** A smaller page is summarised when asked, since its summaries would outweigh it. */
     private static final int FEWEST_TO_SUMMARISE = 24;
 
+private static final int MASKS_SECTION = 77;
+
     /** A segment, and its place in the order in which the table's rows arrived. */
     record Placed(long place, Segment segment) {}
 
@@ -36,7 +40,13 @@ public final class SegmentPage {
     private final int size;
     private final int columns;
     private final long rows;
-    private final long bytes;
+    private final long deletedRows;
+private final long bytes;
+
+/** Where the section of masks begins. Only a page that has any has it. */
+private final int masksAt;
+
+private final long maskedSinceMillis;
     private final long lowestId;
     private final long highestId;
     private final List<Integer> holders;
@@ -61,10 +71,17 @@ public final class SegmentPage {
         for (int section = 0; section <= columns; section++) {
             in.skip(in.readCount());
         }
-        if (in.remaining() > 0) {
+        masksAt = packed.length - in.remaining();
+boolean hasMasks = in.remaining() > 0 && in.readUnsigned() == MASKS_SECTION;
+if (hasMasks) {
+in.skip(in.readCount());
+}
+if (hasMasks ? in.remaining() > 0 : masksAt < packed.length) {
             throw new UnknownTagException("the last section of a page of segments");
         }
         long allRows = 0;
+long allDeleted = 0;
+long earliestMask = Long.MAX_VALUE;
         long allBytes = 0;
         long lowest = Long.MAX_VALUE;
         long highest = Long.MIN_VALUE;
@@ -73,6 +90,8 @@ public final class SegmentPage {
         int fewestReplicas = Integer.MAX_VALUE;
         for (Segment segment : segments()) {
             allRows += segment.rows();
+allDeleted += segment.deleted().count();
+earliestMask = Math.min(earliestMask, segment.mask().map(Mask::sinceMillis).orElse(Long.MAX_VALUE));
             allBytes += segment.bytes();
             lowest = Math.min(lowest, segment.id());
             highest = Math.max(highest, segment.id());
@@ -83,6 +102,8 @@ public final class SegmentPage {
             }
         }
         rows = allRows;
+deletedRows = allDeleted;
+maskedSinceMillis = earliestMask;
         bytes = allBytes;
         lowestId = lowest;
         highestId = highest;
@@ -112,7 +133,11 @@ public final class SegmentPage {
         for (int column = 0; column < columns; column++) {
             out.writeSizedBytes(StatisticsFormat.pack(segments, column));
         }
-        return new SegmentPage(out.toBytes());
+        if (segments.stream().anyMatch(segment -> segment.mask().isPresent())) {
+out.writeUnsigned(MASKS_SECTION);
+out.writeSizedBytes(packMasks(segments));
+}
+return new SegmentPage(out.toBytes());
     }
 
     /** Not a copy. */
@@ -141,9 +166,23 @@ public final class SegmentPage {
         return size;
     }
 
-    public long rows() {
-        return rows;
-    }
+    /** As written, deleted or not. */
+public long rows() {
+return rows;
+}
+
+public long deletedRows() {
+return deletedRows;
+}
+
+/** The earliest of its masks' times, or the largest long if it has none. */
+public long maskedSinceMillis() {
+return maskedSinceMillis;
+}
+
+public int maskBytes() {
+return packed.length - masksAt;
+}
 
     /** Of the segments' files. */
     public long bytes() {
@@ -175,7 +214,7 @@ public final class SegmentPage {
 
     /** Made when a query first filters on the column, and then kept, at four bytes a segment. */
     public synchronized ZoneMaps marks(int column) {
-        if (marks == null || column == columns) {
+        if (marks == null || column >= columns) {
             return ZoneMaps.NONE;
         }
         if (marks[column] == null) {
@@ -200,8 +239,8 @@ public final class SegmentPage {
     public ColumnStatistics[] column(int column) {
         WireReader in = afterHeader();
         int[] rowCounts = in.readInts(size);
-        if (column == columns) {
-            // Table.PLACE, of which only this much is known.
+        if (column >= columns) {
+            // One of Table.HIDDEN, of which only this much is known.
             return Arrays.stream(rowCounts)
                     .mapToObj(rows -> new ColumnStatistics(null, null, rows, 0, rows))
                     .toArray(ColumnStatistics[]::new);
@@ -227,7 +266,7 @@ public final class SegmentPage {
     }
 
     Summary summary(int column) {
-        return summaries == null || column == columns ? Summary.of(column(column)) : summaries[column];
+        return summaries == null || column >= columns ? Summary.of(column(column)) : summaries[column];
     }
 
     /** As {@link #entries}, for queries. */
@@ -241,6 +280,7 @@ public final class SegmentPage {
         in.readCount();
         var unpacked = new AtomicReferenceArray<ColumnStatistics[]>(columns);
         List<Placed> entries = new ArrayList<>(size);
+List<Optional<Mask>> masks = masks();
         List<Integer> replicas = List.of();
         long place = 0;
         long id = 0;
@@ -256,7 +296,7 @@ public final class SegmentPage {
             }
             var statistics = new Statistics(unpacked, index);
             entries.add(new Placed(
-                    place, new Segment(id, checksum, partition, rowCounts[index], fileBytes, statistics, replicas)));
+                    place, new Segment(id, checksum, partition, rowCounts[index], fileBytes, statistics, replicas, masks.get(index))));
         }
         return entries;
     }
@@ -266,7 +306,7 @@ public final class SegmentPage {
     }
 
     private Summary keptSummary(int column) {
-        if (!isSmall() || column == columns) {
+        if (!isSmall() || column >= columns) {
             return summary(column);
         }
         // Threads may race here, and each then makes the same immutable summary.
@@ -306,7 +346,32 @@ public final class SegmentPage {
         return out.toBytes();
     }
 
-    private WireReader afterHeader() {
+    private static byte[] packMasks(List<Segment> segments) {
+WireWriter out = new WireWriter();
+for (Segment segment : segments) {
+out.writeSizedBytes(segment.deleted().encoded());
+out.writeSigned(segment.mask().map(Mask::sinceMillis).orElse(0L));
+}
+return out.toBytes();
+}
+
+private List<Optional<Mask>> masks() {
+if (maskBytes() == 0) {
+return Collections.nCopies(size, Optional.empty());
+}
+WireReader in = new WireReader(packed);
+in.skip(masksAt);
+in.readUnsigned();
+in.readCount();
+List<Optional<Mask>> masks = new ArrayList<>(size);
+while (masks.size() < size) {
+Mask mask = new Mask(new RowSet(in.readSizedBytes()), in.readSigned());
+masks.add(mask.rows().isEmpty() ? Optional.empty() : Optional.of(mask));
+}
+return masks;
+}
+
+private WireReader afterHeader() {
         WireReader in = new WireReader(packed);
         in.readUnsigned();
         in.readUnsigned();

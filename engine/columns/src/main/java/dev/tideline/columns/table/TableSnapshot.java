@@ -141,7 +141,12 @@ public final class TableSnapshot implements TableStatistics {
         return totals().rows();
     }
 
-    public long bytes() {
+    /** Those of the {@link #rows} that are masked. */
+public long deletedRows() {
+return pages().mapToLong(SegmentPage::deletedRows).sum();
+}
+
+public long bytes() {
         return totals().bytes();
     }
 

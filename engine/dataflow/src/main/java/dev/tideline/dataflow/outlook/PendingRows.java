@@ -149,13 +149,13 @@ public final class PendingRows {
                 .map(key ->
                         new RowBox.Scheme(key.stream().map(ordinals::indexOf).toList(), table.partitions()));
         List<RowBox> boxes = new ArrayList<>();
-        progress.splits.forEachUnread(progress.merged, (partition, statistics, rows) -> {
+        progress.splits.forEachUnread(progress.merged, (partition, statistics, least, most) -> {
             List<Range> columns = ordinals.stream()
                     .map(ordinal -> BoxValue.ordered(
                             Range.of(statistics.apply(ordinal)),
                             table.column(ordinal).type()))
                     .toList();
-            RowBox box = RowBox.of(columns, progress.someInPart ? 0 : rows, rows);
+            RowBox box = RowBox.of(columns, progress.someInPart ? 0 : least, most);
             boxes.add(box.in(scheme.map(how -> new RowBox.Partition(how, partition))));
         });
         List<Expression> scanned = Expressions.references(scan.scan().columns());

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.LongVector;
@@ -27,15 +28,32 @@ public sealed interface SplitData {
         };
     }
 
-    /** A row range of an immutable segment. */
-    record Morsel(long segment, long checksum, int fromRow, int toRow) {
+    /** A row range of an immutable segment, but for its deleted rows. Those are named here, so every attempt leaves out the same. */
+    record Morsel(long segment, long checksum, int fromRow, int toRow, RowSet deleted) {
         /** Far more than any segment has, and few enough that counting them off in steps cannot overflow. */
         private static final int MOST_ROWS = 1 << 30;
 
         public Morsel {
             ClaimedCounts.within(fromRow, 0, MOST_ROWS, "A row's number");
             ClaimedCounts.within(toRow, 0, MOST_ROWS, "A row's number");
-        }
+}
+
+public Morsel(long segment, long checksum, int fromRow, int toRow) {
+this(segment, checksum, fromRow, toRow, RowSet.EMPTY);
+}
+
+public static Morsel of(Segment segment) {
+return new Morsel(segment.id(), segment.checksum(), 0, segment.rows(), segment.deleted());
+}
+
+public static Morsel of(Segment segment, int fromRow, int toRow) {
+return of(segment).part(fromRow, toRow);
+}
+
+/** Some of its range, counted from the segment's first row. */
+public Morsel part(int from, int to) {
+return new Morsel(segment, checksum, from, to, deleted.around(from, to));
+}
     }
 
     /**

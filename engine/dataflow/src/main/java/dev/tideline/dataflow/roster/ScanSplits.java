@@ -84,9 +84,9 @@ public final class ScanSplits extends AbstractList<Split> {
         return bundles.stream().map(SplitRange::run).toList();
     }
 
-    /** Is told of some stored rows: their table's columns' statistics, by ordinal, and how many they are. */
+    /** Is told of some stored rows: their table's columns' statistics, by ordinal, and how many are not deleted. */
     public interface Unread {
-        void accept(int partition, IntFunction<ColumnStatistics> statistics, long rows);
+        void accept(int partition, IntFunction<ColumnStatistics> statistics, long leastRows, long mostRows);
     }
 
     /** Whether each split is a range of one segment's rows. */

@@ -58,7 +58,7 @@ public record ScannedPartition(int number, SortedMap<Integer, List<Slice>> slice
                 scan,
                 some.stream()
                         .flatMap(slice -> slice.segments().stream())
-                        .map(segment -> new Morsel(segment.id(), segment.checksum(), 0, segment.rows()))
+                        .map(Morsel::of)
                         .toList()));
         List<Morsel> own = Objects.requireNonNullElse(morsels.remove(NamedPage.SOURCE), List.of());
         return new Split(new SplitData.Scan(number, own, List.of(), morsels, Optional.empty()), replicas());

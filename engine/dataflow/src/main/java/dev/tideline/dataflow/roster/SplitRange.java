@@ -114,15 +114,20 @@ final class SplitRange {
             }
             total += rows;
             if (bySegment && rows > 0) {
-                unread.accept(partition(), segments.get(index).statistics()::get, rows);
+                unread.accept(partition(), segments.get(index).statistics()::get, leastLive(rows, segments.get(index).deleted().count()), rows);
             }
         }
         if (!bySegment) {
-            unread.accept(partition(), slice.page()::statistics, total);
+            unread.accept(partition(), slice.page()::statistics, leastLive(total, slice.page().deletedRows()), total);
         }
     }
 
-    /** For row ranges of stored segments. */
+    /** All that are deleted may be among these rows. */
+private static long leastLive(long rows, long deleted) {
+return Math.max(0, rows - deleted);
+}
+
+/** For row ranges of stored segments. */
     SegmentRun run() {
         return new SegmentRun(slice, first, size, splitRows);
     }
@@ -142,7 +147,7 @@ final class SplitRange {
     /** One split for segments of one partition that share their replicas. */
     static Split together(List<Segment> segments) {
         List<SplitData.Morsel> morsels = segments.stream()
-                .map(segment -> new SplitData.Morsel(segment.id(), segment.checksum(), 0, segment.rows()))
+                .map(SplitData.Morsel::of)
                 .toList();
         return new Split(
                 new SplitData.Scan(segments.getFirst().partition(), morsels),
@@ -158,7 +163,7 @@ final class SplitRange {
         for (Segment segment : segments) {
             for (int from = 0; from < segment.rows(); from += splitRows) {
                 int to = Math.min(from + splitRows, segment.rows());
-                SplitData.Morsel morsel = new SplitData.Morsel(segment.id(), segment.checksum(), from, to);
+                SplitData.Morsel morsel = SplitData.Morsel.of(segment, from, to);
                 made.add(new Split(new SplitData.Scan(segment.partition(), List.of(morsel)), segment.replicas()));
             }
         }

@@ -365,7 +365,7 @@ final class Driver {
             }
             Scanner used = scanners.get();
             Sink next = taskQueue.untilStopped(keepsRows ? sink : used.recycling(sink));
-            used.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), keys, next);
+            used.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), morsel.deleted(), keys, next);
             isLookup = used.isLookup();
             if (used == scanner && reader.hasReadDisk()) {
                 taskQueue.readAhead().neededDisk(used.fetchedOrdinals(), used.isLookup());

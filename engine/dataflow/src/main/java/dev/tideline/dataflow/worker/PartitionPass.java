@@ -200,7 +200,7 @@ final class PartitionPass {
                     steps.add(new ArrayList<>());
                     rows = 0;
                 }
-                steps.getLast().add(new Morsel(morsel.segment(), morsel.checksum(), from, to));
+                steps.getLast().add(morsel.part(from, to));
                 rows += to - from;
             }
         }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.columns.table.RowSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,7 +27,7 @@ class AbsurdCountsTest {
 
         record Held(int node, long id, int pieces, long rows, long bytes, int fromBucket, int toBucket) {}
 
-        record Morsel(long segment, long checksum, int fromRow, int toRow) {}
+        record Morsel(long segment, long checksum, int fromRow, int toRow, RowSet deleted) {}
 
         record Cut(int splitRows, int order) {}
 
@@ -72,8 +73,8 @@ class AbsurdCountsTest {
 
     @Test
     void aPassCutsAMorselIntoSteps() {
-        assertBounded(SplitData.Morsel.class, to -> new Forged.Morsel(1, 1, 0, to));
-        assertRead(SplitData.Morsel.class, from -> new Forged.Morsel(1, 1, from, 1), 0, -HUGE);
+        assertBounded(SplitData.Morsel.class, to -> new Forged.Morsel(1, 1, 0, to, RowSet.EMPTY));
+        assertRead(SplitData.Morsel.class, from -> new Forged.Morsel(1, 1, from, 1, RowSet.EMPTY), 0, -HUGE);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tideline.operators.scan;
 
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.RowHash;
@@ -65,15 +66,16 @@ public final class Scanner {
     }
 
     public void scan(long segmentId, SegmentReader segment, int fromRow, int toRow, Sink sink) {
-        scan(segmentId, segment, fromRow, toRow, KeyRange.ALL, sink);
+        scan(segmentId, segment, fromRow, toRow, RowSet.EMPTY, KeyRange.ALL, sink);
     }
 
     /**
      * Scans from a multiple of {@link Chunk#MAX_ROWS}. Sends no empty batch, and does not finish the sink.
      *
+     * @param deleted are dropped before any test, so they raise no error
      * @param keys of the table's partition key, whose columns need not be among the scan's
      */
-    public void scan(long segmentId, SegmentReader segment, int fromRow, int toRow, KeyRange keys, Sink sink) {
+    public void scan(long segmentId, SegmentReader segment, int fromRow, int toRow, RowSet deleted, KeyRange keys, Sink sink) {
         if (fromRow % Chunk.MAX_ROWS != 0 || toRow > segment.rows()) {
             throw new IllegalArgumentException(
                     "Cannot scan rows " + fromRow + " to " + toRow + " of " + segment.rows());
@@ -89,7 +91,8 @@ public final class Scanner {
             Cancellation.checkBetweenBatches();
             stripe.moveTo(segmentId, segment, number, Math.min(Chunk.MAX_ROWS, to - number * Chunk.MAX_ROWS));
             stripe.selection.dropFirst(from - number * Chunk.MAX_ROWS);
-            apply(sieves.subList(0, infallibleSieves));
+            stripe.selection.dropAll(deleted, number);
+apply(sieves.subList(0, infallibleSieves));
             if (!tiles.exact()) {
                 stripe.keepKeys(keys);
             }

@@ -1,5 +1,6 @@
 package dev.tideline.operators.scan;
 
+import dev.tideline.columns.Column;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.KeyRange;
@@ -32,21 +33,21 @@ final class Stripe {
     private final Chunk[] chunks;
 
     private final BitSet fetched = new BitSet();
-    private final int placeColumn;
+    
     private SegmentReader segment;
     private int number;
-    private long firstPlace;
+    private long segmentId;
     private Slice trial;
 
     Stripe(Plan.Scan scan) {
         table = scan.table();
         ordinals = scan.ordinals();
-        placeColumn = ordinals.indexOf(scan.table().placeOrdinal());
+        
         chunks = new Chunk[table.columns().size()];
     }
 
     void moveTo(long segmentId, SegmentReader segment, int number, int rows) {
-        firstPlace = RowHash.mix(segmentId) + (long) number * Chunk.MAX_ROWS;
+        this.segmentId = segmentId;
         this.segment = segment;
         this.number = number;
         Arrays.fill(chunks, null);
@@ -94,7 +95,8 @@ final class Stripe {
     Batch read(int[] columns, Slice slice) {
         List<Vector> vectors = new ArrayList<>(columns.length);
         for (int column : columns) {
-            vectors.add(column == placeColumn ? places(slice) : chunk(column).read(slice));
+            int ordinal = ordinals.get(column);
+vectors.add(ordinal < table.placeOrdinal() ? chunk(column).read(slice) : hidden(table.column(ordinal), slice));
         }
         return new Batch(slice.size(), vectors);
     }
@@ -118,10 +120,15 @@ final class Stripe {
         return bits;
     }
 
-    private Vector places(Slice slice) {
-        int[] rows = slice.rows();
-        long[] places = new long[slice.size()];
-        Arrays.setAll(places, index -> firstPlace + rows[index]);
-        return new LongVector(places, null, places.length);
+    private Vector hidden(Column column, Slice slice) {
+long[] values = new long[slice.size()];
+if (column.equals(Table.SEGMENT)) {
+Arrays.fill(values, segmentId);
+} else {
+int[] rows = slice.rows();
+long first = (column.equals(Table.PLACE) ? RowHash.mix(segmentId) : 0) + (long) number * Chunk.MAX_ROWS;
+Arrays.setAll(values, index -> first + rows[index]);
+}
+return new LongVector(values, null, values.length);
     }
 }

@@ -82,7 +82,7 @@ final class ColumnUses {
             case Plan.Scan scan -> {
                 tables.put(scan.table().id(), scan.table());
                 yield scan.ordinals().stream()
-                        .map(ordinal -> ordinal == scan.table().placeOrdinal()
+                        .map(ordinal -> ordinal >= scan.table().placeOrdinal()
                                 ? Set.<Origin>of()
                                 : track(new Origin(scan.table().id(), ordinal)))
                         .toList();

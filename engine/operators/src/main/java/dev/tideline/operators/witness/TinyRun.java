@@ -130,7 +130,7 @@ public final class TinyRun {
             for (int copy = 0; row.isOf(scan.table()) && copy < row.copies(); copy++) {
                 List<Object> read = new ArrayList<>();
                 for (int ordinal : scan.ordinals()) {
-                    boolean isPlace = ordinal == scan.table().placeOrdinal();
+                    boolean isPlace = ordinal >= scan.table().placeOrdinal();
                     read.add(
                             isPlace ? (Object) (long) rows.size() : row.values().get(ordinal));
                 }

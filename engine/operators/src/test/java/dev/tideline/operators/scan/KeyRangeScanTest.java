@@ -1,5 +1,6 @@
 package dev.tideline.operators.scan;
 
+import dev.tideline.columns.table.RowSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
@@ -50,7 +51,7 @@ class KeyRangeScanTest {
             KeyRange range = KeyRange.ALL.part(part, parts);
             List<Object> found = new ArrayList<>();
             for (int from = 0; from < size; from += Chunk.MAX_ROWS) {
-                scanner.scan(1, segment, from, Math.min(size, from + Chunk.MAX_ROWS), range, into(found));
+                scanner.scan(1, segment, from, Math.min(size, from + Chunk.MAX_ROWS), RowSet.EMPTY, range, into(found));
             }
             List<Long> expected = IntStream.of(order)
                     .asLongStream()
