@@ -1,14 +1,14 @@
 package dev.tideline.catalog.state;
 
-import java.util.ArrayList;
-import dev.tideline.columns.SqlState;
 import static dev.tideline.catalog.state.CommandRules.require;
 
 import dev.tideline.catalog.state.Command.ChangeReplicas;
 import dev.tideline.catalog.state.Command.Merge;
 import dev.tideline.catalog.state.Command.MergeSegments;
 import dev.tideline.catalog.state.Command.ReplicaChange;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -28,8 +28,8 @@ record SegmentRules(Tables tables, List<Member> members) {
     }
 
     private void merge(Edits edits, long table, List<Long> parts, Segment merged) {
-        
-List<Segment> listed = new ArrayList<>();
+
+        List<Segment> listed = new ArrayList<>();
         for (long part : parts) {
             Segment old = edits.segment(part);
             require(edits.table(old) == table && old.partition() == merged.partition(), "compaction mixed partitions");
@@ -37,21 +37,21 @@ List<Segment> listed = new ArrayList<>();
             edits.replace(old, part == parts.getFirst() ? Optional.of(merged) : Optional.empty());
         }
         requireSameLiveRows(listed, List.of(merged));
-}
+    }
 
-/**
- * For whatever puts new segments in the place of listed ones. The successors' masks were made from the parts', which
- * only grow. So if the counts agree, no row has been deleted since, and none comes back. The upload stays open, for
- * another try with larger masks.
- */
-static void requireSameLiveRows(List<Segment> parts, List<Segment> successors) {
-long before = parts.stream().mapToLong(Segment::liveRows).sum();
-long after = successors.stream().mapToLong(Segment::liveRows).sum();
-if (after > before && parts.stream().anyMatch(part -> part.mask().isPresent())) {
-throw new Refusal(SqlState.CONCURRENT_CHANGE, "rows were deleted while they were being rewritten");
-}
-require(after == before, "compaction changed the row count");
-}
+    /**
+     * For whatever puts new segments in the place of listed ones. The successors' masks were made from the parts', which
+     * only grow. So if the counts agree, no row has been deleted since, and none comes back. The upload stays open, for
+     * another try with larger masks.
+     */
+    static void requireSameLiveRows(List<Segment> parts, List<Segment> successors) {
+        long before = parts.stream().mapToLong(Segment::liveRows).sum();
+        long after = successors.stream().mapToLong(Segment::liveRows).sum();
+        if (after > before && parts.stream().anyMatch(part -> part.mask().isPresent())) {
+            throw new Refusal(SqlState.CONCURRENT_CHANGE, "rows were deleted while they were being rewritten");
+        }
+        require(after == before, "compaction changed the row count");
+    }
 
     Tables changeReplicas(ChangeReplicas command) {
         Edits edits = new Edits(tables);

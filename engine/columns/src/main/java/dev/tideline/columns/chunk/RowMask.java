@@ -43,19 +43,19 @@ public final class RowMask {
     }
 
     /** Drops a segment's deleted rows, given the number of the stripe that this is for. */
-public void dropAll(RowSet deleted, int stripe) {
-if (deleted.isEmpty() || !deleted.clearIn(stripe, words)) {
-return;
-}
-Arrays.fill(verdicts, -1L);
-for (int block = 0; block < blocks; block++) {
-if (count(block) > 0) {
-keepVerdicts(block);
-}
-}
-}
+    public void dropAll(RowSet deleted, int stripe) {
+        if (deleted.isEmpty() || !deleted.clearIn(stripe, words)) {
+            return;
+        }
+        Arrays.fill(verdicts, -1L);
+        for (int block = 0; block < blocks; block++) {
+            if (count(block) > 0) {
+                keepVerdicts(block);
+            }
+        }
+    }
 
-public int count() {
+    public int count() {
         return count;
     }
 

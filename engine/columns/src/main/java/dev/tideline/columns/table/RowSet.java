@@ -73,7 +73,8 @@ public record RowSet(byte[] encoded) {
 
     /** In rising order. */
     public IntStream stream() {
-        return blocks().stream().flatMapToInt(block -> bits(block).stream().map(row -> block.number() * BLOCK_ROWS + row));
+        return blocks().stream()
+                .flatMapToInt(block -> bits(block).stream().map(row -> block.number() * BLOCK_ROWS + row));
     }
 
     /** Its rows in the blocks that this range touches. */
@@ -133,7 +134,9 @@ public record RowSet(byte[] encoded) {
         List<Block> ours = blocks();
         List<Block> theirs = other.blocks();
         WireWriter out = new WireWriter();
-        for (int number = 0; number <= Math.max(ours.getLast().number(), theirs.getLast().number()); number++) {
+        for (int number = 0;
+                number <= Math.max(ours.getLast().number(), theirs.getLast().number());
+                number++) {
             Block one = find(number, ours);
             Block another = find(number, theirs);
             if (another.count() == 0) {

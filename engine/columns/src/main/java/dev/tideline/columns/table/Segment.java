@@ -1,8 +1,8 @@
 package dev.tideline.columns.table;
 
-import java.util.Optional;
 import dev.tideline.columns.Since;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The catalog's record of an immutable file of rows, all from one partition.
@@ -19,7 +19,7 @@ public record Segment(
         long bytes,
         List<ColumnStatistics> statistics,
         List<Integer> replicas,
- @Since(6) Optional<Mask> mask) {
+        @Since(6) Optional<Mask> mask) {
     /** Writes make no larger segment. A larger one is the work of compaction, and has tiles if its table has a key. */
     public static final int MOST_UNTILED_ROWS = 1 << 20;
 
@@ -33,25 +33,36 @@ public record Segment(
         }
     }
 
-    public Segment(long id, long checksum, int partition, int rows, long bytes, List<ColumnStatistics> statistics, List<Integer> replicas) {
-this(id, checksum, partition, rows, bytes, statistics, replicas, Optional.empty());
-}
+    public Segment(
+            long id,
+            long checksum,
+            int partition,
+            int rows,
+            long bytes,
+            List<ColumnStatistics> statistics,
+            List<Integer> replicas) {
+        this(id, checksum, partition, rows, bytes, statistics, replicas, Optional.empty());
+    }
 
-public RowSet deleted() {
-return mask.isPresent() ? mask.get().rows() : RowSet.EMPTY;
-}
+    public RowSet deleted() {
+        return mask.isPresent() ? mask.get().rows() : RowSet.EMPTY;
+    }
 
-public int liveRows() {
-return rows - deleted().count();
-}
+    public int liveRows() {
+        return rows - deleted().count();
+    }
 
-/** With these rows deleted too, at that time by the catalog's clock. */
-public Segment without(RowSet more, long atMillis) {
-Mask grown = new Mask(deleted().plus(more), Math.min(atMillis, mask.map(Mask::sinceMillis).orElse(atMillis)));
-return more.isEmpty() ? this : new Segment(id, checksum, partition, rows, bytes, statistics, replicas, Optional.of(grown));
-}
+    /** With these rows deleted too, at that time by the catalog's clock. */
+    public Segment without(RowSet more, long atMillis) {
+        Mask grown = new Mask(
+                deleted().plus(more),
+                Math.min(atMillis, mask.map(Mask::sinceMillis).orElse(atMillis)));
+        return more.isEmpty()
+                ? this
+                : new Segment(id, checksum, partition, rows, bytes, statistics, replicas, Optional.of(grown));
+    }
 
-/** Roughly what its statistics take in memory, before they are put in a page. */
+    /** Roughly what its statistics take in memory, before they are put in a page. */
     public long statisticsBytes() {
         return statistics instanceof PackedStatistics packed ? packed.bytes() : STATISTICS_BYTES * statistics.size();
     }

@@ -1,7 +1,5 @@
 package dev.tideline.columns.table;
 
-import java.util.Collections;
-import java.util.Optional;
 import dev.tideline.columns.Droppable;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.wire.MalformedException;
@@ -11,7 +9,9 @@ import dev.tideline.columns.wire.WireWriter;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.RandomAccess;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
@@ -27,7 +27,7 @@ public final class SegmentPage {
     /** A smaller page is summarised when asked, since its summaries would outweigh it. */
     private static final int FEWEST_TO_SUMMARISE = 24;
 
-private static final int MASKS_SECTION = 77;
+    private static final int MASKS_SECTION = 77;
 
     /** A segment, and its place in the order in which the table's rows arrived. */
     record Placed(long place, Segment segment) {}
@@ -41,12 +41,12 @@ private static final int MASKS_SECTION = 77;
     private final int columns;
     private final long rows;
     private final long deletedRows;
-private final long bytes;
+    private final long bytes;
 
-/** Where the section of masks begins. Only a page that has any has it. */
-private final int masksAt;
+    /** Where the section of masks begins. Only a page that has any has it. */
+    private final int masksAt;
 
-private final long maskedSinceMillis;
+    private final long maskedSinceMillis;
     private final long lowestId;
     private final long highestId;
     private final List<Integer> holders;
@@ -72,16 +72,16 @@ private final long maskedSinceMillis;
             in.skip(in.readCount());
         }
         masksAt = packed.length - in.remaining();
-boolean hasMasks = in.remaining() > 0 && in.readUnsigned() == MASKS_SECTION;
-if (hasMasks) {
-in.skip(in.readCount());
-}
-if (hasMasks ? in.remaining() > 0 : masksAt < packed.length) {
+        boolean hasMasks = in.remaining() > 0 && in.readUnsigned() == MASKS_SECTION;
+        if (hasMasks) {
+            in.skip(in.readCount());
+        }
+        if (hasMasks ? in.remaining() > 0 : masksAt < packed.length) {
             throw new UnknownTagException("the last section of a page of segments");
         }
         long allRows = 0;
-long allDeleted = 0;
-long earliestMask = Long.MAX_VALUE;
+        long allDeleted = 0;
+        long earliestMask = Long.MAX_VALUE;
         long allBytes = 0;
         long lowest = Long.MAX_VALUE;
         long highest = Long.MIN_VALUE;
@@ -90,8 +90,9 @@ long earliestMask = Long.MAX_VALUE;
         int fewestReplicas = Integer.MAX_VALUE;
         for (Segment segment : segments()) {
             allRows += segment.rows();
-allDeleted += segment.deleted().count();
-earliestMask = Math.min(earliestMask, segment.mask().map(Mask::sinceMillis).orElse(Long.MAX_VALUE));
+            allDeleted += segment.deleted().count();
+            earliestMask =
+                    Math.min(earliestMask, segment.mask().map(Mask::sinceMillis).orElse(Long.MAX_VALUE));
             allBytes += segment.bytes();
             lowest = Math.min(lowest, segment.id());
             highest = Math.max(highest, segment.id());
@@ -102,8 +103,8 @@ earliestMask = Math.min(earliestMask, segment.mask().map(Mask::sinceMillis).orEl
             }
         }
         rows = allRows;
-deletedRows = allDeleted;
-maskedSinceMillis = earliestMask;
+        deletedRows = allDeleted;
+        maskedSinceMillis = earliestMask;
         bytes = allBytes;
         lowestId = lowest;
         highestId = highest;
@@ -134,10 +135,10 @@ maskedSinceMillis = earliestMask;
             out.writeSizedBytes(StatisticsFormat.pack(segments, column));
         }
         if (segments.stream().anyMatch(segment -> segment.mask().isPresent())) {
-out.writeUnsigned(MASKS_SECTION);
-out.writeSizedBytes(packMasks(segments));
-}
-return new SegmentPage(out.toBytes());
+            out.writeUnsigned(MASKS_SECTION);
+            out.writeSizedBytes(packMasks(segments));
+        }
+        return new SegmentPage(out.toBytes());
     }
 
     /** Not a copy. */
@@ -167,22 +168,22 @@ return new SegmentPage(out.toBytes());
     }
 
     /** As written, deleted or not. */
-public long rows() {
-return rows;
-}
+    public long rows() {
+        return rows;
+    }
 
-public long deletedRows() {
-return deletedRows;
-}
+    public long deletedRows() {
+        return deletedRows;
+    }
 
-/** The earliest of its masks' times, or the largest long if it has none. */
-public long maskedSinceMillis() {
-return maskedSinceMillis;
-}
+    /** The earliest of its masks' times, or the largest long if it has none. */
+    public long maskedSinceMillis() {
+        return maskedSinceMillis;
+    }
 
-public int maskBytes() {
-return packed.length - masksAt;
-}
+    public int maskBytes() {
+        return packed.length - masksAt;
+    }
 
     /** Of the segments' files. */
     public long bytes() {
@@ -280,7 +281,7 @@ return packed.length - masksAt;
         in.readCount();
         var unpacked = new AtomicReferenceArray<ColumnStatistics[]>(columns);
         List<Placed> entries = new ArrayList<>(size);
-List<Optional<Mask>> masks = masks();
+        List<Optional<Mask>> masks = masks();
         List<Integer> replicas = List.of();
         long place = 0;
         long id = 0;
@@ -296,7 +297,16 @@ List<Optional<Mask>> masks = masks();
             }
             var statistics = new Statistics(unpacked, index);
             entries.add(new Placed(
-                    place, new Segment(id, checksum, partition, rowCounts[index], fileBytes, statistics, replicas, masks.get(index))));
+                    place,
+                    new Segment(
+                            id,
+                            checksum,
+                            partition,
+                            rowCounts[index],
+                            fileBytes,
+                            statistics,
+                            replicas,
+                            masks.get(index))));
         }
         return entries;
     }
@@ -347,31 +357,31 @@ List<Optional<Mask>> masks = masks();
     }
 
     private static byte[] packMasks(List<Segment> segments) {
-WireWriter out = new WireWriter();
-for (Segment segment : segments) {
-out.writeSizedBytes(segment.deleted().encoded());
-out.writeSigned(segment.mask().map(Mask::sinceMillis).orElse(0L));
-}
-return out.toBytes();
-}
+        WireWriter out = new WireWriter();
+        for (Segment segment : segments) {
+            out.writeSizedBytes(segment.deleted().encoded());
+            out.writeSigned(segment.mask().map(Mask::sinceMillis).orElse(0L));
+        }
+        return out.toBytes();
+    }
 
-private List<Optional<Mask>> masks() {
-if (maskBytes() == 0) {
-return Collections.nCopies(size, Optional.empty());
-}
-WireReader in = new WireReader(packed);
-in.skip(masksAt);
-in.readUnsigned();
-in.readCount();
-List<Optional<Mask>> masks = new ArrayList<>(size);
-while (masks.size() < size) {
-Mask mask = new Mask(new RowSet(in.readSizedBytes()), in.readSigned());
-masks.add(mask.rows().isEmpty() ? Optional.empty() : Optional.of(mask));
-}
-return masks;
-}
+    private List<Optional<Mask>> masks() {
+        if (maskBytes() == 0) {
+            return Collections.nCopies(size, Optional.empty());
+        }
+        WireReader in = new WireReader(packed);
+        in.skip(masksAt);
+        in.readUnsigned();
+        in.readCount();
+        List<Optional<Mask>> masks = new ArrayList<>(size);
+        while (masks.size() < size) {
+            Mask mask = new Mask(new RowSet(in.readSizedBytes()), in.readSigned());
+            masks.add(mask.rows().isEmpty() ? Optional.empty() : Optional.of(mask));
+        }
+        return masks;
+    }
 
-private WireReader afterHeader() {
+    private WireReader afterHeader() {
         WireReader in = new WireReader(packed);
         in.readUnsigned();
         in.readUnsigned();

@@ -29,14 +29,14 @@ public record Table(long id, String name, List<Column> columns, List<Integer> pa
     public static final Column PLACE = new Column("place", Type.BIGINT, false);
 
     /** The id of a stored row's segment. With its {@link #POSITION} in the file, it names the row to a DELETE. */
-public static final Column SEGMENT = new Column("segment", Type.BIGINT, false);
+    public static final Column SEGMENT = new Column("segment", Type.BIGINT, false);
 
-public static final Column POSITION = new Column("position", Type.BIGINT, false);
+    public static final Column POSITION = new Column("position", Type.BIGINT, false);
 
-/** Their ordinals follow those of the real columns. */
-public static final List<Column> HIDDEN = List.of(PLACE, SEGMENT, POSITION);
+    /** Their ordinals follow those of the real columns. */
+    public static final List<Column> HIDDEN = List.of(PLACE, SEGMENT, POSITION);
 
-/** The partition of each of these rows, which have the table's columns first. It must have a key. */
+    /** The partition of each of these rows, which have the table's columns first. It must have a key. */
     public int[] partitionsOf(Batch rows) {
         long[] hashes = RowHash.of(rows.columns(partitionKey), rows.size());
         int[] each = new int[rows.size()];
@@ -51,10 +51,10 @@ public static final List<Column> HIDDEN = List.of(PLACE, SEGMENT, POSITION);
     }
 
     public int ordinalOf(Column hidden) {
-return placeOrdinal() + HIDDEN.indexOf(hidden);
-}
+        return placeOrdinal() + HIDDEN.indexOf(hidden);
+    }
 
-public Column column(int ordinal) {
+    public Column column(int ordinal) {
         return ordinal >= placeOrdinal() ? HIDDEN.get(ordinal - placeOrdinal()) : columns.get(ordinal);
     }
 }

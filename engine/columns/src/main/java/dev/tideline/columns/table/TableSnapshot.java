@@ -142,11 +142,11 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     /** Those of the {@link #rows} that are masked. */
-public long deletedRows() {
-return pages().mapToLong(SegmentPage::deletedRows).sum();
-}
+    public long deletedRows() {
+        return pages().mapToLong(SegmentPage::deletedRows).sum();
+    }
 
-public long bytes() {
+    public long bytes() {
         return totals().bytes();
     }
 

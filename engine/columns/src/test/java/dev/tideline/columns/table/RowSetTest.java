@@ -24,7 +24,9 @@ class RowSetTest {
             assertEquals(one, set.stream().collect(BitSet::new, BitSet::set, BitSet::or));
             assertEquals(one.cardinality(), set.count());
             assertEquals(one.length(), set.end());
-            assertEquals(one.get(RowSet.BLOCK_ROWS, 2 * RowSet.BLOCK_ROWS), set.around(70_000, 70_001).block(1));
+            assertEquals(
+                    one.get(RowSet.BLOCK_ROWS, 2 * RowSet.BLOCK_ROWS),
+                    set.around(70_000, 70_001).block(1));
 
             BitSet both = (BitSet) one.clone();
             both.or(other);

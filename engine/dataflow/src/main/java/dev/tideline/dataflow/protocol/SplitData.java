@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.protocol;
 
-import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Scratchpad;
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.source.SourceSplit;
@@ -36,24 +36,24 @@ public sealed interface SplitData {
         public Morsel {
             ClaimedCounts.within(fromRow, 0, MOST_ROWS, "A row's number");
             ClaimedCounts.within(toRow, 0, MOST_ROWS, "A row's number");
-}
+        }
 
-public Morsel(long segment, long checksum, int fromRow, int toRow) {
-this(segment, checksum, fromRow, toRow, RowSet.EMPTY);
-}
+        public Morsel(long segment, long checksum, int fromRow, int toRow) {
+            this(segment, checksum, fromRow, toRow, RowSet.EMPTY);
+        }
 
-public static Morsel of(Segment segment) {
-return new Morsel(segment.id(), segment.checksum(), 0, segment.rows(), segment.deleted());
-}
+        public static Morsel of(Segment segment) {
+            return new Morsel(segment.id(), segment.checksum(), 0, segment.rows(), segment.deleted());
+        }
 
-public static Morsel of(Segment segment, int fromRow, int toRow) {
-return of(segment).part(fromRow, toRow);
-}
+        public static Morsel of(Segment segment, int fromRow, int toRow) {
+            return of(segment).part(fromRow, toRow);
+        }
 
-/** Some of its range, counted from the segment's first row. */
-public Morsel part(int from, int to) {
-return new Morsel(segment, checksum, from, to, deleted.around(from, to));
-}
+        /** Some of its range, counted from the segment's first row. */
+        public Morsel part(int from, int to) {
+            return new Morsel(segment, checksum, from, to, deleted.around(from, to));
+        }
     }
 
     /**

@@ -114,20 +114,28 @@ final class SplitRange {
             }
             total += rows;
             if (bySegment && rows > 0) {
-                unread.accept(partition(), segments.get(index).statistics()::get, leastLive(rows, segments.get(index).deleted().count()), rows);
+                unread.accept(
+                        partition(),
+                        segments.get(index).statistics()::get,
+                        leastLive(rows, segments.get(index).deleted().count()),
+                        rows);
             }
         }
         if (!bySegment) {
-            unread.accept(partition(), slice.page()::statistics, leastLive(total, slice.page().deletedRows()), total);
+            unread.accept(
+                    partition(),
+                    slice.page()::statistics,
+                    leastLive(total, slice.page().deletedRows()),
+                    total);
         }
     }
 
     /** All that are deleted may be among these rows. */
-private static long leastLive(long rows, long deleted) {
-return Math.max(0, rows - deleted);
-}
+    private static long leastLive(long rows, long deleted) {
+        return Math.max(0, rows - deleted);
+    }
 
-/** For row ranges of stored segments. */
+    /** For row ranges of stored segments. */
     SegmentRun run() {
         return new SegmentRun(slice, first, size, splitRows);
     }
@@ -146,9 +154,8 @@ return Math.max(0, rows - deleted);
 
     /** One split for segments of one partition that share their replicas. */
     static Split together(List<Segment> segments) {
-        List<SplitData.Morsel> morsels = segments.stream()
-                .map(SplitData.Morsel::of)
-                .toList();
+        List<SplitData.Morsel> morsels =
+                segments.stream().map(SplitData.Morsel::of).toList();
         return new Split(
                 new SplitData.Scan(segments.getFirst().partition(), morsels),
                 segments.getFirst().replicas());

@@ -1,10 +1,10 @@
 package dev.tideline.dataflow.protocol;
 
-import dev.tideline.columns.table.RowSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.columns.wire.WireWriter;

@@ -1,6 +1,5 @@
 package dev.tideline.operators.scan;
 
-import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.RowHash;
@@ -8,6 +7,7 @@ import dev.tideline.columns.Sink;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.TileIndex;
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Plan;
@@ -75,7 +75,8 @@ public final class Scanner {
      * @param deleted are dropped before any test, so they raise no error
      * @param keys of the table's partition key, whose columns need not be among the scan's
      */
-    public void scan(long segmentId, SegmentReader segment, int fromRow, int toRow, RowSet deleted, KeyRange keys, Sink sink) {
+    public void scan(
+            long segmentId, SegmentReader segment, int fromRow, int toRow, RowSet deleted, KeyRange keys, Sink sink) {
         if (fromRow % Chunk.MAX_ROWS != 0 || toRow > segment.rows()) {
             throw new IllegalArgumentException(
                     "Cannot scan rows " + fromRow + " to " + toRow + " of " + segment.rows());
@@ -92,7 +93,7 @@ public final class Scanner {
             stripe.moveTo(segmentId, segment, number, Math.min(Chunk.MAX_ROWS, to - number * Chunk.MAX_ROWS));
             stripe.selection.dropFirst(from - number * Chunk.MAX_ROWS);
             stripe.selection.dropAll(deleted, number);
-apply(sieves.subList(0, infallibleSieves));
+            apply(sieves.subList(0, infallibleSieves));
             if (!tiles.exact()) {
                 stripe.keepKeys(keys);
             }

@@ -1,8 +1,8 @@
 package dev.tideline.operators.scan;
 
-import dev.tideline.columns.Column;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RowHash;
@@ -33,7 +33,7 @@ final class Stripe {
     private final Chunk[] chunks;
 
     private final BitSet fetched = new BitSet();
-    
+
     private SegmentReader segment;
     private int number;
     private long segmentId;
@@ -42,7 +42,7 @@ final class Stripe {
     Stripe(Plan.Scan scan) {
         table = scan.table();
         ordinals = scan.ordinals();
-        
+
         chunks = new Chunk[table.columns().size()];
     }
 
@@ -96,7 +96,8 @@ final class Stripe {
         List<Vector> vectors = new ArrayList<>(columns.length);
         for (int column : columns) {
             int ordinal = ordinals.get(column);
-vectors.add(ordinal < table.placeOrdinal() ? chunk(column).read(slice) : hidden(table.column(ordinal), slice));
+            vectors.add(
+                    ordinal < table.placeOrdinal() ? chunk(column).read(slice) : hidden(table.column(ordinal), slice));
         }
         return new Batch(slice.size(), vectors);
     }
@@ -121,14 +122,14 @@ vectors.add(ordinal < table.placeOrdinal() ? chunk(column).read(slice) : hidden(
     }
 
     private Vector hidden(Column column, Slice slice) {
-long[] values = new long[slice.size()];
-if (column.equals(Table.SEGMENT)) {
-Arrays.fill(values, segmentId);
-} else {
-int[] rows = slice.rows();
-long first = (column.equals(Table.PLACE) ? RowHash.mix(segmentId) : 0) + (long) number * Chunk.MAX_ROWS;
-Arrays.setAll(values, index -> first + rows[index]);
-}
-return new LongVector(values, null, values.length);
+        long[] values = new long[slice.size()];
+        if (column.equals(Table.SEGMENT)) {
+            Arrays.fill(values, segmentId);
+        } else {
+            int[] rows = slice.rows();
+            long first = (column.equals(Table.PLACE) ? RowHash.mix(segmentId) : 0) + (long) number * Chunk.MAX_ROWS;
+            Arrays.setAll(values, index -> first + rows[index]);
+        }
+        return new LongVector(values, null, values.length);
     }
 }

@@ -1,6 +1,5 @@
 package dev.tideline.operators.scan;
 
-import dev.tideline.columns.table.RowSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
@@ -12,6 +11,7 @@ import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.segment.TileIndex;
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
