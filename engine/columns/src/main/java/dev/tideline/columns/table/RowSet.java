@@ -40,7 +40,9 @@ public record RowSet(byte[] encoded) {
     }
 
     public static RowSet of(IntStream rows) {
-        return of(rows.collect(BitSet::new, BitSet::set, BitSet::or));
+        BitSet bits = new BitSet();
+rows.forEach(bits::set);
+return of(bits);
     }
 
     /** The rows before this one. */
