@@ -41,8 +41,8 @@ public record RowSet(byte[] encoded) {
 
     public static RowSet of(IntStream rows) {
         BitSet bits = new BitSet();
-rows.forEach(bits::set);
-return of(bits);
+        rows.forEach(bits::set);
+        return of(bits);
     }
 
     /** The rows before this one. */
