@@ -33,7 +33,7 @@ record Tables(PSortedMap<Long, StoredTable> byId, PSortedMap<String, Long> ids, 
     Tables withColumns(long id, List<Column> columns) {
         StoredTable stored = byId.get(id);
         Table old = stored.table();
-        Table table = new Table(id, old.name(), columns, old.partitionKey(), old.partitions());
+        Table table = old.withColumns(columns);
         TableSnapshot rows = stored.snapshot();
         return table.equals(old)
                 ? this

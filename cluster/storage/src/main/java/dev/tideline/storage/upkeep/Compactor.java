@@ -1,5 +1,6 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.columns.table.OlderRows;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
@@ -124,7 +125,7 @@ public final class Compactor {
             if (bytes.isEmpty()) {
                 return Optional.empty();
             }
-            batches.addAll(SegmentReader.of(bytes.get(), part.checksum()).readAll());
+            SegmentReader.of(bytes.get(), part.checksum()).readAll().forEach(rows -> batches.add(OlderRows.complete(table, rows)));
         }
         return Optional.of(
                 SegmentWriter.encode(table.columns().stream().map(Column::type).toList(), batches));

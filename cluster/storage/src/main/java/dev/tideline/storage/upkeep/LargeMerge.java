@@ -1,5 +1,6 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.columns.table.OlderRows;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
@@ -108,7 +109,8 @@ final class LargeMerge implements AutoCloseable {
             for (int stripe = 0; stripe < part.stripes(); stripe++) {
                 pause.take();
                 for (Batch batch : keyed ? part.readNumbered(stripe) : part.readStripe(stripe)) {
-                    out.accept(keyed ? Arrivals.shifted(batch, rowsBefore) : batch);
+                    Batch whole = OlderRows.complete(table, batch, part.columns());
+out.accept(keyed ? Arrivals.shifted(whole, rowsBefore) : whole);
                 }
             }
             rowsBefore += part.rows();

@@ -1,5 +1,8 @@
 package dev.tideline.columns.segment;
 
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.table.OlderRows;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.Headroom;
@@ -113,13 +116,20 @@ public final class SegmentReader {
         return storedColumns() - (isNumbered() ? 1 : 0);
     }
 
-    /** As {@link #chunk(int, int)}, but all NULL if the column was added to the table after this was written. */
-    public Chunk chunk(int stripe, int column, Type type) {
+    /** As {@link #chunk(int, int)}, but the table may have gained the column after this was written. */
+    public Chunk chunk(int stripe, int column, Table table) {
         if (column < columns()) {
             return chunk(stripe, column);
         }
-        int rows = shelf.directory.stripeRows(stripe);
-        return Chunk.decode(Chunk.encode(Vector.of(type, Collections.nCopies(rows, null))), type.layout(), rows);
+        Vector values = values(stripe, column, table);
+        return Chunk.decode(Chunk.encode(values), values.layout(), values.size());
+    }
+
+    private Vector values(int stripe, int column, Table table) {
+        return column < columns()
+                ? Batches.concatenate(decode(stripe, chunk(stripe, column))).column(0)
+                : OlderRows.values(
+                        table, column, shelf.directory.stripeRows(stripe), earlier -> values(stripe, earlier, table));
     }
 
     /** One column of a stripe, the rows from {@code stripe * Chunk.MAX_ROWS}. */
@@ -203,10 +213,14 @@ public final class SegmentReader {
     }
 
     private List<Batch> read(int stripe, int firstColumn, int count) {
-        RowMask selection = new RowMask();
-        Slice slice = new Slice(selection);
         Chunk[] chunks = new Chunk[count];
         Arrays.setAll(chunks, column -> load(stripe * storedColumns() + firstColumn + column));
+        return decode(stripe, chunks);
+    }
+
+    private List<Batch> decode(int stripe, Chunk... chunks) {
+        RowMask selection = new RowMask();
+        Slice slice = new Slice(selection);
         selection.selectFirst(shelf.directory.stripeRows(stripe));
         List<Batch> batches = new ArrayList<>();
         for (slice.rewind(); slice.next(); ) {

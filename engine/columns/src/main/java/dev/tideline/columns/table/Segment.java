@@ -37,4 +37,8 @@ public record Segment(
     public Segment withReplicas(List<Integer> changed) {
         return new Segment(id, checksum, partition, rows, bytes, statistics, changed);
     }
+
+    Segment withStatistics(List<ColumnStatistics> changed) {
+        return new Segment(id, checksum, partition, rows, bytes, changed, replicas);
+    }
 }

@@ -1,5 +1,9 @@
 package dev.tideline.columns.table;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import dev.tideline.columns.Since;
+import java.util.stream.Stream;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.RowHash;
@@ -10,13 +14,15 @@ import java.util.List;
  * A table's definition.
  *
  * <p>A column's id is its ordinal here, and never changes, as with PostgreSQL's {@code attnum}. Segments and their
- * statistics know columns by nothing else. So a new column goes at the end, and reads as NULL in the segments written
- * before it; a dropped one must keep its place; and a name can change freely.
+ * statistics know columns by nothing else. So a new column goes at the end, a dropped one keeps its place, and a name
+ * can change freely. Users see the {@link #visibleOrdinals}.
  *
  * @param id never reused, so a table dropped and created again is another table
+ * @param name after its schema and a dot, unless that is public. A rename changes it, and never the id.
  * @param partitionKey the columns whose hash picks a row's partition; empty if rows go anywhere
+ * @param alterations oldest first. {@link OlderRows} reads files by them.
  */
-public record Table(long id, String name, List<Column> columns, List<Integer> partitionKey, int partitions) {
+public record Table(long id, String name, List<Column> columns, List<Integer> partitionKey, int partitions, @Since(6) List<Alteration> alterations) {
     public static final int MOST_PARTITIONS = 65536;
 
     /** As in PostgreSQL. Tables that earlier builds made may have more. */
@@ -27,6 +33,52 @@ public record Table(long id, String name, List<Column> columns, List<Integer> pa
      * replica it is read. It has no statistics.
      */
     public static final Column PLACE = new Column("place", Type.BIGINT, false);
+
+    public Table(long id, String name, List<Column> columns, List<Integer> partitionKey, int partitions) {
+        this(id, name, columns, partitionKey, partitions, List.of());
+    }
+
+    public Table withName(String changed) {
+        return with(changed, columns, alterations);
+    }
+
+    public Table withColumns(List<Column> changed) {
+        return with(name, changed, alterations);
+    }
+
+    public Table withColumns(List<Column> changed, Alteration why) {
+        return with(name, changed, Stream.concat(alterations.stream(), Stream.of(why)).toList());
+    }
+
+    private Table with(String newName, List<Column> newColumns, List<Alteration> newAlterations) {
+        return new Table(id, newName, newColumns, partitionKey, partitions, newAlterations);
+    }
+
+    /** The columns that users see, in the order in which they see them. */
+    public List<Integer> visibleOrdinals() {
+        List<Integer> visible = IntStream.range(0, columns.size()).boxed().collect(Collectors.toList());
+        for (Alteration alteration : alterations) {
+            if (!(alteration instanceof Alteration.Added)) {
+                visible.remove((Object) alteration.column());
+            }
+            if (alteration instanceof Alteration.Widened(int column, int from)) {
+                visible.set(visible.indexOf(from), column);
+            }
+        }
+        return visible;
+    }
+
+    public List<Column> visibleColumns() {
+        return alterations.isEmpty() ? columns : visibleOrdinals().stream().map(columns::get).toList();
+    }
+
+    /** What made a column; null if the table has always had it. */
+    Alteration originOf(int column) {
+        return alterations.stream()
+                .filter(alteration -> alteration.column() == column && !(alteration instanceof Alteration.Dropped))
+                .findFirst()
+                .orElse(null);
+    }
 
     /** The partition of each of these rows, which have the table's columns first. It must have a key. */
     public int[] partitionsOf(Batch rows) {

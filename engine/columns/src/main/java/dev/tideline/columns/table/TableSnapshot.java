@@ -160,14 +160,41 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     public TableSnapshot append(List<Segment> added) {
-        return new TableSnapshot(table, appended(partitions, arrivals, added), arrivals + added.size());
+        return new TableSnapshot(table, appended(partitions, arrivals, completed(added)), arrivals + added.size());
     }
 
     /** Takes, by partition and then by id, what is to stand in a segment's place: one of its partition, or nothing. */
     public TableSnapshot replace(Map<Integer, Map<Long, Optional<Segment>>> changes) {
         List<List<SegmentPage>> changed = new ArrayList<>(partitions);
-        changes.forEach((partition, own) -> changed.set(partition, Pages.replace(pages(partition), own)));
+        changes.forEach((partition, own) -> changed.set(partition, Pages.replace(pages(partition), completed(own))));
         return new TableSnapshot(table, changed, arrivals);
+    }
+
+    /** The same rows under another definition. If that has more columns, every page is packed again. */
+    public TableSnapshot as(Table altered) {
+        if (altered.columns().size() == table.columns().size()) {
+            return new TableSnapshot(altered, partitions, arrivals);
+        }
+        List<List<SegmentPage>> repacked = partitions.stream()
+                .map(pages -> pages.stream().map(page -> completed(altered, page)).toList())
+                .toList();
+        return new TableSnapshot(altered, repacked, arrivals);
+    }
+
+    private static SegmentPage completed(Table table, SegmentPage page) {
+        return SegmentPage.of(page.entries().stream()
+                .map(old -> new Placed(old.place(), OlderRows.complete(table, old.segment())))
+                .toList());
+    }
+
+    private List<Segment> completed(List<Segment> segments) {
+        return segments.stream().map(segment -> OlderRows.complete(table, segment)).toList();
+    }
+
+    private Map<Long, Optional<Segment>> completed(Map<Long, Optional<Segment>> successors) {
+        Map<Long, Optional<Segment>> complete = new HashMap<>(successors);
+        complete.replaceAll((_, successor) -> successor.map(segment -> OlderRows.complete(table, segment)));
+        return complete;
     }
 
     /** A query may be reading another table of this name, with more partitions: one since dropped, or not yet committed. */

@@ -104,7 +104,7 @@ final class Stripe {
             Cancellation.check();
             fetched.set(ordinal);
             chunks[ordinal] =
-                    segment.chunk(number, ordinal, table.column(ordinal).type());
+                    segment.chunk(number, ordinal, table);
         }
         return chunks[ordinal];
     }

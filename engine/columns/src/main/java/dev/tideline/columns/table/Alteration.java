@@ -1,0 +1,18 @@
+package dev.tideline.columns.table;
+
+import org.jspecify.annotations.Nullable;
+
+/** What ALTER TABLE did to a column. No file is rewritten for it, so these say how to read the files from before. */
+public sealed interface Alteration {
+    /** The ordinal of the column that it made or dropped. */
+    int column();
+
+    /** A new column, which has this value in every file that lacks it. */
+    record Added(int column, @Nullable Object value) implements Alteration {}
+
+    /** A new column of a wider type, which takes the place of another. A file that lacks it has the values in that one. */
+    record Widened(int column, int from) implements Alteration {}
+
+    /** The column keeps its place in files, and later rows have NULL there. */
+    record Dropped(int column) implements Alteration {}
+}
