@@ -1,6 +1,5 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.columns.table.OlderRows;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
@@ -11,6 +10,7 @@ import dev.tideline.columns.Heap;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.OlderRows;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.cluster.PeerHealth;
@@ -125,7 +125,9 @@ public final class Compactor {
             if (bytes.isEmpty()) {
                 return Optional.empty();
             }
-            SegmentReader.of(bytes.get(), part.checksum()).readAll().forEach(rows -> batches.add(OlderRows.complete(table, rows)));
+            SegmentReader.of(bytes.get(), part.checksum())
+                    .readAll()
+                    .forEach(rows -> batches.add(OlderRows.complete(table, rows)));
         }
         return Optional.of(
                 SegmentWriter.encode(table.columns().stream().map(Column::type).toList(), batches));

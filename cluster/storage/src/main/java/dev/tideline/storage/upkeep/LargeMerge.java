@@ -1,6 +1,5 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.columns.table.OlderRows;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
@@ -8,6 +7,7 @@ import dev.tideline.columns.segment.BehindNulls;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.segment.TileIndex;
+import dev.tideline.columns.table.OlderRows;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.disk.FileBytes;
 import dev.tideline.storage.ingest.LoadMemory;
@@ -110,7 +110,7 @@ final class LargeMerge implements AutoCloseable {
                 pause.take();
                 for (Batch batch : keyed ? part.readNumbered(stripe) : part.readStripe(stripe)) {
                     Batch whole = OlderRows.complete(table, batch, part.columns());
-out.accept(keyed ? Arrivals.shifted(whole, rowsBefore) : whole);
+                    out.accept(keyed ? Arrivals.shifted(whole, rowsBefore) : whole);
                 }
             }
             rowsBefore += part.rows();

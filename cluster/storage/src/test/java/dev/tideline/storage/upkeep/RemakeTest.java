@@ -284,8 +284,10 @@ class RemakeTest {
         Slice slice = new Slice(selection);
         slice.rewind();
         slice.next();
-        List<Column> columns = Stream.concat(TYPES.stream(), Stream.of(Type.BIGINT)).map(type -> new Column("c", type, true)).toList();
-return reader.chunk(1, column, new Table(1, "t", columns, List.of(), 1))
+        List<Column> columns = Stream.concat(TYPES.stream(), Stream.of(Type.BIGINT))
+                .map(type -> new Column("c", type, true))
+                .toList();
+        return reader.chunk(1, column, new Table(1, "t", columns, List.of(), 1))
                 .read(slice)
                 .get(0);
     }

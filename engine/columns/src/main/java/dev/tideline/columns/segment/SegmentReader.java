@@ -1,23 +1,21 @@
 package dev.tideline.columns.segment;
 
-import dev.tideline.columns.Batches;
-import dev.tideline.columns.table.OlderRows;
-import dev.tideline.columns.table.Table;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.Headroom;
 import dev.tideline.columns.LongVector;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.RowMask;
 import dev.tideline.columns.chunk.Slice;
+import dev.tideline.columns.table.OlderRows;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.wire.MalformedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -51,7 +51,8 @@ public final class OlderRows {
 
     /** The segment's record, with true statistics of all the table's columns. */
     static Segment complete(Table table, Segment segment) {
-        if (table.alterations().isEmpty() || segment.statistics().size() >= table.columns().size()) {
+        if (table.alterations().isEmpty()
+                || segment.statistics().size() >= table.columns().size()) {
             return segment;
         }
         List<ColumnStatistics> statistics = new ArrayList<>(segment.statistics());

@@ -1,14 +1,14 @@
 package dev.tideline.columns.table;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import dev.tideline.columns.Since;
-import java.util.stream.Stream;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.RowHash;
+import dev.tideline.columns.Since;
 import dev.tideline.columns.Type;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A table's definition.
@@ -22,7 +22,13 @@ import java.util.List;
  * @param partitionKey the columns whose hash picks a row's partition; empty if rows go anywhere
  * @param alterations oldest first. {@link OlderRows} reads files by them.
  */
-public record Table(long id, String name, List<Column> columns, List<Integer> partitionKey, int partitions, @Since(6) List<Alteration> alterations) {
+public record Table(
+        long id,
+        String name,
+        List<Column> columns,
+        List<Integer> partitionKey,
+        int partitions,
+        @Since(6) List<Alteration> alterations) {
     public static final int MOST_PARTITIONS = 65536;
 
     /** As in PostgreSQL. Tables that earlier builds made may have more. */
@@ -47,7 +53,10 @@ public record Table(long id, String name, List<Column> columns, List<Integer> pa
     }
 
     public Table withColumns(List<Column> changed, Alteration why) {
-        return with(name, changed, Stream.concat(alterations.stream(), Stream.of(why)).toList());
+        return with(
+                name,
+                changed,
+                Stream.concat(alterations.stream(), Stream.of(why)).toList());
     }
 
     private Table with(String newName, List<Column> newColumns, List<Alteration> newAlterations) {
@@ -69,7 +78,9 @@ public record Table(long id, String name, List<Column> columns, List<Integer> pa
     }
 
     public List<Column> visibleColumns() {
-        return alterations.isEmpty() ? columns : visibleOrdinals().stream().map(columns::get).toList();
+        return alterations.isEmpty()
+                ? columns
+                : visibleOrdinals().stream().map(columns::get).toList();
     }
 
     /** What made a column; null if the table has always had it. */

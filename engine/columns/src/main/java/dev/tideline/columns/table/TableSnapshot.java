@@ -176,7 +176,8 @@ public final class TableSnapshot implements TableStatistics {
             return new TableSnapshot(altered, partitions, arrivals);
         }
         List<List<SegmentPage>> repacked = partitions.stream()
-                .map(pages -> pages.stream().map(page -> completed(altered, page)).toList())
+                .map(pages ->
+                        pages.stream().map(page -> completed(altered, page)).toList())
                 .toList();
         return new TableSnapshot(altered, repacked, arrivals);
     }
@@ -188,7 +189,9 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     private List<Segment> completed(List<Segment> segments) {
-        return segments.stream().map(segment -> OlderRows.complete(table, segment)).toList();
+        return segments.stream()
+                .map(segment -> OlderRows.complete(table, segment))
+                .toList();
     }
 
     private Map<Long, Optional<Segment>> completed(Map<Long, Optional<Segment>> successors) {

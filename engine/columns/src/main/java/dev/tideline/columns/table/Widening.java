@@ -27,7 +27,8 @@ public record Widening(Type from, Type to) {
         return from.layout() == to.layout() && from.scale() == to.scale();
     }
 
-    @Nullable Object apply(@Nullable Object value) {
+    @Nullable
+    Object apply(@Nullable Object value) {
         if (value == null || keepsBits()) {
             return value;
         }

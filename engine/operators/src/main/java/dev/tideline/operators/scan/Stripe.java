@@ -103,8 +103,7 @@ final class Stripe {
         if (chunks[ordinal] == null) {
             Cancellation.check();
             fetched.set(ordinal);
-            chunks[ordinal] =
-                    segment.chunk(number, ordinal, table);
+            chunks[ordinal] = segment.chunk(number, ordinal, table);
         }
         return chunks[ordinal];
     }
