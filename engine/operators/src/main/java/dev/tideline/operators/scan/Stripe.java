@@ -106,8 +106,7 @@ final class Stripe {
         if (chunks[ordinal] == null) {
             Cancellation.check();
             fetched.set(ordinal);
-            chunks[ordinal] =
-                    segment.chunk(number, ordinal, table.column(ordinal).type());
+            chunks[ordinal] = segment.chunk(number, ordinal, table);
         }
         return chunks[ordinal];
     }
