@@ -216,6 +216,7 @@ class JdbcTest extends SharedCluster {
             assertThat(query(connection, "SHOW ALL"))
                     .contains(
                             "tideline.hedging|off",
+                            "tideline.reuse|on",
                             "tideline.task_failure_rate|0.01",
                             "tideline.partition_deadline|2min");
             assertFails("22023", () -> statement.execute("SET tideline.barriers = 'some'"));

@@ -10,6 +10,7 @@ import dev.tideline.columns.Heap;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.OlderRows;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.cluster.PeerHealth;
@@ -124,7 +125,9 @@ public final class Compactor {
             if (bytes.isEmpty()) {
                 return Optional.empty();
             }
-            batches.addAll(SegmentReader.of(bytes.get(), part.checksum()).readAll());
+            SegmentReader.of(bytes.get(), part.checksum())
+                    .readAll()
+                    .forEach(rows -> batches.add(OlderRows.complete(table, rows)));
         }
         return Optional.of(
                 SegmentWriter.encode(table.columns().stream().map(Column::type).toList(), batches));

@@ -7,6 +7,7 @@ import dev.tideline.columns.segment.BehindNulls;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.segment.TileIndex;
+import dev.tideline.columns.table.OlderRows;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.disk.FileBytes;
 import dev.tideline.storage.ingest.LoadMemory;
@@ -108,7 +109,8 @@ final class LargeMerge implements AutoCloseable {
             for (int stripe = 0; stripe < part.stripes(); stripe++) {
                 pause.take();
                 for (Batch batch : keyed ? part.readNumbered(stripe) : part.readStripe(stripe)) {
-                    out.accept(keyed ? Arrivals.shifted(batch, rowsBefore) : batch);
+                    Batch whole = OlderRows.complete(table, batch, part.columns());
+                    out.accept(keyed ? Arrivals.shifted(whole, rowsBefore) : whole);
                 }
             }
             rowsBefore += part.rows();
