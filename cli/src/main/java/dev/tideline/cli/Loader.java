@@ -81,7 +81,7 @@ public final class Loader {
             statement.setString(1, table);
             List<Column> columns = new ArrayList<>();
             for (ResultSet rows = statement.executeQuery(); rows.next(); ) {
-                Type type = new Type(Type.Kind.valueOf(rows.getString(2)), rows.getInt(3), rows.getInt(4));
+                Type type = Type.of(Type.Kind.valueOf(rows.getString(2)), rows.getInt(3), rows.getInt(4));
                 Column column = new Column(rows.getString(1), type, rows.getBoolean(5));
                 columns.add(rows.getBoolean(6) ? column.withoutRounding() : column);
             }

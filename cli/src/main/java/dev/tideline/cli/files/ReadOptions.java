@@ -1,6 +1,6 @@
 package dev.tideline.cli.files;
 
-import dev.tideline.columns.text.Zone;
+import dev.tideline.columns.Zone;
 import dev.tideline.sql.Encodings;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.nio.charset.Charset;

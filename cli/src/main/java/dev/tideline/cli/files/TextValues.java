@@ -6,8 +6,8 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Utf8;
 import dev.tideline.columns.VectorBuilder;
-import dev.tideline.columns.text.Utf8;
 import dev.tideline.columns.text.ValueText;
 import java.util.regex.Pattern;
 

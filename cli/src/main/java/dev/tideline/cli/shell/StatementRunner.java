@@ -4,7 +4,7 @@ import dev.tideline.cli.client.RoamingClient;
 import dev.tideline.cli.output.LiveLine;
 import dev.tideline.cli.output.OutputFormat;
 import dev.tideline.columns.SqlException;
-import dev.tideline.columns.text.Utf8;
+import dev.tideline.columns.Utf8;
 import dev.tideline.sql.Statements;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

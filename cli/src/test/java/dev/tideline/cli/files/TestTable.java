@@ -29,7 +29,7 @@ record TestTable(List<Column> columns) {
         String[] parts = name.split("[(,)]", -1);
         return parts.length > 1
                 ? Type.decimal(Integer.parseInt(parts[1]), Integer.parseInt(parts[2]))
-                : new Type(Type.Kind.valueOf(name.toUpperCase(Locale.ROOT)), 0, 0);
+                : Type.of(Type.Kind.valueOf(name.toUpperCase(Locale.ROOT)), 0, 0);
     }
 
     void read(Path file, Consumer<List<Object>> rows, String... options) throws IOException {

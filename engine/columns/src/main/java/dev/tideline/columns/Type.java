@@ -1,7 +1,25 @@
 package dev.tideline.columns;
 
-/** A SQL type. Precision and scale are zero except for decimals. A NUMERIC has only a scale, the least that it is printed with. */
-public record Type(Kind kind, int precision, int scale) {
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A SQL type. Each subclass says all that differs by type: its names in PostgreSQL's catalog, its text and binary forms,
+ * which stored values are sound, and what is compared in a value's place. Precision and scale are zero except for decimals.
+ * A NUMERIC has only a scale, the least that it is printed with.
+ */
+public abstract sealed class Type
+        permits BooleanType,
+                IntegerType,
+                DecimalType,
+                NumericType,
+                FloatType,
+                TextType,
+                DateType,
+                TimestampType,
+                IntervalType {
     public enum Kind {
         BOOLEAN,
         SMALLINT,
@@ -37,35 +55,134 @@ public record Type(Kind kind, int precision, int scale) {
     public static final int MAX_LONG_PRECISION = 18;
     public static final int MAX_PRECISION = 38;
 
-    public static final Type BOOLEAN = new Type(Kind.BOOLEAN, 0, 0);
-    public static final Type SMALLINT = new Type(Kind.SMALLINT, 0, 0);
-    public static final Type INTEGER = new Type(Kind.INTEGER, 0, 0);
-    public static final Type BIGINT = new Type(Kind.BIGINT, 0, 0);
-    public static final Type DOUBLE = new Type(Kind.DOUBLE, 0, 0);
-    public static final Type TEXT = new Type(Kind.TEXT, 0, 0);
-    public static final Type DATE = new Type(Kind.DATE, 0, 0);
-    public static final Type TIMESTAMP = new Type(Kind.TIMESTAMP, 0, 0);
+    public static final Type BOOLEAN = new BooleanType();
+    public static final Type SMALLINT =
+            new IntegerType(Kind.SMALLINT, new PostgresType(21, 1005, "int2", "smallint", 2, 'N'));
+    public static final Type INTEGER =
+            new IntegerType(Kind.INTEGER, new PostgresType(23, 1007, "int4", "integer", 4, 'N'));
+    public static final Type BIGINT =
+            new IntegerType(Kind.BIGINT, new PostgresType(20, 1016, "int8", "bigint", 8, 'N'));
+    public static final Type REAL = new FloatType(Kind.REAL, new PostgresType(700, 1021, "float4", "real", 4, 'N'));
+    public static final Type DOUBLE =
+            new FloatType(Kind.DOUBLE, new PostgresType(701, 1022, "float8", "double precision", 8, 'N'));
+    public static final Type TEXT = new TextType();
+    public static final Type DATE = new DateType();
+    public static final Type TIMESTAMP = new TimestampType(
+            Kind.TIMESTAMP, new PostgresType(1114, 1115, "timestamp", "timestamp without time zone", 8, 'D'));
+    public static final Type TIMESTAMPTZ = new TimestampType(
+            Kind.TIMESTAMPTZ, new PostgresType(1184, 1185, "timestamptz", "timestamp with time zone", 8, 'D'));
+    public static final Type INTERVAL = new IntervalType();
 
-    public static final Type TIMESTAMPTZ = new Type(Kind.TIMESTAMPTZ, 0, 0);
-    public static final Type REAL = new Type(Kind.REAL, 0, 0);
-    public static final Type INTERVAL = new Type(Kind.INTERVAL, 0, 0);
+    private final Kind kind;
+    private final int precision;
+    private final int scale;
+    private final Layout layout;
+    private final PostgresType postgres;
+
+    Type(Kind kind, Layout layout, PostgresType postgres) {
+        this(kind, 0, 0, layout, postgres);
+    }
+
+    Type(Kind kind, int precision, int scale, Layout layout, PostgresType postgres) {
+        this.kind = kind;
+        this.precision = precision;
+        this.scale = scale;
+        this.layout = layout;
+        this.postgres = postgres;
+    }
+
+    public static Type of(Kind kind, int precision, int scale) {
+        return switch (kind) {
+            case BOOLEAN -> BOOLEAN;
+            case SMALLINT -> SMALLINT;
+            case INTEGER -> INTEGER;
+            case BIGINT -> BIGINT;
+            case DECIMAL -> decimal(precision, scale);
+            case NUMERIC -> numeric(scale);
+            case REAL -> REAL;
+            case DOUBLE -> DOUBLE;
+            case TEXT -> TEXT;
+            case DATE -> DATE;
+            case TIMESTAMP -> TIMESTAMP;
+            case TIMESTAMPTZ -> TIMESTAMPTZ;
+            case INTERVAL -> INTERVAL;
+        };
+    }
 
     public static Type decimal(int precision, int scale) {
-        return new Type(Kind.DECIMAL, precision, scale);
+        return new DecimalType(precision, scale);
     }
 
     public static Type numeric(int leastScale) {
-        return new Type(Kind.NUMERIC, 0, Math.min(leastScale, Numerics.MOST_ROUNDED_SCALE));
+        return new NumericType(Math.min(leastScale, Numerics.MOST_ROUNDED_SCALE));
     }
 
-    public Layout layout() {
-        return switch (kind) {
-            case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> Layout.LONG;
-            case DECIMAL -> precision <= MAX_LONG_PRECISION ? Layout.LONG : Layout.WIDE;
-            case DOUBLE, REAL -> Layout.DOUBLE;
-            case INTERVAL -> Layout.WIDE;
-            case TEXT, NUMERIC -> Layout.TEXT;
-        };
+    /** One type for each of PostgreSQL's that we have. */
+    public static List<Type> all() {
+        return Arrays.stream(Kind.values())
+                .filter(kind -> kind != Kind.DECIMAL)
+                .map(kind -> of(kind, 0, 0))
+                .toList();
+    }
+
+    /** Adds the value that some UTF-8 bytes spell, or fails as PostgreSQL does. The zone is for a moment that names none. */
+    public abstract void parse(byte[] bytes, int from, int to, VectorBuilder out, Zone zone);
+
+    /** PostgreSQL's text for a boxed value. */
+    public abstract String format(Object value, Zone zone);
+
+    /** The boxed value of PostgreSQL's binary form, which is all that remains of the buffer. */
+    abstract Object decode(ByteBuffer in);
+
+    /** Writes the length of a value's binary form, and then the form. */
+    public abstract void writeBinary(Vector values, int row, BinarySink out);
+
+    /** The first of so many rows whose bits are no value of this type, or else their number. A loader sends bits. */
+    public abstract int firstUnsound(Vector values, int rows);
+
+    public abstract OrderedKey key();
+
+    /** The boxed value of PostgreSQL's binary form. */
+    public final Object readBinary(byte[] bytes, int from, int length) {
+        if (postgres.bytes() > 0 && length != postgres.bytes()) {
+            throw badBinary();
+        }
+        return decode(ByteBuffer.wrap(bytes, from, length).slice());
+    }
+
+    /** Whether values can be compared, hashed, sorted and bounded as they are held. */
+    public final boolean isItsOwnKey() {
+        return key() instanceof OrderedKey.Itself;
+    }
+
+    /** Whether a vector holds the very bytes of each value's text. */
+    public boolean isHeldAsItsText() {
+        return false;
+    }
+
+    /** How clients learn a decimal's precision and scale. */
+    public int modifier() {
+        return -1;
+    }
+
+    public final Kind kind() {
+        return kind;
+    }
+
+    public final int precision() {
+        return precision;
+    }
+
+    public final int scale() {
+        return scale;
+    }
+
+    public final Layout layout() {
+        return layout;
+    }
+
+    public final PostgresType postgres() {
+        return postgres;
     }
 
     public boolean isInteger() {
@@ -102,11 +219,22 @@ public record Type(Kind kind, int precision, int scale) {
     }
 
     @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Type type && kind == type.kind && precision == type.precision && scale == type.scale;
+    }
+
+    @Override
+    public int hashCode() {
+        return (kind.ordinal() * 31 + precision) * 31 + scale;
+    }
+
+    @Override
     public String toString() {
-        return switch (kind) {
-            case DECIMAL -> "DECIMAL(" + precision + "," + scale + ")";
-            case DOUBLE -> "DOUBLE PRECISION";
-            default -> kind.name();
-        };
+        return kind.name();
+    }
+
+    final SqlException badBinary() {
+        return new SqlException(
+                SqlState.PROTOCOL_VIOLATION, "incorrect binary data format for type " + postgres.longName());
     }
 }

@@ -4,8 +4,11 @@ import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.DATE;
 import static dev.tideline.columns.Type.DOUBLE;
+import static dev.tideline.columns.Type.INTEGER;
 import static dev.tideline.columns.Type.TEXT;
 import static dev.tideline.plan.function.Declaration.evaluatedBy;
+import static dev.tideline.plan.function.Declaration.onDouble;
+import static dev.tideline.plan.function.Declaration.plain;
 import static dev.tideline.plan.function.SqlSignature.sql;
 
 import dev.tideline.plan.function.Declaration;
@@ -21,10 +24,11 @@ import dev.tideline.plan.function.NullRule;
 import dev.tideline.plan.function.OrderRule;
 import dev.tideline.plan.function.Stability;
 import dev.tideline.plan.function.TextFunctions;
+import java.nio.charset.StandardCharsets;
 
 /**
  * The scalar functions, with PostgreSQL's meanings, by the names under which plans carry them. All arithmetic is checked.
- * One with a plain Java body is declared beside that body, in its family's file. One with a kernel is declared here.
+ * Each constant is the whole of a declaration. The longer bodies are in their families' files, and the kernels in {@code operators}.
  */
 public enum Function {
     /** Any number of arguments. Each is evaluated only for rows that the earlier ones left undecided. */
@@ -120,9 +124,9 @@ public enum Function {
     TRUNC(evaluatedBy(RoundingKernel.TRUNC).fails(FailureRule.UNLESS_ONE_DOUBLE).ordersAs(OrderRule.ROUNDED_NUMBER)),
     FLOOR(evaluatedBy(RoundingKernel.FLOOR).fails(FailureRule.UNLESS_ONE_DOUBLE).ordersAs(OrderRule.ROUNDED_NUMBER)),
     CEIL(evaluatedBy(RoundingKernel.CEIL).fails(FailureRule.UNLESS_ONE_DOUBLE).ordersAs(OrderRule.ROUNDED_NUMBER)),
-    BIT_AND(MathFunctions.BIT_AND),
-    BIT_OR(MathFunctions.BIT_OR),
-    BIT_XOR(MathFunctions.BIT_XOR),
+    BIT_AND(plain(in -> in.integer(0) & in.integer(1)).neverFails()),
+    BIT_OR(plain(in -> in.integer(0) | in.integer(1)).neverFails()),
+    BIT_XOR(plain(in -> in.integer(0) ^ in.integer(1)).neverFails()),
     GCD(evaluatedBy(Kernel.GCD)),
 
     /** These take and give doubles, or else take exact numbers and give a decimal. */
@@ -135,42 +139,76 @@ public enum Function {
     LOG(evaluatedBy(PowerKernel.LOG)),
 
     /** These take and give doubles. */
-    CBRT(MathFunctions.CBRT),
-    SIN(MathFunctions.SIN),
-    COS(MathFunctions.COS),
-    TAN(MathFunctions.TAN),
-    ASIN(MathFunctions.ASIN),
-    ACOS(MathFunctions.ACOS),
-    ATAN(MathFunctions.ATAN),
-    ATAN2(MathFunctions.ATAN2),
-    SINH(MathFunctions.SINH),
-    COSH(MathFunctions.COSH),
-    TANH(MathFunctions.TANH),
+    CBRT(onDouble("cbrt", StrictMath::cbrt)),
+    SIN(onDouble("sin", value -> MathFunctions.defined(StrictMath.sin(value), value))),
+    COS(onDouble("cos", value -> MathFunctions.defined(StrictMath.cos(value), value))),
+    TAN(onDouble("tan", value -> MathFunctions.defined(StrictMath.tan(value), value))),
+    ASIN(onDouble("asin", value -> MathFunctions.defined(StrictMath.asin(value), value))),
+    ACOS(onDouble("acos", value -> MathFunctions.defined(StrictMath.acos(value), value))),
+    ATAN(onDouble("atan", StrictMath::atan)),
+    ATAN2(plain(sql(DOUBLE, "atan2", DOUBLE, DOUBLE), in -> StrictMath.atan2(in.real(0), in.real(1)))),
+    SINH(onDouble("sinh", StrictMath::sinh)),
+    COSH(onDouble("cosh", StrictMath::cosh)),
+    TANH(onDouble("tanh", StrictMath::tanh)),
 
     /** Two texts; NULL if either is. Positions and lengths in all text functions count code points. */
-    CONCAT(TextFunctions.CONCAT),
-    LENGTH(TextFunctions.LENGTH),
-    OCTET_LENGTH(TextFunctions.OCTET_LENGTH),
-    LOWER(TextFunctions.LOWER),
-    UPPER(TextFunctions.UPPER),
-    INITCAP(TextFunctions.INITCAP),
-    REVERSE(TextFunctions.REVERSE),
-    SUBSTRING(TextFunctions.SUBSTRING),
-    LEFT(TextFunctions.LEFT),
-    RIGHT(TextFunctions.RIGHT),
-    STRPOS(TextFunctions.STRPOS),
-    STARTS_WITH(TextFunctions.STARTS_WITH),
-    REPLACE(TextFunctions.REPLACE),
-    SPLIT_PART(TextFunctions.SPLIT_PART),
-    LTRIM(TextFunctions.LTRIM),
-    RTRIM(TextFunctions.RTRIM),
-    LPAD(TextFunctions.LPAD),
-    RPAD(TextFunctions.RPAD),
-    REPEAT(TextFunctions.REPEAT),
-    ASCII(TextFunctions.ASCII),
-    CHR(TextFunctions.CHR),
-    MD5(TextFunctions.MD5),
-    TRANSLATE(TextFunctions.TRANSLATE),
+    CONCAT(plain(in -> TextFunctions.concat(in.text(0), in.text(1))).neverFails()),
+    LENGTH(plain(
+                    sql(INTEGER, "length", TEXT).alias("char_length").alias("character_length"),
+                    in -> TextFunctions.length(in.text(0)))
+            .neverFails()),
+    OCTET_LENGTH(plain(
+                    sql(INTEGER, "octet_length", TEXT), in -> (long) in.text(0).getBytes(StandardCharsets.UTF_8).length)
+            .neverFails()),
+    LOWER(plain(sql(TEXT, "lower", TEXT), in -> TextFunctions.mapped(in.text(0), Character::toLowerCase))
+            .neverFails()),
+    UPPER(plain(sql(TEXT, "upper", TEXT), in -> TextFunctions.mapped(in.text(0), Character::toUpperCase))
+            .neverFails()),
+    INITCAP(plain(sql(TEXT, "initcap", TEXT), in -> TextFunctions.capitalize(in.text(0)))
+            .neverFails()),
+    REVERSE(plain(
+                    sql(TEXT, "reverse", TEXT),
+                    in -> new StringBuilder(in.text(0)).reverse().toString())
+            .neverFails()),
+    SUBSTRING(plain(
+                    sql(TEXT, "substring", TEXT, BIGINT, BIGINT).alias("substr").withDefaults(Long.MAX_VALUE),
+                    in -> TextFunctions.substring(in.text(0), in.integer(1), in.integer(2)))
+            .fails(FailureRule.IF_LAST_IS_NEGATIVE)),
+    LEFT(plain(sql(TEXT, "left", TEXT, BIGINT), in -> TextFunctions.left(in.text(0), in.integer(1)))
+            .neverFails()),
+    RIGHT(plain(sql(TEXT, "right", TEXT, BIGINT), in -> TextFunctions.right(in.text(0), in.integer(1)))
+            .neverFails()),
+    STRPOS(plain(sql(INTEGER, "strpos", TEXT, TEXT), in -> TextFunctions.position(in.text(0), in.text(1)))
+            .neverFails()),
+    STARTS_WITH(plain(sql(BOOLEAN, "starts_with", TEXT, TEXT), in -> in.text(0).startsWith(in.text(1)) ? 1L : 0L)
+            .neverFails()),
+    REPLACE(plain(
+                    sql(TEXT, "replace", TEXT, TEXT, TEXT),
+                    in -> TextFunctions.replace(in.text(0), in.text(1), in.text(2)))
+            .neverFails()),
+    SPLIT_PART(plain(
+                    sql(TEXT, "split_part", TEXT, TEXT, BIGINT),
+                    in -> TextFunctions.part(in.text(0), in.text(1), in.integer(2)))
+            .fails(FailureRule.IF_LAST_IS_ZERO)),
+    LTRIM(plain(sql(TEXT, "ltrim", TEXT, TEXT).withDefaults(" "), in -> TextFunctions.trimStart(in.text(0), in.text(1)))
+            .neverFails()),
+    RTRIM(plain(sql(TEXT, "rtrim", TEXT, TEXT).withDefaults(" "), in -> TextFunctions.trimEnd(in.text(0), in.text(1)))
+            .neverFails()),
+    LPAD(plain(
+            sql(TEXT, "lpad", TEXT, BIGINT, TEXT).withDefaults(" "),
+            in -> TextFunctions.padStart(in.text(0), in.integer(1), in.text(2)))),
+    RPAD(plain(
+            sql(TEXT, "rpad", TEXT, BIGINT, TEXT).withDefaults(" "),
+            in -> TextFunctions.padEnd(in.text(0), in.integer(1), in.text(2)))),
+    REPEAT(plain(sql(TEXT, "repeat", TEXT, BIGINT), in -> TextFunctions.repeat(in.text(0), in.integer(1)))),
+    ASCII(plain(sql(INTEGER, "ascii", TEXT), in -> TextFunctions.firstCodePoint(in.text(0)))
+            .neverFails()),
+    CHR(plain(sql(TEXT, "chr", BIGINT), in -> TextFunctions.character(in.integer(0)))),
+    MD5(plain(sql(TEXT, "md5", TEXT), in -> TextFunctions.md5(in.text(0))).neverFails()),
+    TRANSLATE(plain(
+                    sql(TEXT, "translate", TEXT, TEXT, TEXT),
+                    in -> TextFunctions.translate(in.text(0), in.text(1), in.text(2)))
+            .neverFails()),
     /** A text, a pattern and an escape character. */
     LIKE(evaluatedBy(Kernel.LIKE, sql(BOOLEAN, "like", TEXT, TEXT, TEXT).withDefaults("\\"))
             .fails(FailureRule.IF_BADLY_ESCAPED)),

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.SqlException;
-import dev.tideline.columns.text.Zone;
+import dev.tideline.columns.Zone;
 import dev.tideline.plan.Plan;
 import java.time.Instant;
 import java.util.List;

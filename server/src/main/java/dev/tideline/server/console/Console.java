@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import dev.tideline.catalog.state.User.Role;
 import dev.tideline.columns.SqlException;
-import dev.tideline.columns.text.Utf8;
+import dev.tideline.columns.Utf8;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.FairShares;
 import dev.tideline.server.http.HttpPort;

@@ -1,7 +1,7 @@
 package dev.tideline.server.copy;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.text.Zone;
+import dev.tideline.columns.Zone;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.io.FilterInputStream;
 import java.io.IOException;

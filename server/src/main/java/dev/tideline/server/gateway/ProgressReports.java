@@ -1,7 +1,7 @@
 package dev.tideline.server.gateway;
 
 import dev.tideline.columns.Column;
-import dev.tideline.columns.text.Zone;
+import dev.tideline.columns.Zone;
 import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.protocol.Delay;

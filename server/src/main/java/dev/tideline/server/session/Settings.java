@@ -2,7 +2,7 @@ package dev.tideline.server.session;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.text.Zone;
+import dev.tideline.columns.Zone;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;

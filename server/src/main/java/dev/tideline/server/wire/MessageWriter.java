@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import dev.tideline.columns.BinarySink;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.io.IOException;
@@ -17,7 +18,7 @@ import java.util.List;
  * Builds messages in one buffer, and sends them when told to or when it is full. Long values are not copied there, so a
  * client that does not read holds no second copy of its row. A broken socket is unchecked.
  */
-public final class MessageWriter {
+public final class MessageWriter implements BinarySink {
     private static final int FULL_BYTES = 1 << 16;
     private static final int FIRST_CAPACITY = 1 << 12;
     private static final int SHORTEST_SPLICE = 1 << 9;
@@ -97,16 +98,19 @@ public final class MessageWriter {
         }
     }
 
+    @Override
     public MessageWriter int8(int value) {
         makeRoom(1);
         buffer[size++] = (byte) value;
         return this;
     }
 
+    @Override
     public MessageWriter int16(int value) {
         return int8(value >> 8).int8(value);
     }
 
+    @Override
     public MessageWriter int32(int value) {
         makeRoom(Integer.BYTES);
         INT.set(buffer, size, value);
@@ -114,7 +118,8 @@ public final class MessageWriter {
         return this;
     }
 
-    MessageWriter int64(long value) {
+    @Override
+    public MessageWriter int64(long value) {
         makeRoom(Long.BYTES);
         LONG.set(buffer, size, value);
         size += Long.BYTES;
@@ -130,8 +135,8 @@ public final class MessageWriter {
         return bytes(bytes, 0, bytes.length);
     }
 
-    /** Bytes that follow their length. */
-    void value(byte[] bytes, int from, int length) {
+    @Override
+    public void value(byte[] bytes, int from, int length) {
         int32(length).bytes(bytes, from, length);
     }
 

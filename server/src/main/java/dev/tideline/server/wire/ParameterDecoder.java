@@ -1,14 +1,16 @@
 package dev.tideline.server.wire;
 
+import dev.tideline.columns.BinaryDecimals;
+import dev.tideline.columns.NumberText;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.text.NumberText;
+import dev.tideline.columns.Zone;
 import dev.tideline.columns.text.ValueText;
-import dev.tideline.columns.text.Zone;
 import dev.tideline.sql.Planner.Parameter;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 
 /** Turns a parameter's bytes into a value for the planner. */
 final class ParameterDecoder {
@@ -21,7 +23,7 @@ final class ParameterDecoder {
         if (bytes == null) {
             return new Parameter(type == WireType.NUMERIC ? Type.decimal(1, 0) : type.type, null);
         }
-        Object value = binary ? BinaryValues.read(type, bytes) : parse(type, WireMessage.utf8(bytes), zone);
+        Object value = binary ? read(type, bytes) : parse(type, WireMessage.utf8(bytes), zone);
         return switch (value) {
             case BigDecimal number -> decimal(number);
             case String padded when type == WireType.BPCHAR -> new Parameter(type.type, unpadded(padded));
@@ -38,13 +40,18 @@ final class ParameterDecoder {
         return text.substring(0, end);
     }
 
-    private static Object parse(WireType type, String text, Zone zone) {
-        return switch (type) {
-            case UNKNOWN -> text;
-            case NUMERIC -> parseDecimal(text);
+    private static Object read(WireType type, byte[] bytes) {
+        if (type == WireType.NUMERIC) {
+            return BinaryDecimals.read(ByteBuffer.wrap(bytes));
+        }
+        return (type == WireType.UNKNOWN ? Type.TEXT : type.type).readBinary(bytes, 0, bytes.length);
+    }
 
-            default -> ValueText.parse(type.type, text, zone);
-        };
+    private static Object parse(WireType type, String text, Zone zone) {
+        if (type == WireType.NUMERIC) {
+            return parseDecimal(text);
+        }
+        return type == WireType.UNKNOWN ? text : ValueText.parse(type.type, text, zone);
     }
 
     private static BigDecimal parseDecimal(String text) {

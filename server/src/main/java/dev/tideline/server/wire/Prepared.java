@@ -4,7 +4,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.text.Zone;
+import dev.tideline.columns.Zone;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Session;
 import dev.tideline.server.session.Signature;
@@ -135,7 +135,8 @@ final class Prepared {
     /** Drivers remember a result's columns, and would misread the rows of a table that was created anew. */
     void checkResult(List<Column> columns) {
         List<Heading> now = asDescribed(columns).stream()
-                .map(column -> new Heading(column.name(), WireType.of(column.type()), WireType.modifier(column.type())))
+                .map(column -> new Heading(
+                        column.name(), WireType.of(column.type()), column.type().modifier()))
                 .toList();
         if (result == null) {
             charge.accept(now.stream()

@@ -4,7 +4,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.text.Zone;
+import dev.tideline.columns.Zone;
 import dev.tideline.server.copy.RecordWriter;
 import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.Client;

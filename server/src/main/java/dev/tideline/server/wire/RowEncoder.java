@@ -3,19 +3,15 @@ package dev.tideline.server.wire;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
-import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.DoubleVector;
-import dev.tideline.columns.Interval;
 import dev.tideline.columns.LongVector;
-import dev.tideline.columns.Numerics;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
+import dev.tideline.columns.PostgresType;
 import dev.tideline.columns.TextVector;
+import dev.tideline.columns.TimeText;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
-import dev.tideline.columns.text.TimeText;
+import dev.tideline.columns.Zone;
 import dev.tideline.columns.text.ValueText;
-import dev.tideline.columns.text.Zone;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -50,9 +46,9 @@ final class RowEncoder {
     void describe() {
         out.begin('T').int16(types.length);
         for (int i = 0; i < types.length; i++) {
-            WireType type = WireType.of(types[i]);
+            PostgresType type = types[i].postgres();
             out.string(columns.get(i).name()).int32(0).int16(0);
-            out.int32(type.oid).int16(type.bytes).int32(WireType.modifier(types[i]));
+            out.int32(type.oid()).int16(type.bytes()).int32(types[i].modifier());
             out.int16(binary[i] ? 1 : 0);
         }
         out.end();
@@ -74,22 +70,20 @@ final class RowEncoder {
                 out.int32(-1);
                 continue;
             }
-            if (vector instanceof TextVector text && !types[column].isNumeric()) {
-                Dictionary dictionary = text.dictionary();
-                int code = text.codes()[row];
-                out.value(dictionary.bytes(), dictionary.offsets()[code], dictionary.length(code));
-                continue;
-            }
-            int length = out.beginLength();
             if (binary[column]) {
-                writeBinary(types[column], vector, row);
-            } else if (!(vector instanceof LongVector longs && wroteUsual(types[column], longs.values()[row])
-                    || vector instanceof DoubleVector doubles
-                            && types[column].kind() == Type.Kind.DOUBLE
-                            && wroteUsual(doubles.values()[row]))) {
-                out.bytes(ValueText.utf8(types[column], vector, row, zone));
+                types[column].writeBinary(vector, row, out);
+            } else if (vector instanceof TextVector text) {
+                writeText(types[column], text, row);
+            } else {
+                int length = out.beginLength();
+                if (!(vector instanceof LongVector longs && wroteUsual(types[column], longs.values()[row])
+                        || vector instanceof DoubleVector doubles
+                                && types[column].kind() == Type.Kind.DOUBLE
+                                && wroteUsual(doubles.values()[row]))) {
+                    out.bytes(ValueText.utf8(types[column], vector, row, zone));
+                }
+                out.endLength(length);
             }
-            out.endLength(length);
         }
         out.end();
     }
@@ -173,24 +167,12 @@ final class RowEncoder {
         return dayTexts[slot];
     }
 
-    private void writeBinary(Type type, Vector vector, int row) {
-        long value = vector instanceof LongVector longs ? longs.values()[row] : 0;
-        switch (type.kind()) {
-            case BOOLEAN -> out.int8((int) value);
-            case SMALLINT -> out.int16((int) value);
-            case INTEGER -> out.int32((int) value);
-            case BIGINT -> out.int64(value);
-            case DATE -> out.int32((int) (value - BinaryValues.EPOCH_DAYS));
-            case TIMESTAMP, TIMESTAMPTZ -> out.int64(value - BinaryValues.EPOCH_MICROS);
-            case DOUBLE -> out.int64(Double.doubleToRawLongBits(((DoubleVector) vector).values()[row]));
-            case REAL -> out.int32(Float.floatToRawIntBits((float) ((DoubleVector) vector).values()[row]));
-            case INTERVAL -> {
-                Interval interval = Interval.unpack(vector.get(row));
-                out.int64(interval.micros());
-                out.int32(interval.days()).int32(interval.months());
-            }
-            case DECIMAL, NUMERIC -> BinaryValues.writeDecimal(out, Numerics.number(vector.get(row), type));
-            case TEXT -> throw new SqlException(SqlState.INTERNAL, "a text column holds no text");
+    private void writeText(Type type, TextVector text, int row) {
+        if (type.isHeldAsItsText()) {
+            Type.TEXT.writeBinary(text, row, out);
+        } else {
+            byte[] bytes = ValueText.utf8(type, text, row, zone);
+            out.value(bytes, 0, bytes.length);
         }
     }
 }

@@ -8,7 +8,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.SpillSpace;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.text.Zone;
+import dev.tideline.columns.Zone;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Zone;
 import dev.tideline.columns.text.ValueText;
-import dev.tideline.columns.text.Zone;
 import dev.tideline.sql.Planner.Parameter;
 import java.util.HexFormat;
 import java.util.List;
@@ -16,14 +17,14 @@ import org.junit.jupiter.api.Test;
 class ParameterDecoderTest {
     @Test
     void aBinaryTimeIsWithinTheRangeOfItsText() {
-        assertThat(binary(WireType.DATE, "ffda97a7")).isEqualTo("4714-11-24 BC");
-        assertThat(binary(WireType.DATE, "7fda970c")).isEqualTo("5874897-12-31");
-        assertThat(binary(WireType.TIMESTAMP, "fd0f7cc1411fa000")).isEqualTo("4714-11-24 00:00:00 BC");
+        assertThat(binary(WireType.of(Type.DATE), "ffda97a7")).isEqualTo("4714-11-24 BC");
+        assertThat(binary(WireType.of(Type.DATE), "7fda970c")).isEqualTo("5874897-12-31");
+        assertThat(binary(WireType.of(Type.TIMESTAMP), "fd0f7cc1411fa000")).isEqualTo("4714-11-24 00:00:00 BC");
         for (String date : List.of("ffda97a6", "7fda970d", "80000001", "80000000", "7fffffff")) {
-            assertThatThrownBy(() -> binary(WireType.DATE, date)).hasMessageContaining("out of range");
+            assertThatThrownBy(() -> binary(WireType.of(Type.DATE), date)).hasMessageContaining("out of range");
         }
         for (String time : List.of("fd0f7cc1411f9fff", "8000000000000001", "8000000000000000", "7fffffffffffffff")) {
-            assertThatThrownBy(() -> binary(WireType.TIMESTAMP, time)).hasMessageContaining("out of range");
+            assertThatThrownBy(() -> binary(WireType.of(Type.TIMESTAMP), time)).hasMessageContaining("out of range");
         }
     }
 

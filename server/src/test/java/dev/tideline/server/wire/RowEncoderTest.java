@@ -3,13 +3,15 @@ package dev.tideline.server.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.BinaryDecimals;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Zone;
 import dev.tideline.columns.text.ValueText;
-import dev.tideline.columns.text.Zone;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -61,7 +63,7 @@ class RowEncoderTest {
         BigDecimal value = new BigDecimal(unscaled, scale);
         byte[] ours = encode(Type.decimal(38, scale), List.of(unscaled), true).getFirst();
         assertThat(ByteConverter.numeric(ours)).isEqualTo(value);
-        assertThat(BinaryValues.read(WireType.NUMERIC, ByteConverter.numeric(value)))
+        assertThat(BinaryDecimals.read(ByteBuffer.wrap(ByteConverter.numeric(value))))
                 .isEqualTo(value);
     }
 

@@ -82,7 +82,7 @@ final class Component {
                                 .toList();
             case WildcardType wildcard -> kind(wildcard.getUpperBounds()[0]);
             case Class<?> plain when plain.isEnum() -> "enum";
-            case Class<?> plain when plain.isRecord() -> "record";
+            case Class<?> plain when StoredType.standIn(plain).isRecord() -> "record";
             case Class<?> plain when plain.isSealed() -> "sealed";
             default -> type.getTypeName();
         };

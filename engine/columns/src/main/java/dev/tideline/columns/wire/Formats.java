@@ -86,6 +86,9 @@ final class Formats {
         if (KNOWN.containsKey(type)) {
             return KNOWN.get(type);
         }
+        if (StoredType.standIn(type) != type) {
+            return StoredType.convert(present(StoredType.class));
+        }
         if (type.isEnum()) {
             return constants(type);
         }

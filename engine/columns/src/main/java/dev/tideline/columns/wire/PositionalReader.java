@@ -69,6 +69,9 @@ final class PositionalReader {
     }
 
     private Format present(TypeShape then, Class<?> now) {
+        if (StoredType.standIn(now) != now) {
+            return StoredType.convert(record(then, StoredType.class));
+        }
         if (now.isRecord()) {
             return record(then, now);
         }

@@ -44,6 +44,7 @@ public final class Shapes {
                                 .map(this::visit)
                                 .collect(joining(", ", "<", ">"));
             case WildcardType wildcard -> visit(wildcard.getUpperBounds()[0]);
+            case Class<?> declared when StoredType.standIn(declared) != declared -> visit(StoredType.standIn(declared));
             case Class<?> own
             when own.getName().startsWith("dev.tideline.") && !Formats.isByHand(own) -> {
                 if (seen.add(own)) {

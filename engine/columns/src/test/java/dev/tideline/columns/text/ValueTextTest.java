@@ -79,7 +79,7 @@ class ValueTextTest {
             TEXT      | ' é '                        | ' é '
             """)
     void readsAndWritesAsPostgresDoes(Type.Kind kind, String text, String expected) {
-        Type type = kind == Type.Kind.DECIMAL ? Type.decimal(5, 2) : new Type(kind, 0, 0);
+        Type type = kind == Type.Kind.DECIMAL ? Type.decimal(5, 2) : Type.of(kind, 0, 0);
         String outcome;
         try {
             outcome = ValueText.format(type, ValueText.parse(type, text));

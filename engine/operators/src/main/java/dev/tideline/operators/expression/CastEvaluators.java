@@ -2,9 +2,9 @@ package dev.tideline.operators.expression;
 
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.NumberText;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
-import dev.tideline.columns.text.NumberText;
 import dev.tideline.columns.text.ValueText;
 import java.math.BigDecimal;
 import java.math.BigInteger;

@@ -46,8 +46,7 @@ final class Compiler {
         }
         return switch (call.function().declaration().implementation()) {
             case OfValues plain ->
-                FixedSlice.of(call, arguments.getFirst())
-                        .orElseGet(() -> new RowByRow(call.type(), arguments, plain.body()));
+                FixedSlice.of(call, arguments.getFirst()).orElseGet(() -> RowByRow.of(call, arguments, plain));
             case OfDouble plain -> NumberFunctions.onDoubles(arguments.getFirst(), plain.body());
             case RoundingKernel kernel -> NumberFunctions.rounding(kernel, call, arguments);
             case PowerKernel kernel ->

@@ -6,9 +6,14 @@ import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.function.Arguments;
 import dev.tideline.plan.function.CallLimits;
+import dev.tideline.plan.function.Implementation;
 import dev.tideline.plan.function.Implementation.Body;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.List;
 
 /** A function of boxed values that is NULL if any argument is. For what is rare, or costly anyway. */
@@ -24,6 +29,12 @@ final class RowByRow extends Evaluator {
         this.type = type;
         this.arguments = arguments;
         this.body = body;
+    }
+
+    static RowByRow of(Call call, List<Evaluator> arguments, Implementation.OfValues body) {
+        List<Type> types = call.arguments().stream().map(Expression::type).toList();
+        return new RowByRow(
+                call.type(), arguments, values -> body.apply(new Arguments(Arrays.asList(values), types, call.type())));
     }
 
     @Override

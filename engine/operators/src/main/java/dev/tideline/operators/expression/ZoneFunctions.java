@@ -2,8 +2,8 @@ package dev.tideline.operators.expression;
 
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Zone;
 import dev.tideline.columns.text.ValueText;
-import dev.tideline.columns.text.Zone;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.function.Implementation.ZoneKernel;

@@ -1,8 +1,8 @@
 package dev.tideline.plan.estimate;
 
 import dev.tideline.columns.Type;
-import dev.tideline.columns.text.Zone;
-import dev.tideline.columns.text.ZoneConversion;
+import dev.tideline.columns.Zone;
+import dev.tideline.columns.ZoneConversion;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;

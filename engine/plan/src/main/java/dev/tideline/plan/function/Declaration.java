@@ -18,15 +18,15 @@ public record Declaration(
         FailureRule failureRule,
         OrderRule orderRule) {
 
-    static Declaration plain(SqlSignature signature, Implementation.Body body) {
-        return evaluatedBy(new Implementation.OfValues(body), signature);
+    public static Declaration plain(SqlSignature signature, Implementation.OfValues body) {
+        return evaluatedBy(body, signature);
     }
 
-    static Declaration plain(Implementation.Body body) {
-        return evaluatedBy(new Implementation.OfValues(body));
+    public static Declaration plain(Implementation.OfValues body) {
+        return evaluatedBy(body);
     }
 
-    static Declaration onDouble(String name, DoubleUnaryOperator body) {
+    public static Declaration onDouble(String name, DoubleUnaryOperator body) {
         return evaluatedBy(new Implementation.OfDouble(body), SqlSignature.sql(Type.DOUBLE, name, Type.DOUBLE));
     }
 

@@ -1,6 +1,7 @@
 package dev.tideline.plan.function;
 
 import java.util.function.DoubleUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a function is evaluated: by a plain Java body, or by a kernel in {@code operators}. Those switch over the enums
@@ -12,7 +13,11 @@ public sealed interface Implementation {
         Object apply(Object[] arguments);
     }
 
-    record OfValues(Body body) implements Implementation {}
+    /** A body that is given boxed values. Unless its function says that it sees NULLs, none of them is one. */
+    non-sealed interface OfValues extends Implementation {
+        @Nullable
+        Object apply(Arguments in);
+    }
 
     /** From one double to another, without boxing. */
     record OfDouble(DoubleUnaryOperator body) implements Implementation {}

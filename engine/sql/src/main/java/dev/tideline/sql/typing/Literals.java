@@ -1,8 +1,8 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.columns.NumberText;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.text.NumberText;
 import dev.tideline.plan.Expression.Literal;
 import java.math.BigDecimal;
 import java.math.BigInteger;

@@ -2,7 +2,7 @@ package dev.tideline.sql.typing;
 
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.text.Zone;
+import dev.tideline.columns.Zone;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;

@@ -1,6 +1,6 @@
 package dev.tideline.sql.typing;
 
-import dev.tideline.columns.text.Zone;
+import dev.tideline.columns.Zone;
 import java.util.Optional;
 import java.util.function.Supplier;
 

@@ -1,11 +1,11 @@
 package dev.tideline.sql.typing;
 
 import dev.tideline.columns.Interval;
+import dev.tideline.columns.IntervalText;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
-import dev.tideline.columns.text.IntervalText;
-import dev.tideline.columns.text.Units;
-import dev.tideline.columns.text.Zone;
+import dev.tideline.columns.Units;
+import dev.tideline.columns.Zone;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;

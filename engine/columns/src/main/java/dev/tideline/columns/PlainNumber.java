@@ -1,4 +1,4 @@
-package dev.tideline.columns.text;
+package dev.tideline.columns;
 
 import java.util.regex.Pattern;
 

@@ -1,10 +1,9 @@
-package dev.tideline.columns.text;
+package dev.tideline.columns;
 
 import static dev.tideline.columns.Interval.HOUR;
 import static dev.tideline.columns.Interval.MINUTE;
 import static dev.tideline.columns.Interval.SECOND;
 
-import dev.tideline.columns.Interval;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,13 +1,10 @@
-package dev.tideline.columns.text;
+package dev.tideline.columns;
 
 import static dev.tideline.columns.Interval.DAY;
 import static dev.tideline.columns.Interval.HOUR;
 import static dev.tideline.columns.Interval.MINUTE;
 import static dev.tideline.columns.Interval.SECOND;
 
-import dev.tideline.columns.Interval;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;

@@ -1,7 +1,5 @@
-package dev.tideline.columns.text;
+package dev.tideline.columns;
 
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -11,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Dates and timestamps in ISO 8601 order. As in PostgreSQL, only a TIMESTAMPTZ heeds a zone in its text. */
 public final class TimeText {
+    /** PostgreSQL's binary forms count from 2000. */
+    static final int BINARY_EPOCH_DAY = 10_957;
+
     private static final long MICROS_PER_SECOND = 1_000_000;
     private static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
     private static final long FIRST_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
@@ -46,6 +47,15 @@ public final class TimeText {
     /** Whether this day since 1970 is one that a DATE may be. No TIMESTAMP is earlier. */
     public static boolean isInRange(long day) {
         return day >= FIRST_DAY && day <= LAST_DAY;
+    }
+
+    /** A binary date or timestamp. The infinities are the extremes of their integers, and so are out of range too. */
+    static long since1970(long value, long unitsPerDay) {
+        long epoch = BINARY_EPOCH_DAY * unitsPerDay;
+        if (value >= Long.MAX_VALUE - epoch || !isInRange(Math.floorDiv(value + epoch, unitsPerDay))) {
+            throw new SqlException(SqlState.DATETIME_OVERFLOW, "a binary date or timestamp is out of range");
+        }
+        return value + epoch;
     }
 
     public static long parseDate(byte[] bytes, int from, int to) {

@@ -1,7 +1,5 @@
-package dev.tideline.columns.text;
+package dev.tideline.columns;
 
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -38,5 +36,37 @@ public final class Utf8 {
 
     static boolean isDigit(byte character) {
         return character >= '0' && character <= '9';
+    }
+
+    static boolean isSpace(int character) {
+        return character == ' ' || (character >= '\t' && character <= '\r');
+    }
+
+    /** Where the text starts, once spaces are skipped. */
+    static int start(byte[] bytes, int from, int to) {
+        while (from < to && isSpace(bytes[from])) {
+            from++;
+        }
+        return from;
+    }
+
+    /** Where it ends, without its last spaces. */
+    static int end(byte[] bytes, int from, int to) {
+        while (from < to && isSpace(bytes[to - 1])) {
+            to--;
+        }
+        return to;
+    }
+
+    static String trimmed(byte[] bytes, int from, int to) {
+        int start = start(bytes, from, to);
+        return string(bytes, start, end(bytes, start, to));
+    }
+
+    /** What remains of the buffer, which must be sound. */
+    static String read(ByteBuffer in) {
+        int from = in.arrayOffset() + in.position();
+        check(in.array(), from, from + in.remaining());
+        return string(in.array(), from, from + in.remaining());
     }
 }

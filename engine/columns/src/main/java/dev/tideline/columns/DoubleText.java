@@ -1,7 +1,5 @@
-package dev.tideline.columns.text;
+package dev.tideline.columns;
 
-import dev.tideline.columns.SqlState;
-import dev.tideline.columns.Type;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Locale;

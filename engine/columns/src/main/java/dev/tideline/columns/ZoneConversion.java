@@ -1,8 +1,5 @@
-package dev.tideline.columns.text;
+package dev.tideline.columns;
 
-import dev.tideline.columns.Interval;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;

@@ -1,9 +1,5 @@
-package dev.tideline.columns.text;
+package dev.tideline.columns;
 
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import dev.tideline.columns.Type;
-import dev.tideline.columns.VectorBuilder;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -98,10 +94,10 @@ public final class NumberText {
     public static String withoutSpaces(String text) {
         int from = 0;
         int to = text.length();
-        while (from < to && ValueText.isSpace(text.charAt(from))) {
+        while (from < to && Utf8.isSpace(text.charAt(from))) {
             from++;
         }
-        while (from < to && ValueText.isSpace(text.charAt(to - 1))) {
+        while (from < to && Utf8.isSpace(text.charAt(to - 1))) {
             to--;
         }
         return text.substring(from, to);
@@ -124,7 +120,7 @@ public final class NumberText {
         }
     }
 
-    private static BigInteger parseAnyDecimal(Type type, String text) {
+    static BigInteger parseAnyDecimal(Type type, String text) {
         BigDecimal value = parseNumber(type, text);
         // Settled before rounding, which would write out every digit that an exponent stands for.
         long digits = (long) value.precision() - value.scale() + type.scale();

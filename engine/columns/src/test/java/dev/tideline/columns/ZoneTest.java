@@ -1,12 +1,9 @@
-package dev.tideline.columns.text;
+package dev.tideline.columns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tideline.columns.Interval;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import dev.tideline.columns.Type;
+import dev.tideline.columns.text.ValueText;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.LongUnaryOperator;

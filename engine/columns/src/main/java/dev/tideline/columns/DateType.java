@@ -1,0 +1,43 @@
+package dev.tideline.columns;
+
+import java.nio.ByteBuffer;
+
+/** Days since 1970. */
+final class DateType extends Type {
+
+    DateType() {
+        super(Kind.DATE, Layout.LONG, new PostgresType(1082, 1182, "date", "date", 4, 'D'));
+    }
+
+    @Override
+    public void parse(byte[] bytes, int from, int to, VectorBuilder out, Zone zone) {
+        int start = Utf8.start(bytes, from, to);
+        int end = Utf8.end(bytes, start, to);
+        out.addLong(TimeText.parseDate(bytes, start, end));
+    }
+
+    @Override
+    public String format(Object value, Zone zone) {
+        return TimeText.formatDate((long) value);
+    }
+
+    @Override
+    Object decode(ByteBuffer in) {
+        return TimeText.since1970(in.getInt(), 1);
+    }
+
+    @Override
+    public void writeBinary(Vector values, int row, BinarySink out) {
+        out.int32(Integer.BYTES).int32((int) (((LongVector) values).values()[row] - TimeText.BINARY_EPOCH_DAY));
+    }
+
+    @Override
+    public int firstUnsound(Vector values, int rows) {
+        return SoundValues.firstOutside(values, Integer.MIN_VALUE, Integer.MAX_VALUE, rows);
+    }
+
+    @Override
+    public OrderedKey key() {
+        return OrderedKey.ITSELF;
+    }
+}
