@@ -8,8 +8,47 @@ import java.util.Arrays;
  * Entries may repeat, may be unused, and are in no order. Consecutive vectors often share one
  * dictionary, so work done for each entry is worth remembering by the dictionary's identity.
  */
-public record Dictionary(byte[] bytes, int[] offsets, int size) {
-    private static final int CACHE_LINE = 64;
+public final class Dictionary {
+    
+
+    /** Hashing an entry out of order costs about as much as hashing this many in order. */
+    private static final int ENTRIES_PER_LONE_HASH = 4;
+
+    private final byte[] bytes;
+    private final int[] offsets;
+    private final int size;
+
+    /** Null until enough have been asked for. Any thread may make them. */
+    private volatile long[] hashes;
+
+    /** Threads may lose one another's counts, which only puts the hashing off. */
+    private long hashesAsked;
+
+    public Dictionary(byte[] bytes, int[] offsets, int size) {
+        this.bytes = bytes;
+        this.offsets = offsets;
+        this.size = size;
+    }
+
+    /** The same entries, whose hashes have come with them. */
+    public Dictionary withHashes(long[] known) {
+        Dictionary hashed = new Dictionary(bytes, offsets, size);
+        hashed.hashes = known;
+        return hashed;
+    }
+
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    public int[] offsets() {
+        return offsets;
+    }
+
+    public int size() {
+        return size;
+    }
+
 
     public int length(int code) {
         return offsets[code + 1] - offsets[code];
@@ -18,6 +57,39 @@ public record Dictionary(byte[] bytes, int[] offsets, int size) {
     /** The memory that the entries take. */
     public long usedBytes() {
         return offsets[size] + (long) size * Integer.BYTES;
+    }
+
+    /** The most that it comes to take, with its hashes. For whoever keeps it for long. */
+    public long retainedBytes() {
+        return usedBytes() + (long) size * Long.BYTES;
+    }
+
+    /**
+     * Writes {@link RowHash#ofBytes} of each given entry. Once many have been asked for, all are hashed in order and kept, so
+     * a table's lookup and a shuffle's choice of a reducer read no text.
+     */
+    public void hash(int[] codes, int count, long[] out) {
+        long[] all = hashes;
+        if (all == null && (hashesAsked += count) * ENTRIES_PER_LONE_HASH >= size) {
+            all = hashes = hashAll();
+        }
+        if (all == null) {
+            for (int i = 0; i < count; i++) {
+                out[i] = RowHash.ofBytes(bytes, offsets[codes[i]], offsets[codes[i] + 1]);
+            }
+        } else {
+            for (int i = 0; i < count; i++) {
+                out[i] = all[codes[i]];
+            }
+        }
+    }
+
+    private long[] hashAll() {
+        long[] all = new long[size];
+        for (int code = 0; code < size; code++) {
+            all[code] = RowHash.ofBytes(bytes, offsets[code], offsets[code + 1]);
+        }
+        return all;
     }
 
     public String string(int code) {
@@ -37,6 +109,15 @@ public record Dictionary(byte[] bytes, int[] offsets, int size) {
     /** A copy of the given entries, in that order. */
     public Dictionary gather(int[] codes, int count) {
         int[] starts = new int[count + 1];
+        if (count > 0 && areConsecutive(codes, count)) {
+            int first = codes[0];
+            for (int i = 1; i <= count; i++) {
+                starts[i] = offsets[first + i] - offsets[first];
+            }
+            byte[] stretch = Headroom.copyOf(new byte[0], starts[count]);
+            System.arraycopy(bytes, offsets[first], stretch, 0, stretch.length);
+            return new Dictionary(stretch, starts, count);
+        }
         for (int i = 0; i < count; i++) {
             starts[i + 1] = Math.addExact(starts[i], length(codes[i]));
         }
@@ -47,14 +128,23 @@ public record Dictionary(byte[] bytes, int[] offsets, int size) {
         return new Dictionary(copied, starts, count);
     }
 
-    /** Reads it from end to end, which brings it into the processor's cache far sooner than reading here and there does. */
-    public int warmUp() {
-        int touched = 0;
-        for (int at = offsets[0]; at < offsets[size]; at += CACHE_LINE) {
-            touched += bytes[at];
+
+
+    /** Whether each code is one more than the last, so that their entries are one run of bytes. */
+    public static boolean areConsecutive(int[] codes, int count) {
+        int differences = 0;
+        for (int row = 0; row < count; row++) {
+            differences |= codes[row] - row ^ codes[0];
         }
-        for (int code = 0; code < size; code += CACHE_LINE / Integer.BYTES) {
-            touched += offsets[code];
+        return differences == 0;
+    }
+
+    /** Reads the given entries in a loop so short that the cache misses overlap. Keep the result, or it may be skipped. */
+    public int touch(int[] codes, int from, int to) {
+        int touched = 0;
+        int last = bytes.length - 1;
+        for (int i = from; last >= 0 && i < to; i++) {
+            touched += bytes[Math.min(offsets[codes[i]], last)] + bytes[Math.min(offsets[codes[i] + 1], last)];
         }
         return touched;
     }

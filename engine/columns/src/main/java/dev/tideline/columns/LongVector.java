@@ -1,6 +1,26 @@
 package dev.tideline.columns;
 
+import java.util.Arrays;
 public record LongVector(long[] values, boolean[] nulls, int size) implements Vector {
+    private static final long[] ZEROS = new long[Batch.USUAL_ROWS];
+    private static final long[] ONES = filled(1, Batch.USUAL_ROWS);
+
+    /** One value in every row. Zeros and ones, which most words of single rows' states are, take no memory. */
+    public static LongVector repeated(long value, int count) {
+        return new LongVector(isShared(value, count) ? value == 0 ? ZEROS : ONES : filled(value, count), null, count);
+    }
+
+    /** Whether {@link #repeated} allocates no array. */
+    public static boolean isShared(long value, int count) {
+        return value >>> 1 == 0 && count <= Batch.USUAL_ROWS;
+    }
+
+    private static long[] filled(long value, int count) {
+        long[] values = new long[count];
+        Arrays.fill(values, value);
+        return values;
+    }
+
     @Override
     public LongVector gather(int[] rows, int count) {
         return gather(rows, count, new long[count]);

@@ -107,24 +107,9 @@ public final class RowHash {
 
     private static long[] words(Dictionary dictionary, int[] codes, int count) {
         long[] words = new long[count];
-        if (dictionary.size() >= count) {
-            for (int row = 0; row < count; row++) {
-                words[row] = ofEntry(dictionary, codes[row]);
-            }
-            return words;
-        }
-        long[] entries = new long[dictionary.size()];
-        for (int code = 0; code < entries.length; code++) {
-            entries[code] = ofEntry(dictionary, code);
-        }
-        for (int row = 0; row < count; row++) {
-            words[row] = entries[codes[row]];
-        }
+        dictionary.hash(codes, count, words);
         return words;
     }
 
-    private static long ofEntry(Dictionary dictionary, int code) {
-        return ofBytes(
-                dictionary.bytes(), dictionary.offsets()[code], dictionary.offsets()[code + 1]);
-    }
+
 }

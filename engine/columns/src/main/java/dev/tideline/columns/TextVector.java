@@ -1,8 +1,10 @@
 package dev.tideline.columns;
 
+import java.util.Arrays;
 /** Text, as codes into a dictionary. The code under a NULL is still a valid one. */
 public record TextVector(int[] codes, Dictionary dictionary, boolean[] nulls, int size) implements Vector {
     private static final int[] COUNTING = counting(Batch.USUAL_ROWS);
+    private static final TextVector ALL_NULL = newAllNull(Batch.USUAL_ROWS);
 
     @Override
     public TextVector gather(int[] rows, int count) {
@@ -16,6 +18,22 @@ public record TextVector(int[] codes, Dictionary dictionary, boolean[] nulls, in
     @Override
     public String get(int row) {
         return isNull(row) ? null : dictionary.string(codes[row]);
+    }
+
+    /** NULL in every row. A batch of the usual size takes no memory for it. */
+    public static TextVector allNull(int count) {
+        return count <= ALL_NULL.size ? new TextVector(ALL_NULL.codes, ALL_NULL.dictionary, ALL_NULL.nulls, count) : newAllNull(count);
+    }
+
+    /** Whether {@link #allNull} made it, and shared its arrays. */
+    public boolean isSharedNulls() {
+        return nulls == ALL_NULL.nulls;
+    }
+
+    private static TextVector newAllNull(int count) {
+        boolean[] nulls = new boolean[count];
+        Arrays.fill(nulls, true);
+        return new TextVector(new int[count], new Dictionary(new byte[0], new int[2], 1), nulls, count);
     }
 
     /** Text whose rows are the dictionary's entries, in order. */

@@ -90,7 +90,7 @@ class RadixPartitionerTest {
                 .toArray();
         RadixPartitioner order = new RadixPartitioner(piles, starts);
 
-        List<Batch> pages = PageDealer.deal(batches, order.cutAt(pageStarts)).stream()
+        List<Batch> pages = PageDealer.deal(batches, List.of(0, 3), order.cutAt(pageStarts)).stream()
                 .map(CODEC::decode)
                 .toList();
 

@@ -19,6 +19,17 @@ public interface Accumulator {
 
     List<Vector> export(int[] groups, int count);
 
+    /**
+     * A partial state for each row, in arrays of its own. Only for an accumulator that has had no rows.
+     *
+     * @param each the numbers from zero up
+     */
+    default List<Vector> lift(int[] each, int count, List<Vector> arguments) {
+        ensureGroups(count);
+        add(each, count, arguments);
+        return export(each, count);
+    }
+
     /** The groups' results. Leaves the states as they are; throws if a result is out of range. */
     Vector finish(int[] groups, int count);
 

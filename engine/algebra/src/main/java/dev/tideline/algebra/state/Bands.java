@@ -1,5 +1,6 @@
 package dev.tideline.algebra.state;
 
+import dev.tideline.columns.TextVector;
 import dev.tideline.algebra.fold.Sums;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
@@ -132,7 +133,7 @@ final class Bands {
     /** For each group, NULL or a text that lists each band and its words. */
     Vector export(int[] groups, int count) {
         if (slots == 1) {
-            return Batches.nulls(Type.TEXT, count);
+            return TextVector.allNull(count);
         }
         VectorBuilder texts = new VectorBuilder(Type.TEXT);
         for (int i = 0; i < count; i++) {
@@ -153,6 +154,9 @@ final class Bands {
     }
 
     void merge(int[] groups, int count, Vector texts) {
+        if (((TextVector) texts).isSharedNulls()) {
+            return;
+        }
         boolean[] nulls = texts.nulls();
         for (int row = 0; row < count; row++) {
             if (nulls == null || !nulls[row]) {

@@ -19,7 +19,17 @@ abstract class FoldAccumulator implements Accumulator {
 
     @Override
     public void add(int[] groups, int count, List<Vector> arguments) {
-        words.add(groups, count, arguments);
+        words.add(groups, count, inputs(arguments));
+    }
+
+    @Override
+    public List<Vector> lift(int[] each, int count, List<Vector> arguments) {
+        return words.liftByCopying(count, inputs(arguments)).orElseGet(() -> Accumulator.super.lift(each, count, arguments));
+    }
+
+    /** The arguments in the order in which the fold reads them. */
+    List<Vector> inputs(List<Vector> arguments) {
+        return arguments;
     }
 
     @Override

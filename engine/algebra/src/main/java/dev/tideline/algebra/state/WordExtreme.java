@@ -19,8 +19,8 @@ public final class WordExtreme extends FoldAccumulator {
     }
 
     @Override
-    public void add(int[] groups, int count, List<Vector> arguments) {
-        super.add(groups, count, arguments.reversed()); // SQL puts what to compare last.
+    List<Vector> inputs(List<Vector> arguments) {
+        return arguments.reversed(); // SQL puts what to compare last.
     }
 
     @Override

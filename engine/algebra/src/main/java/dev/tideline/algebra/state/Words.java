@@ -1,5 +1,7 @@
 package dev.tideline.algebra.state;
 
+import dev.tideline.algebra.term.Term;
+import java.util.Optional;
 import dev.tideline.algebra.term.Fold;
 import dev.tideline.algebra.term.Kernel;
 import dev.tideline.algebra.term.Shortcut;
@@ -115,6 +117,25 @@ final class Words {
         Kernel leftovers = kernel(shortcut.leftovers(fold));
         leaveShortcut();
         return run(leftovers, clustered, groups, count, inputs, skipped);
+    }
+
+    /** Each row's state, if there is no NULL and every word of the fold's lift is a constant or an input as it stands. */
+    Optional<List<Vector>> liftByCopying(int count, List<Vector> arguments) {
+        if (!fold.escapes().equals(Term.Constant.ZERO) || anyNull(arguments, count) != null) {
+            return Optional.empty();
+        }
+        Object[] inputs = arrays(arguments);
+        List<Vector> columns = new ArrayList<>(width);
+        for (Term word : fold.lift()) {
+            if (word instanceof Term.Constant(long value)) {
+                columns.add(LongVector.repeated(value, count));
+            } else if (word instanceof Term.Input input && inputs[input.word()] instanceof long[] values) {
+                columns.add(new LongVector(Arrays.copyOf(values, count), null, count));
+            } else {
+                return Optional.empty();
+            }
+        }
+        return Optional.of(columns);
     }
 
     private boolean shortcutSuits(int count, boolean clustered) {

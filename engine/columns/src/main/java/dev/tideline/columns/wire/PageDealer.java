@@ -1,5 +1,8 @@
 package dev.tideline.columns.wire;
 
+import dev.tideline.columns.Headroom;
+import dev.tideline.columns.TextVector;
+import java.util.stream.IntStream;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
@@ -18,10 +21,8 @@ import java.util.List;
 public final class PageDealer {
     private static final int BLOCK_ROWS = 1 << Character.SIZE;
 
-    /** One column on its way into the pages. */
-    private sealed interface Layout {
-        int bytes(int page);
-    }
+    /** So many strings are fetched into the cache together, and then copied. */
+    private static final int TOUCHED_STRINGS = 256;
 
     private final RadixPartitioner order;
     private final int pageCount;
@@ -36,6 +37,9 @@ public final class PageDealer {
 
     private final long[] block;
 
+    /** Storing it stops the compiler from dropping the loads. */
+    private int touched;
+
     private PageDealer(RadixPartitioner order) {
         this.order = order;
         this.pageCount = order.starts().length - 1;
@@ -49,118 +53,147 @@ public final class PageDealer {
                 pileEnds, number -> placeRows(number * BLOCK_ROWS, (int) Math.min(rows, (number + 1L) * BLOCK_ROWS)));
     }
 
-    /** A page for each pile, which the {@link Codec} of batches reads. */
-    public static List<byte[]> deal(List<Batch> batches, RadixPartitioner order) {
-        return new PageDealer(order).deal(batches);
+    /** A page for each pile, which the {@link Codec} of batches reads. Long texts among the keys take their hashes along. */
+    public static List<byte[]> deal(List<Batch> batches, List<Integer> keys, RadixPartitioner order) {
+        return new PageDealer(order).deal(batches, keys);
     }
 
-    private List<byte[]> deal(List<Batch> batches) {
-        List<Layout> columns = new ArrayList<>();
-        for (int column = 0; column < batches.getFirst().columns().size(); column++) {
+    private List<byte[]> deal(List<Batch> batches, List<Integer> keys) {
+        int mostRows = IntStream.range(0, pageCount).map(this::rowsIn).max().orElse(0);
+        int columns = batches.getFirst().columns().size();
+        List<PagePart> parts = new ArrayList<>();
+        long[] lengths = new long[pageCount];
+        for (int column = 0; column < columns; column++) {
             Cancellation.check();
-            columns.add(layOut(Batches.column(batches, column)));
+            for (PagePart part : PagePart.of(Batches.column(batches, column), keys.contains(column), mostRows)) {
+                parts.add(part);
+                measure(part, lengths);
+            }
         }
         for (int page = 0; page < pageCount; page++) {
-            begin(page, columns);
+            byte[] header = VectorFormat.headerOfBatch(rowsIn(page), columns);
+            pages[page] = Headroom.copyOf(header, Math.toIntExact(header.length + lengths[page]));
+            ends[page] = header.length;
         }
-        for (Layout column : columns) {
+        for (PagePart part : parts) {
             Cancellation.check();
-            switch (column) {
-                case Numbers numbers -> deal(numbers);
-                case Encoded(byte[][] ofPages) -> {
-                    for (int page = 0; page < pageCount; page++) {
-                        append(page, ofPages[page]);
-                    }
-                }
+            switch (part) {
+                case PagePart.Fixed(byte[] bytes) -> appendToAll(bytes);
+                case PagePart.NullBits(var vectors) -> dealNulls(vectors);
+                case PagePart.Numbers numbers -> deal(numbers);
+                case PagePart.Strings(var vectors) -> dealStrings(vectors);
             }
         }
         return List.of(pages);
     }
 
-    /** Whole numbers without NULLs, each as its distance from the least of all. */
-    private record Numbers(List<Vector> parts, long least, long span, byte[] header, int[] starts) implements Layout {
-        int width() {
-            return WireWriter.width(span);
-        }
-
-        @Override
-        public int bytes(int page) {
-            return header.length + (starts[page + 1] - starts[page]) * width();
-        }
+    private int rowsIn(int page) {
+        return order.starts()[page + 1] - order.starts()[page];
     }
 
-    /** Any other column is dealt, and then encoded for each page. */
-    private record Encoded(byte[][] ofPages) implements Layout {
-        @Override
-        public int bytes(int page) {
-            return ofPages[page].length;
-        }
-    }
-
-    private Layout layOut(List<Vector> parts) {
-        int[] starts = order.starts();
-        if (parts.stream().allMatch(part -> part instanceof LongVector && part.nulls() == null)) {
-            long[] bounds = {Long.MAX_VALUE, Long.MIN_VALUE};
-            parts.forEach(part -> widen(bounds, ((LongVector) part).values(), part.size()));
-            long span = bounds[1] - bounds[0];
-            return new Numbers(parts, bounds[0], span, VectorFormat.headerOfLongs(bounds[0], span), starts);
-        }
-        Vector dealt = order.column(parts);
-        byte[][] ofPages = new byte[pageCount][];
-        for (int page = 0; page < pageCount; page++) {
-            WireWriter out = new WireWriter();
-            int rows = starts[page + 1] - starts[page];
-            VectorFormat.write(out, Batches.slice(dealt, starts[page], rows), rows);
-            ofPages[page] = out.toBytes();
-        }
-        return new Encoded(ofPages);
-    }
-
-    private static void widen(long[] bounds, long[] values, int count) {
-        long least = bounds[0];
-        long greatest = bounds[1];
-        for (int row = 0; row < count; row++) {
-            least = Math.min(least, values[row]);
-            greatest = Math.max(greatest, values[row]);
-        }
-        bounds[0] = least;
-        bounds[1] = greatest;
-    }
-
-    private void begin(int page, List<Layout> columns) {
-        byte[] header = VectorFormat.headerOfBatch(order.starts()[page + 1] - order.starts()[page], columns.size());
-        int length = header.length;
-        for (Layout column : columns) {
-            length = Math.addExact(length, column.bytes(page));
-        }
-        pages[page] = new byte[length];
-        append(page, header);
-    }
-
-    private void append(int page, byte[] bytes) {
-        System.arraycopy(bytes, 0, pages[page], ends[page], bytes.length);
-        ends[page] += bytes.length;
-    }
-
-    private void deal(Numbers column) {
-        for (int page = 0; page < pageCount; page++) {
-            append(page, column.header());
-        }
-        if (column.span() == 0) {
-            // As with the count in a state of one row. The pages are full of zeros already.
-            for (int page = 0; page < pageCount; page++) {
-                ends[page] += column.bytes(page) - column.header().length;
+    /** Adds what the part takes of each page. */
+    private void measure(PagePart part, long[] lengths) {
+        if (part instanceof PagePart.Strings(var vectors)) {
+            int at = 0;
+            for (Vector vector : vectors) {
+                measure((TextVector) vector, at, lengths);
+                at += vector.size();
             }
-            return;
         }
+        for (int page = 0; page < pageCount; page++) {
+            lengths[page] += switch (part) {
+                case PagePart.Fixed(byte[] bytes) -> bytes.length;
+                case PagePart.NullBits _ -> Math.ceilDiv(rowsIn(page), Byte.SIZE);
+                case PagePart.Numbers numbers -> (long) rowsIn(page) * numbers.width();
+                case PagePart.Strings _ -> 0;
+            };
+        }
+    }
+
+    private void measure(TextVector text, int firstRow, long[] lengths) {
+        char[] piles = order.piles();
+        int[] codes = text.codes();
+        int[] offsets = text.dictionary().offsets();
+        for (int row = 0; row < text.size(); row++) {
+            lengths[piles[firstRow + row]] += offsets[codes[row] + 1] - offsets[codes[row]];
+        }
+    }
+
+    private void appendToAll(byte[] bytes) {
+        for (int page = 0; page < pageCount; page++) {
+            System.arraycopy(bytes, 0, pages[page], ends[page], bytes.length);
+            ends[page] += bytes.length;
+        }
+    }
+
+    private void dealNulls(List<Vector> vectors) {
+        char[] piles = order.piles();
+        int[] dealt = new int[pageCount];
+        int at = 0;
+        for (Vector vector : vectors) {
+            boolean[] nulls = vector.nulls();
+            for (int row = 0, size = vector.size(); row < size; row++) {
+                int page = piles[at + row];
+                int place = dealt[page]++;
+                if (nulls != null && nulls[row]) {
+                    pages[page][ends[page] + (place >>> 3)] |= (byte) (1 << (place & 7));
+                }
+            }
+            at += vector.size();
+        }
+        Arrays.setAll(ends, page -> ends[page] + Math.ceilDiv(rowsIn(page), Byte.SIZE));
+    }
+
+    private void dealStrings(List<Vector> vectors) {
+        int at = 0;
+        for (Vector vector : vectors) {
+            TextVector text = (TextVector) vector;
+            for (int from = 0; from < text.size(); from += TOUCHED_STRINGS) {
+                int to = Math.min(text.size(), from + TOUCHED_STRINGS);
+                touched += text.dictionary().touch(text.codes(), from, to);
+                copyStrings(text, from, to, at);
+            }
+            at += text.size();
+        }
+    }
+
+    private void copyStrings(TextVector text, int from, int to, int firstRow) {
+        char[] piles = order.piles();
+        int[] codes = text.codes();
+        byte[] source = text.dictionary().bytes();
+        int[] offsets = text.dictionary().offsets();
+        for (int row = from; row < to; row++) {
+            int page = piles[firstRow + row];
+            int start = offsets[codes[row]];
+            int length = offsets[codes[row] + 1] - start;
+            // It spoils no bytes after the string, which a later part may need to be zero.
+            System.arraycopy(source, start, pages[page], ends[page], length);
+            ends[page] += length;
+        }
+    }
+
+
+
+
+
+
+
+
+
+
+
+
+
+    private void deal(PagePart.Numbers numbers) {
         int dealt = 0;
-        for (Vector part : column.parts()) {
-            for (int row = 0, count; row < part.size(); row += count) {
-                count = Math.min(part.size() - row, BLOCK_ROWS - dealt % BLOCK_ROWS);
-                scatter(((LongVector) part).values(), row, count, dealt);
+        for (Vector vector : numbers.vectors()) {
+            long[] values = numbers.values().apply(vector);
+            for (int row = 0, count; row < vector.size(); row += count) {
+                count = Math.min(vector.size() - row, BLOCK_ROWS - dealt % BLOCK_ROWS);
+                scatter(values, row, count, dealt);
                 dealt += count;
                 if (dealt % BLOCK_ROWS == 0 || dealt == places.length) {
-                    packBlock(pileEnds[(dealt - 1) / BLOCK_ROWS], column.least(), column.width());
+                    packBlock(pileEnds[(dealt - 1) / BLOCK_ROWS], numbers.least(), numbers.width());
                 }
             }
         }

@@ -17,6 +17,19 @@ final class VectorFormat {
     private static final Type.Layout[] LAYOUTS = Type.Layout.values();
     private static final int ROWS_PER_PADDING_BYTE = 64;
 
+    /** Forms that only a {@link PageDealer} writes, in place of a layout. The first three take no bytes for a row. */
+    static final int ZEROS = 0x40;
+
+    static final int ONES = ZEROS + 1;
+    static final int NULL_TEXTS = ZEROS + 2;
+
+    /** A string for each row. Since a page never changes, they are read where they lie. */
+    static final int TEXTS_IN_PLACE = ZEROS + 3;
+
+    /** The same, after a hash for each. */
+    static final int HASHED_TEXTS = ZEROS + 4;
+
+
     private VectorFormat() {}
 
     static void writeBatch(WireWriter out, Batch batch) {
@@ -68,15 +81,7 @@ final class VectorFormat {
         return columns == 0 ? size / ROWS_PER_PADDING_BYTE : 0;
     }
 
-    /** What comes before the numbers of a column of longs that has no NULL. */
-    static byte[] headerOfLongs(long least, long span) {
-        WireWriter out = new WireWriter();
-        out.writeBoolean(false);
-        out.writeByte(Type.Layout.LONG.ordinal());
-        out.writeSigned(least);
-        out.writeByte(WireWriter.width(span));
-        return out.toBytes();
-    }
+
 
     static void write(WireWriter out, Vector vector, int size) {
         out.writeBoolean(vector.nulls() != null);
@@ -97,7 +102,21 @@ final class VectorFormat {
 
     private static Vector read(WireReader in, int size) {
         boolean[] nulls = in.readBoolean() ? in.readBits(size) : null;
-        return switch (LAYOUTS[in.readBelow(LAYOUTS.length)]) {
+        int form = in.readBelow(HASHED_TEXTS + 1);
+        if (form == HASHED_TEXTS) {
+            long[] hashes = in.readLongs(size);
+            return TextVector.oneForEachRow(in.readStringsInPlace(size).withHashes(hashes), nulls);
+        }
+        if (form == TEXTS_IN_PLACE) {
+            return TextVector.oneForEachRow(in.readStringsInPlace(size), nulls);
+        }
+        if (form >= ZEROS && size <= Batch.USUAL_ROWS && nulls == null) {
+            return form == NULL_TEXTS ? TextVector.allNull(size) : LongVector.repeated(form - ZEROS, size);
+        }
+        if (form >= LAYOUTS.length) {
+            throw new MalformedException("A column has no known form");
+        }
+        return switch (LAYOUTS[form]) {
             case LONG -> new LongVector(in.readLongs(size), nulls, size);
             case DOUBLE -> new DoubleVector(in.readDoubles(size), nulls, size);
             case WIDE -> new WideVector(in.readLongs(size), in.readLongs(size), nulls, size);
@@ -106,7 +125,7 @@ final class VectorFormat {
     }
 
     private static void writeText(WireWriter out, TextVector text, int size) {
-        if (size > 0 && isRun(text.codes(), size)) {
+        if (size > 0 && Dictionary.areConsecutive(text.codes(), size)) {
             out.writeDictionary(text.dictionary(), text.codes()[0], size);
             out.writeBoolean(true);
             return;
@@ -119,14 +138,7 @@ final class VectorFormat {
         out.writeInts(codes, size);
     }
 
-    /** Whether each row's string follows the last row's, so that no codes need travel. */
-    private static boolean isRun(int[] codes, int size) {
-        int differences = 0;
-        for (int row = 0; row < size; row++) {
-            differences |= codes[row] - row ^ codes[0];
-        }
-        return differences == 0;
-    }
+
 
     private static TextVector readText(WireReader in, boolean[] nulls, int size) {
         Dictionary dictionary = in.readDictionary();

@@ -142,15 +142,34 @@ public final class WireReader {
     }
 
     public Dictionary readDictionary() {
-        long[] lengths = readLongs(readCount());
-        int[] offsets = new int[lengths.length + 1];
-        for (int code = 0; code < lengths.length; code++) {
+        int[] offsets = readOffsets(readCount());
+        int size = offsets.length - 1;
+        return new Dictionary(readBytes(offsets[size]), offsets, size);
+    }
+
+    /** So many lengths, and then the strings. Unless they are the lesser part of the bytes being read, they are not copied. */
+    Dictionary readStringsInPlace(int count) {
+        int[] offsets = readOffsets(count);
+        if (offsets[count] < bytes.length - bytes.length / 3) {
+            return new Dictionary(readBytes(offsets[count]), offsets, count);
+        }
+        int from = take(offsets[count]);
+        for (int code = 0; code <= count; code++) {
+            offsets[code] += from;
+        }
+        return new Dictionary(bytes, offsets, count);
+    }
+
+    private int[] readOffsets(int count) {
+        long[] lengths = readLongs(count);
+        int[] offsets = new int[count + 1];
+        for (int code = 0; code < count; code++) {
             if (lengths[code] < 0 || lengths[code] > remaining() - offsets[code]) {
                 throw new MalformedException("A string has an impossible length");
             }
             offsets[code + 1] = offsets[code] + (int) lengths[code];
         }
-        return new Dictionary(readBytes(offsets[lengths.length]), offsets, lengths.length);
+        return offsets;
     }
 
     int readTag() {

@@ -15,7 +15,7 @@ public sealed interface Page {
 
     /** In the form that the reader's network thread can pass on without decoding it. */
     default Page encoded() {
-        return this instanceof Plain ? new Encoded(Spill.encode(rows()), rowBytes()) : this;
+        return this instanceof Plain ? new Encoded(Spill.encode(rows()), rowBytes(), rows().size(), Selection.Hashes.ALL) : this;
     }
 
     record Plain(Batch rows) implements Page {
@@ -30,7 +30,11 @@ public sealed interface Page {
         }
     }
 
-    record Encoded(byte[] bytes, long rowBytes) implements Page {
+    /**
+     * @param size its number of rows
+     * @param hashes where all of those lie, so that a reducer can put it in a slice, or on disk, without decoding it
+     */
+    record Encoded(byte[] bytes, long rowBytes, int size, Selection.Hashes hashes) implements Page {
         @Override
         public long retainedBytes() {
             return bytes.length;

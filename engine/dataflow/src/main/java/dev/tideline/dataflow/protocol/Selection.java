@@ -6,5 +6,7 @@ public sealed interface Selection {
     record All() implements Selection {}
 
     /** The rows whose keys' hashes have a {@linkplain SplitData.Buckets#position position} in this range. */
-    record Hashes(int from, int to) implements Selection {}
+    record Hashes(int from, int to) implements Selection {
+        public static final Hashes ALL = new Hashes(0, 1 << SplitData.Buckets.POSITION_BITS);
+    }
 }

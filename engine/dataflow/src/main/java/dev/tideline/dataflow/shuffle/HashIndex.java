@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.shuffle;
 
+import dev.tideline.dataflow.protocol.Page;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RadixPartitioner;
 import dev.tideline.dataflow.protocol.Selection;
@@ -25,11 +26,18 @@ record HashIndex(List<Integer> keys, int shift, int first, int[] starts, int pag
                 new int[Math.toIntExact(batches.stream().mapToLong(Batch::size).sum())];
         int least = Integer.MAX_VALUE;
         int greatest = 0;
+        int nearness = Selection.Hashes.ALL.to() / Math.max(Buckets.COUNT, 2 * mostBuckets);
         int rows = 0;
         for (Batch batch : batches) {
             Buckets.positions(batch, keys, positions, rows);
-            least = Math.min(least, least(positions, rows, rows + batch.size()));
-            greatest = Math.max(greatest, greatest(positions, rows, rows + batch.size()));
+            // Hashes soon reach so near to both ends that the buckets could be no different.
+            if (least >= nearness || greatest < Selection.Hashes.ALL.to() - nearness) {
+                least = Math.min(least, least(positions, rows, rows + batch.size()));
+                greatest = Math.max(greatest, greatest(positions, rows, rows + batch.size()));
+            } else {
+                least = 0;
+                greatest = Selection.Hashes.ALL.to() - 1;
+            }
             rows += batch.size();
         }
 
@@ -49,6 +57,17 @@ record HashIndex(List<Integer> keys, int shift, int first, int[] starts, int pag
                 : Math.max(shift, shiftFor(least, greatest, Math.max(1, rows / leastPageRows)));
         return new Indexed(
                 batches, new RadixPartitioner(buckets, starts), new HashIndex(keys, shift, first, starts, pageShift));
+    }
+
+    /** For pages in the order of their hashes, each of which lies within one bucket. */
+    static HashIndex ofPages(List<Page.Encoded> pages, List<Integer> keys, int shift) {
+        int first = pages.getFirst().hashes().from() >> shift;
+        int[] starts = new int[(pages.getLast().hashes().from() >> shift) - first + 2];
+        pages.forEach(page -> starts[(page.hashes().from() >> shift) - first + 1] += page.size());
+        for (int bucket = 1; bucket < starts.length; bucket++) {
+            starts[bucket] += starts[bucket - 1];
+        }
+        return new HashIndex(keys, shift, first, starts, shift);
     }
 
     // Each long loop has a method of its own, which the compiler takes up at once and finishes quickly.
@@ -109,6 +128,24 @@ record HashIndex(List<Integer> keys, int shift, int first, int[] starts, int pag
                 .map(page -> rowAt(page << pageShift))
                 .distinct()
                 .toArray();
+    }
+
+    @Override
+    public Selection.Hashes hashesOf(int fromRow, int toRow) {
+        return new Selection.Hashes(first + bucketOf(fromRow) << shift, first + bucketOf(toRow - 1) + 1 << shift);
+    }
+
+    private int bucketOf(int row) {
+        int low = 0;
+        for (int high = starts.length - 1; high - low > 1; ) {
+            int middle = low + high >>> 1;
+            if (starts[middle] <= row) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     @Override

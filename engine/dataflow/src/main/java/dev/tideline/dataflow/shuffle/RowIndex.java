@@ -25,6 +25,11 @@ interface RowIndex {
     /** The rows at which selections are likely to begin, from zero up, and then the number of rows. Pages break there. */
     int[] boundaries();
 
+    /** A range that holds the hashes of these rows, of which there is at least one. */
+    default Selection.Hashes hashesOf(int fromRow, int toRow) {
+        return Selection.Hashes.ALL;
+    }
+
     long retainedBytes();
 
     /** For rows that are read whole, in the order in which they were made. */

@@ -28,6 +28,9 @@ public final class Run {
     /** Smaller pages would reach the readers as batches too small to be quick. */
     private static final int LEAST_ENCODED_PAGE_ROWS = 512;
 
+    /** Fewer rows will do if they are long. */
+    private static final int LEAST_ENCODED_PAGE_BYTES = 16 << 10;
+
     /** Every page has its own copy of each string that it uses. Strings that could make the rows this many times larger stay shared. */
     private static final int MOST_TEXT_GROWTH = 2;
 
@@ -87,7 +90,7 @@ public final class Run {
         int[] starts = isWorthEncoding(indexed, looseBytes) ? pageStarts(pageRows(mostPageBytes, looseBytes)) : null;
         if (starts != null && starts.length <= HashIndex.MOST_BUCKETS) {
             List<byte[]> pages =
-                    PageDealer.deal(indexed.batches(), indexed.order().cutAt(starts));
+                    PageDealer.deal(indexed.batches(), ((HashIndex) index).keys(), indexed.order().cutAt(starts));
             this.bytes = looseBytes;
             this.retainedBytes = pages.stream()
                     .mapToLong(page -> page.length + BOOKKEEPING_BYTES_PER_PAGE)
@@ -103,14 +106,34 @@ public final class Run {
         this.mostPageRows = pageRows(mostPageBytes, bytes);
     }
 
+    /** Of pages as they arrived, in the order of the index. */
+    Run(HashIndex index, List<Page.Encoded> pages) {
+        int[] starts = new int[pages.size() + 1];
+        for (int page = 0; page < pages.size(); page++) {
+            starts[page + 1] = Math.addExact(starts[page], pages.get(page).size());
+        }
+        this.index = index;
+        this.rows = starts[pages.size()];
+        this.bytes = Math.max(1, pages.stream().mapToLong(Page::rowBytes).sum());
+        this.retainedBytes = pages.stream()
+                .mapToLong(page -> page.retainedBytes() + BOOKKEEPING_BYTES_PER_PAGE)
+                .sum();
+        this.mostPageRows = Batch.USUAL_ROWS;
+        this.place = new Encoded(starts, pages.stream().map(Page.Encoded::bytes).toList());
+    }
+
     private int pageRows(long mostPageBytes, long allBytes) {
         return Math.clamp(mostPageBytes * rows / allBytes, 1, Batch.USUAL_ROWS);
+    }
+
+    static boolean isWorthAPage(long rows, long rowBytes) {
+        return rows >= LEAST_ENCODED_PAGE_ROWS || rows > 0 && rowBytes >= LEAST_ENCODED_PAGE_BYTES;
     }
 
     private boolean isWorthEncoding(RowIndex.Indexed indexed, long looseBytes) {
         return index instanceof HashIndex hashes
                 && hashes.pageShift() == hashes.shift()
-                && rows >= (long) LEAST_ENCODED_PAGE_ROWS * (hashes.starts().length - 1)
+                && isWorthAPage(rows / (hashes.starts().length - 1), looseBytes / (hashes.starts().length - 1))
                 && indexed.batches().stream()
                                 .flatMap(batch -> batch.columns().stream())
                                 .mapToLong(Run::textBytes)
@@ -257,7 +280,7 @@ public final class Run {
             int start = Math.max(from, starts[page]);
             int count = Math.min(span.to(), starts[page + 1]) - start;
             if (span.filter() == null && count == starts[page + 1] - starts[page]) {
-                out.accept(new Page.Encoded(encoded, Math.max(bytesOf(count), encoded.length)));
+                out.accept(new Page.Encoded(encoded, Math.max(bytesOf(count), encoded.length), count, index.hashesOf(start, start + count)));
             } else {
                 give(Batches.slice(Spill.decode(encoded), start - starts[page], count), span, out);
             }

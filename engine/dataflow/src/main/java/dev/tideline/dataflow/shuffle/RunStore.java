@@ -1,5 +1,8 @@
 package dev.tideline.dataflow.shuffle;
 
+import dev.tideline.dataflow.protocol.Page;
+import java.util.function.Supplier;
+import java.util.List;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.SqlException;
@@ -41,7 +44,10 @@ final class RunStore {
 
     /** May wait for the disk. Throws if there is room neither there nor in memory. */
     Run add(RowIndex.Indexed rows) {
-        Run run = new Run(rows, mostPageBytes);
+        return add(new Run(rows, mostPageBytes));
+    }
+
+    private Run add(Run run) {
         budget.reserve(run.index().retainedBytes());
         if (!tryToKeep(run) && !tryToWrite(run)) {
             budget.reserveUnspilled(run.retainedBytes());
@@ -51,11 +57,20 @@ final class RunStore {
 
     /** Likewise for rows that the caller is charged for. If they can only go to disk, that lasts until they are there. */
     Run add(RowIndex.Indexed rows, Runnable endCharge) {
+        return add(() -> new Run(rows, mostPageBytes), endCharge);
+    }
+
+    /** Likewise for pages that are kept, or written, as they are. */
+    Run add(HashIndex index, List<Page.Encoded> pages, Runnable endCharge) {
+        return add(() -> new Run(index, pages), endCharge);
+    }
+
+    private Run add(Supplier<Run> making, Runnable endCharge) {
         if (mostMemoryBytes > 0) {
             endCharge.run();
-            return add(rows);
+            return add(making.get());
         }
-        Run run = add(rows);
+        Run run = add(making.get());
         endCharge.run();
         return run;
     }

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.shuffle;
 
+import java.util.OptionalInt;
+import java.util.Comparator;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.MemoryBudget;
@@ -19,7 +21,8 @@ import java.util.function.UnaryOperator;
 
 /**
  * What has been fetched for one split. It stays as it arrived if it is small. Otherwise it becomes runs on
- * disk, and hashed rows are cut once more, so that they can be taken a slice at a time.
+ * disk, so that it can be taken a slice at a time. A page whose hashes lie within one slice is never decoded for that.
+ * Only the rows of wider pages are dealt again.
  *
  * <p>One thread at a time may use it, except that {@link #takeBuffer}'s work runs beside the fetching.
  */
@@ -42,12 +45,12 @@ public final class TaskInput implements AutoCloseable {
     private static final long LEAST_PAGE_BYTES = 2 << 10;
 
     /** Tables for this much of an input stay in the processor's cache. */
-    private static final long CACHED_BYTES = 1 << 20;
+    private static final long CACHED_BYTES = 512 << 10;
 
-    /** Cutting an input costs about as much as the cache misses of tables this many times too large. */
-    private static final int LEAST_CACHED_SLICES = 4;
+    /** Dealing an input again costs about as much as the cache misses of tables this many times too large. */
+    private static final int LEAST_CACHED_SLICES = 8;
 
-    private static final int MOST_CACHED_SLICES = 64;
+    private static final int MOST_CACHED_SLICES = 128;
 
     private final Host host;
     private final MemoryBudget parent;
@@ -210,9 +213,13 @@ public final class TaskInput implements AutoCloseable {
         buffer = budget.revocable();
         store = store != null ? store : new RunStore(host, budget, 0);
         return () -> taken.forEach((input, pages) -> {
-            long bytes = retainedBytes(pages);
-            Run run = store.add(indexed(input, pages), () -> memory.resize(memory.bytes() - bytes));
-            runs.computeIfAbsent(input, _ -> new ArrayList<>()).add(run);
+            if (marking == null && selection instanceof Selection.Hashes range) {
+                storeNarrow(input, pages, HashIndex.shiftFor(range.from(), range.to() - 1, buckets), memory);
+            }
+            if (!pages.isEmpty()) {
+                long bytes = retainedBytes(pages);
+                runsOf(input).add(store.add(indexed(input, pages), () -> memory.resize(memory.bytes() - bytes)));
+            }
         });
     }
 
@@ -223,19 +230,22 @@ public final class TaskInput implements AutoCloseable {
                 .min()
                 .orElse(0);
         int wanted = (int) Math.min(tableBytes / CACHED_BYTES, MOST_CACHED_SLICES);
-        if (wanted < LEAST_CACHED_SLICES || budget.isTight()) {
+        OptionalInt chosen = budget.isTight() ? OptionalInt.empty() : cachedShift(range, wanted);
+        if (chosen.isEmpty()) {
             return List.of(select(selection));
         }
+        int shift = chosen.getAsInt();
         store = new RunStore(host, budget, Long.MAX_VALUE);
-        int most = Integer.highestOneBit(wanted) * 2;
         for (int input : keys.keySet()) {
-            storeInParts(input, most);
+            List<Page> pages = new ArrayList<>(buffered(input));
+            sources.stream().filter(source -> source.input == input).forEach(source -> source.pages.clear());
+            storeNarrow(input, pages, shift, buffer);
+            storeInParts(input, pages, (range.to() - 1 >> shift) - (range.from() >> shift) + 1);
         }
         bufferedBytes = 0;
-        int width = 1 << HashIndex.shiftFor(range.from(), range.to() - 1, most);
         List<Map<Integer, Iterable<Batch>>> slices = new ArrayList<>();
         for (int from = range.from(), to; from < range.to(); from = to) {
-            to = Math.min(range.to(), (from / width + 1) * width);
+            to = Math.min(range.to(), (from >> shift) + 1 << shift);
             Selection slice = new Selection.Hashes(from, to);
             if (bytesIn(slice) > 0) {
                 slices.add(select(slice));
@@ -244,10 +254,57 @@ public final class TaskInput implements AutoCloseable {
         return slices;
     }
 
+    /** How wide to make the slices, if any are worth making. Somewhat wider ones will do if they save dealing rows again. */
+    private OptionalInt cachedShift(Selection.Hashes range, int wanted) {
+        if (wanted < 2) {
+            return OptionalInt.empty();
+        }
+        int best = HashIndex.shiftFor(range.from(), range.to() - 1, wanted + wanted / 2);
+        for (int shift = best; 1 << shift - best < LEAST_CACHED_SLICES && wanted >> shift - best > 1; shift++) {
+            if (narrowBytes(shift) >= bufferedBytes - bufferedBytes / 8) {
+                return OptionalInt.of(shift);
+            }
+        }
+        return wanted < LEAST_CACHED_SLICES ? OptionalInt.empty() : OptionalInt.of(best);
+    }
+
+    private long narrowBytes(int shift) {
+        return sources.stream()
+                .flatMap(source -> source.pages.stream())
+                .filter(page -> isNarrow(page, shift))
+                .mapToLong(Page::rowBytes)
+                .sum();
+    }
+
+    /** Whether it lies within one bucket, and is large enough to stay a page. */
+    private static boolean isNarrow(Page page, int shift) {
+        return page instanceof Page.Encoded(var _, long rowBytes, int size, Selection.Hashes(int from, int to))
+                && from >> shift == to - 1 >> shift
+                && Run.isWorthAPage(2L * size, 2 * rowBytes);
+    }
+
+    /** Takes the narrow pages out of the list, and makes a run of them as they are. */
+    private void storeNarrow(int input, List<Page> pages, int shift, RevocableMemory charged) {
+        List<Page.Encoded> narrow = pages.stream()
+                .filter(page -> isNarrow(page, shift))
+                .map(Page.Encoded.class::cast)
+                .sorted(Comparator.comparingInt(page -> page.hashes().from()))
+                .toList();
+        if (pages.removeIf(page -> isNarrow(page, shift))) {
+            long bytes = retainedBytes(narrow);
+            HashIndex index = HashIndex.ofPages(narrow, keys.get(input), shift);
+            runsOf(input).add(store.add(index, narrow, () -> charged.resize(charged.bytes() - bytes)));
+        }
+    }
+
+    private List<Run> runsOf(int input) {
+        return runs.computeIfAbsent(input, _ -> new ArrayList<>());
+    }
+
     /** A run for each part that fills a page of every slice, so that few rows are ever decoded at once. */
-    private void storeInParts(int input, int slices) {
-        ArrayDeque<Page> pages = new ArrayDeque<>(buffered(input));
-        sources.stream().filter(source -> source.input == input).forEach(source -> source.pages.clear());
+    private void storeInParts(int input, List<Page> wide, int slices) {
+        ArrayDeque<Page> pages = new ArrayDeque<>(wide);
+        wide.clear();
         while (!pages.isEmpty()) {
             List<Batch> part = new ArrayList<>();
             long bytes = 0;
@@ -259,8 +316,7 @@ public final class TaskInput implements AutoCloseable {
             }
             Cancellation.check();
             buffer.resize(buffer.bytes() - bytes);
-            runs.computeIfAbsent(input, _ -> new ArrayList<>())
-                    .add(store.add(HashIndex.of(part, keys.get(input), slices, 0)));
+            runsOf(input).add(store.add(HashIndex.of(part, keys.get(input), slices, 0)));
         }
     }
 
@@ -305,7 +361,7 @@ public final class TaskInput implements AutoCloseable {
         return pages.stream().mapToLong(Page::rowBytes).sum();
     }
 
-    private static long retainedBytes(List<Page> pages) {
+    private static long retainedBytes(List<? extends Page> pages) {
         return pages.stream().mapToLong(Page::retainedBytes).sum();
     }
 }

@@ -169,6 +169,45 @@ class LargeRunsTest {
         assertThat(budget.usedBytes()).isZero();
     }
 
+    /** The last holder's pages are too wide for a slice, and only they are dealt again. */
+    @Test
+    void narrowPagesAreSlicedAndSpilledAsTheyCame() throws IOException {
+        for (boolean spills : new boolean[] {false, true}) {
+            TaskInput input = new TaskInput(hostOfUsualSizes(), budget, Selection.Hashes.ALL, Map.of(1, KEY), 1);
+            List<Batch> all = new ArrayList<>();
+            long narrowPages = 0;
+            for (int batches : new int[] {80, 90, 2}) {
+                List<Batch> rows = rows(batches);
+                List<Page> pages = new ArrayList<>();
+                new Run(HashIndex.of(rows, KEY, Buckets.COUNT, 64), 256 << 10)
+                        .read(Selection.Hashes.ALL, 0, 1 << 30, pages::add);
+                input.add(new TaskInput.Source(1), pages);
+                all.addAll(rows);
+                narrowPages += batches > 2 ? pages.size() : 0;
+            }
+            if (spills) {
+                input.takeBuffer().run();
+            }
+
+            List<Map<Integer, Iterable<Batch>>> slices = input.slices(true);
+
+            List<Batch> read = new ArrayList<>();
+            Set<Long> seen = new HashSet<>();
+            for (Map<Integer, Iterable<Batch>> slice : slices) {
+                slice.get(1).forEach(read::add);
+                LongStream.of(pairs(slice.get(1)))
+                        .map(pair -> pair >> 32)
+                        .distinct()
+                        .forEach(key -> assertThat(seen.add(key)).isTrue());
+            }
+            assertThat(pairs(read)).isEqualTo(pairs(all));
+            assertThat(read).hasSizeGreaterThan((int) narrowPages);
+            assertThat(slices).hasSizeGreaterThan(spills ? 0 : 8);
+            input.close();
+            assertThat(budget.usedBytes()).isZero();
+        }
+    }
+
     private void checkRanges(Run run, List<Batch> rows) {
         for (int attempt = 0; attempt < 10; attempt++) {
             int from = attempt == 0 ? 0 : random.nextInt(POSITIONS);

@@ -29,6 +29,8 @@ final class Groups {
     /** Groups often leave when memory is short, and nobody is charged for the batch on its way out. */
     private static final long MOST_BATCH_BYTES = 2 << 20;
 
+    private static final int[] COUNTING = Room.sequence(0, Batch.USUAL_ROWS);
+
     private final Plan.Grouped plan;
     private final GroupHashTable table;
     private final Accumulator[] accumulators;
@@ -104,7 +106,7 @@ final class Groups {
     }
 
     /** Makes no new group. The other rows are handed on, in arrays that last only for that call. */
-    void addRowsOfKnownKeys(Batch rows, GroupHashTable.Finder finder, Consumer<Batch> others) {
+    void addRowsOfKnownKeys(Batch rows, GroupHashTable.Finder finder, HitRate hits, Consumer<Batch> others) {
         int count = rows.size();
         int[] groups = latest = Room.ensure(latest, count);
         int[] known = this.known = Room.ensure(this.known, count);
@@ -118,8 +120,8 @@ final class Groups {
             groups[found] = group;
             found += ~group >>> 31;
         }
-        try (Scratchpad scratchpad = Scratchpad.open()) {
-            if (found > 0 && accumulators.length > 0) {
+        hits.note(groups, found, count);
+        try (Scratchpad scratchpad = Scratchpad.open()) { if (found > 0 && accumulators.length > 0) {
                 accumulate(groups, scratchpad.gather(rows, known, found));
             }
             if (found < count) {
@@ -150,17 +152,14 @@ final class Groups {
 
     /** A partial state for each row, with none merged. It keeps none of the rows' arrays. For an empty grouping only. */
     Batch lifted(Batch rows) {
-        int[] each = Room.sequence(0, rows.size());
+        int[] each = rows.size() <= COUNTING.length ? COUNTING : Room.sequence(0, rows.size());
         List<Vector> columns = new ArrayList<>();
         rows.columns(plan.keys()).forEach(key -> columns.add(Batches.slice(key, 0, rows.size())));
         for (int call = 0; call < accumulators.length; call++) {
             Cancellation.check();
-            accumulators[call].ensureGroups(each.length);
-            accumulators[call].add(
-                    each, each.length, rows.columns(plan.calls().get(call).arguments()));
-            columns.addAll(accumulators[call].export(each, each.length));
+            columns.addAll(accumulators[call].lift(each, rows.size(), rows.columns(plan.calls().get(call).arguments())));
         }
-        return new Batch(each.length, columns);
+        return new Batch(rows.size(), columns);
     }
 
     /** Without keys there is one group, even if no row came. */

@@ -29,6 +29,8 @@ public final class PartialGrouping {
     /** Not null once no more groups are made. Rows of those that there are still merge, so a hot key stays one state. */
     private GroupHashTable.Finder frozen;
 
+    private HitRate hits;
+
     public PartialGrouping(Plan.Grouped plan, MemoryBudget budget) {
         factory = Groups.factory(plan);
         memory = new Reservation(budget);
@@ -45,9 +47,10 @@ public final class PartialGrouping {
 
     /** Keeps none of the batch's arrays, which a scan goes on to reuse. */
     public void addRows(Batch rows) {
-        if (frozen != null) {
-            groups.addRowsOfKnownKeys(
-                    rows, frozen, others -> keepUnmerged(factory.get().lifted(others)));
+        if (frozen != null && hits.skips(rows.size())) {
+            keepLifted(rows);
+        } else if (frozen != null) {
+            groups.addRowsOfKnownKeys(rows, frozen, hits, this::keepLifted);
         } else {
             groups.addRows(rows);
             freezeIfPoor(rows.size());
@@ -60,7 +63,12 @@ public final class PartialGrouping {
                 && rate.isPoor(moreRows, groups.size())
                 && !groups.table().isBitmap()) {
             frozen = groups.table().finder();
+            hits = new HitRate();
         }
+    }
+
+    private void keepLifted(Batch rows) {
+        keepUnmerged(factory.get().lifted(rows));
     }
 
     private void keepUnmerged(Batch partials) {

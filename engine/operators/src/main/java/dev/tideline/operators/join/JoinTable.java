@@ -16,6 +16,9 @@ import java.util.List;
 
 /** The whole right input of a join, indexed by key. Immutable, so any number of threads may probe it. */
 public final class JoinTable implements AutoCloseable {
+    private static final int LEAST_ROWS_OF_SAMPLE = Batch.USUAL_ROWS;
+    private static final int MOST_EXPECTED_TIMES = 256;
+
     private final JoinShape shape;
     private final GroupHashTable table;
     private final BuildSide rows;
@@ -42,10 +45,17 @@ public final class JoinTable implements AutoCloseable {
         rows = new BuildSide(shape, shape.right());
         sightings = new Sightings(shape.right());
         memory = new Reservation(budget);
-        Witness.best(join)
-                .map(sort -> BestSoFar.best(sort.keys(), right))
-                .orElse(right)
-                .forEach(this::add);
+        List<Batch> batches = Witness.best(join).map(sort -> BestSoFar.best(sort.keys(), right)).orElse(right);
+        long allRows = batches.stream().mapToLong(Batch::size).sum();
+        long added = 0;
+        for (Batch batch : batches) {
+            add(batch);
+            added += batch.size();
+            // Keys that have not repeated in a good many rows are probably all different.
+            if (added >= LEAST_ROWS_OF_SAMPLE && table.size() == added) {
+                table.expect((int) Math.min(allRows, MOST_EXPECTED_TIMES * added));
+            }
+        }
     }
 
     private void add(Batch batch) {

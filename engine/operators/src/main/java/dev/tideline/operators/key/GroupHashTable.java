@@ -40,6 +40,9 @@ public sealed interface GroupHashTable permits NoKeys, TextKeys, WordKeys {
 
     int size();
 
+    /** A hint that about this many keys will come, which saves an index from growing step by step. */
+    default void expect(int keys) {}
+
     default boolean isBitmap() {
         return false;
     }

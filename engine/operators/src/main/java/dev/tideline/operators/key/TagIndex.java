@@ -1,5 +1,6 @@
 package dev.tideline.operators.key;
 
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.operators.state.Room;
 
 /**
@@ -13,6 +14,9 @@ final class TagIndex {
     /** Up to this size, an index is kept very sparse. */
     private static final int CACHED_SLOTS = 1 << 15;
 
+    /** What one of a reducer's slices needs, and half of a core's cache. An index does not grow past it in one step. */
+    private static final int PILE_SLOTS = 1 << 16;
+
     /** Up to this size, moving entries costs more than empty slots do, so an index grows fourfold. */
     private static final int CHEAP_SLOTS = 1 << 20;
 
@@ -23,7 +27,7 @@ final class TagIndex {
     private int size;
 
     TagIndex(int expectedSize) {
-        allocate(Math.max(64, 4L * Integer.highestOneBit(expectedSize)));
+        allocate(slotsFor(expectedSize));
     }
 
     /**
@@ -130,9 +134,15 @@ final class TagIndex {
     private int firstStep(int[] tags, int count, int[] groups, int[] rows) {
         long[] slots = this.slots;
         int shift = this.shift;
-        for (int row = 0; row < count; row++) {
-            int tag = tags[row];
-            groups[row] = outcome(slots[tag >>> shift], tag);
+        try (Scratchpad scratchpad = Scratchpad.open()) {
+            // The shorter the loop that loads, the more of its cache misses overlap.
+            long[] entries = scratchpad.longs(count);
+            for (int row = 0; row < count; row++) {
+                entries[row] = slots[tags[row] >>> shift];
+            }
+            for (int row = 0; row < count; row++) {
+                groups[row] = outcome(entries[row], tags[row]);
+            }
         }
         int active = 0;
         for (int row = 0; row < count; row++) {
@@ -180,10 +190,26 @@ final class TagIndex {
         return slot;
     }
 
-    /** Slots are in the order of their tags' top bits, so this reads and writes almost sequentially. */
+    /** Grows in one step to hold this many. */
+    void reserve(int expectedSize) {
+        if (expectedSize > sizeLimit && slotsFor(expectedSize) > slots.length) {
+            moveTo(slotsFor(expectedSize));
+        }
+    }
+
+    private static long slotsFor(int size) {
+        return Math.max(64, 4L * Integer.highestOneBit(size));
+    }
+
     private void grow() {
+        long roomy = slots.length * (slots.length < CHEAP_SLOTS ? 4L : 2L);
+        moveTo(slots.length < PILE_SLOTS ? Math.min(roomy, PILE_SLOTS) : roomy);
+    }
+
+    /** Slots are in the order of their tags' top bits, so this reads and writes almost sequentially. */
+    private void moveTo(long length) {
         long[] old = slots;
-        allocate(old.length * (old.length < CHEAP_SLOTS ? 4L : 2L));
+        allocate(length);
         for (long entry : old) {
             if (entry != 0) {
                 slots[emptySlot((int) (entry >>> 32))] = entry;

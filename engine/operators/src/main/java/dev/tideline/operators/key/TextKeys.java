@@ -1,5 +1,6 @@
 package dev.tideline.operators.key;
 
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.TextVector;
@@ -15,10 +16,9 @@ public final class TextKeys implements GroupHashTable {
 
     private static final int CACHED_STRINGS = 4096;
     private static final int SIFTED_STRINGS = 1 << 15;
-    private static final int CACHED_BYTES = 3 << 19;
+    
 
-    /** Reading this much in order takes about as long as finding one string that is not in the cache. */
-    private static final long BYTES_PER_MISS = 512;
+    
 
     private static final int UNKNOWN = -2;
 
@@ -172,7 +172,6 @@ public final class TextKeys implements GroupHashTable {
                 groupOfCode = Room.ensure(groupOfCode, latest.size());
                 Arrays.fill(groupOfCode, 0, latest.size(), UNKNOWN);
                 remembering = true;
-                prefetched = latest.usedBytes() <= Math.min(CACHED_BYTES, BYTES_PER_MISS * count) ? latest.warmUp() : 0;
             }
         }
 
@@ -220,9 +219,7 @@ public final class TextKeys implements GroupHashTable {
             int[] codes = text.codes();
             int firsts = remembering ? moveRepeatsAside(text, unknown) : unknown;
             scratch.ensure(firsts);
-            for (int i = 0; i < firsts; i++) {
-                scratch.tags[i] = tag(codes[unknownRows[i]]);
-            }
+            tag(codes, firsts);
             candidates = Room.ensure(candidates, firsts);
             int repeats = unknown - firsts;
             boolean mostlyAbsent = !inserting && size > SIFTED_STRINGS && found < sought / 2 && text.nulls() == null;
@@ -230,6 +227,7 @@ public final class TextKeys implements GroupHashTable {
             firsts = mostlyAbsent ? dropAbsent(firsts, groups) : firsts;
             index.firstCandidates(firsts, candidates, scratch);
             prefetched = size > CACHED_STRINGS ? prefetch(candidates, firsts) : 0;
+            prefetched += dictionary.size() > CACHED_STRINGS ? touchCompared(codes, firsts) : 0;
             for (int i = 0; i < firsts; i++) {
                 int row = unknownRows[i];
                 if (text.isNull(row)) {
@@ -249,6 +247,17 @@ public final class TextKeys implements GroupHashTable {
             for (int i = 0; i < repeats; i++) {
                 groups[repeatRows[i]] = groupOfCode[codes[repeatRows[i]]];
             }
+        }
+
+        /** Only the strings that will be compared or copied are read at all. */
+        private int touchCompared(int[] codes, int count) {
+            int[] compared = scratch.rows;
+            int listed = 0;
+            for (int i = 0; i < count; i++) {
+                compared[listed] = codes[unknownRows[i]];
+                listed += inserting ? 1 : ~candidates[i] >>> 31;
+            }
+            return dictionary.touch(compared, 0, listed);
         }
 
         /** Settles the rows that the sieve rejects, whose codes are already marked absent. Returns how many are left. */
@@ -282,9 +291,19 @@ public final class TextKeys implements GroupHashTable {
             return firsts;
         }
 
-        private int tag(int code) {
-            return Tags.of(
-                    dictionary.bytes(), dictionary.offsets()[code], dictionary.offsets()[code + 1]);
+        /** A row's place in a shuffle or a partition comes of mixing the hash again, so it says nothing of these bits. */
+        private void tag(int[] codes, int count) {
+            int[] tags = scratch.tags;
+            for (int i = 0; i < count; i++) {
+                tags[i] = codes[unknownRows[i]];
+            }
+            try (Scratchpad scratchpad = Scratchpad.open()) {
+                long[] hashes = scratchpad.longs(count);
+                dictionary.hash(tags, count, hashes);
+                for (int i = 0; i < count; i++) {
+                    tags[i] = (int) (hashes[i] >>> Integer.SIZE);
+                }
+            }
         }
 
         private int groupOfNull() {

@@ -18,18 +18,18 @@ final class Word {
         }
     }
 
-    void set(int group, LongVector source, int row) {
-        values[group] = source.values()[row];
-        if (nulls != null) {
-            nulls[group] = source.isNull(row);
-        }
-    }
+
 
     /** Stores the listed rows as the groups from {@code at} on. */
     void append(int at, LongVector source, int[] rows, int count) {
         ensure(at + count, source);
+        long[] stored = values;
+        long[] given = source.values();
         for (int i = 0; i < count; i++) {
-            set(at + i, source, rows[i]);
+            stored[at + i] = given[rows[i]];
+        }
+        for (int i = 0; nulls != null && i < count; i++) {
+            nulls[at + i] = source.isNull(rows[i]);
         }
     }
 
@@ -38,6 +38,11 @@ final class Word {
             return source.isNull(row);
         }
         return values[group] == source.values()[row] && !source.isNull(row);
+    }
+
+    static boolean areEqual(LongVector source, int row, int other) {
+        return source.isNull(row) == source.isNull(other)
+                && (source.isNull(row) || source.values()[row] == source.values()[other]);
     }
 
     /** Replaces with {@code rejection} each candidate group whose word is not its row's. */
@@ -76,8 +81,14 @@ final class Word {
     static void hash(LongVector source, int count, int[] tags) {
         long[] values = source.values();
         boolean[] nulls = source.nulls();
+        if (nulls == null) {
+            for (int row = 0; row < count; row++) {
+                tags[row] = Tags.combine(tags[row], values[row]);
+            }
+            return;
+        }
         for (int row = 0; row < count; row++) {
-            tags[row] = Tags.combine(tags[row], nulls != null && nulls[row] ? STANDS_FOR_NULL : values[row]);
+            tags[row] = Tags.combine(tags[row], nulls[row] ? STANDS_FOR_NULL : values[row]);
         }
     }
 }

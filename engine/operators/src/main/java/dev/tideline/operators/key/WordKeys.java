@@ -50,6 +50,11 @@ final class WordKeys implements GroupHashTable {
     }
 
     @Override
+    public void expect(int keys) {
+        table.expect(keys);
+    }
+
+    @Override
     public boolean isBitmap() {
         return table.isBitmap();
     }

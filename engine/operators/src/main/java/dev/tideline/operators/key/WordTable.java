@@ -43,6 +43,7 @@ final class WordTable {
     private KeyBitmap bitmap;
     private TagIndex index;
     private int sizeWhenChosen;
+    private int expectedSize;
 
     /** Stands in for a long and sparse array while no key is added. Any thread that looks keys up may make it. */
     private volatile RankedBitmap ranked;
@@ -62,6 +63,13 @@ final class WordTable {
 
     int size() {
         return size;
+    }
+
+    void expect(int keys) {
+        expectedSize = keys;
+        if (index != null) {
+            index.reserve(keys);
+        }
     }
 
     boolean isBitmap() {
@@ -102,12 +110,7 @@ final class WordTable {
             appendListed(keys, index.insertExact(count, groups, scratch));
         } else {
             probe(keys, count, groups, scratch);
-            int unsettled = scratch.listUnsettled(groups, count);
-            makeRoom(keys, unsettled);
-            for (int i = 0; i < unsettled; i++) {
-                int row = scratch.rows[i];
-                groups[row] = search(keys, row, scratch.tags[row], true);
-            }
+            appendListed(keys, insertUnsettled(keys, scratch.listUnsettled(groups, count), groups));
         }
     }
 
@@ -129,7 +132,7 @@ final class WordTable {
         }
         for (int row = 0; packing == null && row < count; row++) {
             if (groups[row] == COLLIDED) {
-                groups[row] = search(keys, row, scratch.tags[row], false);
+                groups[row] = index.group(search(keys, row, scratch.tags[row]));
             }
         }
         if (!allFit) {
@@ -260,41 +263,49 @@ final class WordTable {
         }
     }
 
-    private int search(LongVector[] keys, int row, int tag, boolean inserting) {
-        int slot = index.first(tag);
-        int group = index.group(slot);
-        while (group != ABSENT && !matches(group, keys, row)) {
-            slot = index.next(slot, tag);
-            group = index.group(slot);
+    /** Lists the first row of each new group in the scratch, so that their words can be stored a column at a time. */
+    private int insertUnsettled(LongVector[] keys, int unsettled, int[] groups) {
+        int[] rows = scratch.rows;
+        int[] tags = scratch.tags;
+        int added = 0;
+        for (int i = 0; i < unsettled; i++) {
+            int row = rows[i];
+            int slot = search(keys, row, tags[row]);
+            int group = index.group(slot);
+            if (group == ABSENT) {
+                group = size + added;
+                index.put(slot, tags[row], group);
+                rows[added++] = row;
+            }
+            groups[row] = group;
         }
-        if (group == ABSENT && inserting) {
-            group = append(keys, row);
-            index.put(slot, tag, group);
-        }
-        return group;
+        return added;
     }
 
+    /** The slot that has the row's key, or else the empty one where it belongs. */
+    private int search(LongVector[] keys, int row, int tag) {
+        int slot = index.first(tag);
+        for (int group; (group = index.group(slot)) != ABSENT && !matches(group, keys, row); ) {
+            slot = index.next(slot, tag);
+        }
+        return slot;
+    }
+
+    /** A group that the batch being inserted has made is not stored yet, and is known by its first row. */
     private boolean matches(int group, LongVector[] keys, int row) {
         for (int word = 0; word < words.length; word++) {
-            if (!words[word].matches(group, keys[word], row)) {
+            if (group < size
+                    ? !words[word].matches(group, keys[word], row)
+                    : !Word.areEqual(keys[word], scratch.rows[group - size], row)) {
                 return false;
             }
         }
         return true;
     }
 
-    private void makeRoom(LongVector[] keys, int more) {
-        for (int word = 0; word < words.length; word++) {
-            words[word].ensure(size + more, keys[word]);
-        }
-    }
 
-    private int append(LongVector[] keys, int row) {
-        for (int word = 0; word < words.length; word++) {
-            words[word].set(size, keys[word], row);
-        }
-        return size++;
-    }
+
+
 
     /** Indexes the stored keys afresh, with enough slack around them and the new ones that this is rare. */
     private void chooseIndex(LongVector[] keys, int count, boolean onlyIfDirect) {
@@ -321,7 +332,7 @@ final class WordTable {
             packing = loose.codes() <= Packing.MAX_CODES ? loose : tight.codes() <= Packing.MAX_CODES ? tight : null;
             direct = null;
             bitmap = null;
-            index = new TagIndex(size);
+            index = new TagIndex(Math.max(size, expectedSize));
         }
         reindex(stored);
     }

@@ -81,6 +81,10 @@ abstract sealed class PushedPredicate {
             Slice slice = stripe.slice;
             for (slice.rewind(); slice.next(); ) {
                 filter.test(chunk.peek(slice), slice.size(), stripe.passed);
+                // Where most rows find their key, a Bloom filter only adds a cache miss to the join's own.
+                if (!filter.exact() && RuntimeFilter.dropsFew(stripe.passed, slice.size())) {
+                    return;
+                }
                 slice.keep(stripe.passed);
             }
         }

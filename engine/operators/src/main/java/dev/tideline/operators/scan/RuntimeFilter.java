@@ -11,6 +11,7 @@ import dev.tideline.columns.RowHash;
  */
 public record RuntimeFilter(int column, long minimum, long maximum, boolean exact, long[] words) {
     private static final int BLOOM_BITS_PER_KEY = 16;
+    private static final int LEAST_SAMPLE = 1024;
 
     /** A bitmap this small stays in the processor's cache, and is cheaper to test than any Bloom filter. */
     private static final long SMALL_BITMAP_BITS = 1 << 21;
@@ -46,6 +47,15 @@ public record RuntimeFilter(int column, long minimum, long maximum, boolean exac
             int to = Math.min(count, from + Long.SIZE);
             passed[from >>> 6] = exact ? testBitmap(values, from, to) : testBloom(values, from, to);
         }
+    }
+
+    /** Whether a test of a good many values passed so many that testing more would cost more than it saves. */
+    static boolean dropsFew(long[] passed, int count) {
+        int kept = 0;
+        for (int word = 0; word < count / Long.SIZE; word++) {
+            kept += Long.bitCount(passed[word]);
+        }
+        return count >= LEAST_SAMPLE && kept > count - count / 4;
     }
 
     private long testBitmap(long[] values, int from, int to) {

@@ -56,6 +56,9 @@ public final class KernelsCommand implements Callable<Integer> {
     @Option(names = "--repeats", description = "Timed runs of each query, whose median is shown.")
     private int repeats = 5;
 
+    @Option(names = "--settings", description = "Statements for the connection to run first.")
+    private String settings = "SET tideline.reuse = off";
+
     @Override
     public Integer call() throws Exception {
         Workload workload = Kernels.workload(rows, seed)
@@ -84,6 +87,7 @@ public final class KernelsCommand implements Callable<Integer> {
             throws Exception {
         try (var _ = venue.clientCpus().occupy();
                 StreamingClient client = new StreamingClient(venue.urls().getLast())) {
+            client.run(settings);
             return medians(queries, warmUp, venue.processes(), query -> timings.add(Timing.of(query, client::run)));
         }
     }
