@@ -1,5 +1,13 @@
 package dev.tideline.storage;
 
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.segment.PartitionRuns;
+import dev.tideline.storage.upkeep.FreshUpkeep;
+import dev.tideline.storage.upkeep.FreshRewrites;
+import java.util.concurrent.CompletableFuture;
+import dev.tideline.storage.shipping.BorrowedSegments;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.segment.ChunkCache;
@@ -49,6 +57,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private static final String SEGMENTS = "segments";
     private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
+    private static final int BORROWING_THREADS = 8;
     private static final int SHIPPING_THREADS = 8 + 2 * Runtime.getRuntime().availableProcessors();
 
     private final Catalog catalog;
@@ -61,6 +70,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final Uploads uploads;
     private final Replicas replicas;
     private final Replicator replicator;
+    private final BorrowedSegments borrowed;
     private final WorkerUploads workerUploads;
     private final TilingPolicy tiling;
     private final Scrubber scrubber;
@@ -82,6 +92,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         replicator = new Replicator(catalog, replicas, peers);
         workerUploads =
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
+        borrowed = new BorrowedSegments(catalog, peers, store, replicas, cache, scratch, background.pool("borrow", BORROWING_THREADS));
         SpareCapacity spare = SpareCapacity.ofThisNode();
         scrubber = new Scrubber(store, spare, peers);
         tiling = new TilingPolicy(options.fewestStretches(), options.segmentBytes());
@@ -97,13 +108,15 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 new Compactor(catalog, peers, uploads, store, replicator, memory),
                 options.segmentBytes());
 
+        FreshRewrites rewrites = new FreshRewrites(catalog, peers, store, replicas, memory, () -> new Staging(catalog, uploads, replicator, replicas, memory));
+        background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, rewrites, memory)::tend));
         background.everyBeat("watch", peers::beat, spare::sample);
         background.everyBeat("scrub", scrubber::scrub);
         background.everyBeat("preload", new Preloader(store, cache)::preload);
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
         background.everyBeat(
                 "withdraw", whenServing(withdrawals::reportOwnDamage), whenServing(withdrawals::reportGoneNodes));
-        background.everyBeat("sweep", whenServing(sweeper::sweep));
+        background.everyBeat("sweep", borrowed::returnIdle, whenServing(sweeper::sweep));
         background.everyBeat("pins", pins::pollIfWanted);
         background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));
@@ -139,7 +152,12 @@ public final class Storage implements SegmentSource, AutoCloseable {
 
     @Override
     public SegmentReader open(long id, long checksum) {
-        return store.open(id, checksum);
+        return borrowed.open(id, checksum).orElseGet(() -> store.open(id, checksum));
+    }
+
+    @Override
+    public CompletableFuture<PartitionRuns> borrow(Table table, long id, long checksum, List<Integer> holders) {
+        return borrowed.borrow(table, id, checksum, holders);
     }
 
     /** The latest snapshot, with its files kept from deletion. Blocks, and fails with 58000 if the catalog cannot be read. */
@@ -198,7 +216,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 survey.merges().stream()
                                 .mapToInt(merge -> merge.segments().size())
                                 .sum()
-                        + toTile,
+                        + toTile + table.pages(Segment.FRESH).stream().mapToInt(SegmentPage::size).sum(),
                 survey.moves().size(),
                 (int) underReplicated);
     }

@@ -1,5 +1,6 @@
 package dev.tideline.storage;
 
+import dev.tideline.storage.ingest.FreshPolicy;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.table.BadRowException;
@@ -32,7 +33,7 @@ public final class Write {
         this.table = content.table();
         this.tableRows = table.partitionKey().isEmpty() ? content.rows() : 0;
         this.staging = staging;
-        this.cutter = new SegmentCutter(table, tableRows, memory, scratch, this::stage);
+        this.cutter = new SegmentCutter(table, tableRows, FreshPolicy.appliesTo(content), memory, scratch, this::stage);
     }
 
     /**

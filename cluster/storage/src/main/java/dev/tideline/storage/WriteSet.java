@@ -1,5 +1,9 @@
 package dev.tideline.storage;
 
+import java.util.concurrent.locks.LockSupport;
+import dev.tideline.storage.ingest.FreshPolicy;
+import java.time.Duration;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
@@ -49,6 +53,8 @@ public final class WriteSet implements AutoCloseable {
 
     /** Each further attempt takes another holder's restart, within the time of one commit. */
     private static final int MOST_COMMIT_ATTEMPTS = 8;
+
+    private static final long PAUSE_POLL_NANOS = 10_000_000;
 
     /** A moment to roll back to. */
     public record Mark(int steps, PMap<String, RowChecksum> staged) {}
@@ -235,6 +241,7 @@ public final class WriteSet implements AutoCloseable {
             if (steps.isEmpty()) {
                 return new Outcome.Saved(catalog.local().version(), 0, false);
             }
+            letUpkeepCatchUp();
             Set<Long> justShipped = stage(List.copyOf(open.values()));
             for (int attempt = 1; ; attempt++) {
                 Command commit = vouchedCommit(justShipped, load);
@@ -263,6 +270,18 @@ public final class WriteSet implements AutoCloseable {
                 SqlState.CONCURRENT_CHANGE,
                 "This transaction conflicts with another, which committed first: %s. Nothing was saved. Repeat it."
                         .formatted(why));
+    }
+
+    /** More fresh segments would slow every query of their table, so it is their writers that wait. */
+    private void letUpkeepCatchUp() {
+        FreshPolicy policy = FreshPolicy.of(memory);
+        long startNanos = System.nanoTime();
+        for (long table : written.keySet()) {
+            while (catalog.local().table(table).map(policy::pause).orElse(Duration.ZERO).toNanos() > System.nanoTime() - startNanos) {
+                Cancellation.checkBeforeWaiting();
+                LockSupport.parkNanos(PAUSE_POLL_NANOS);
+            }
+        }
     }
 
     private Outcome submit(Command commit) {

@@ -1,5 +1,6 @@
 package dev.tideline.plan;
 
+import java.util.stream.IntStream;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression.Call;
@@ -58,6 +59,16 @@ public final class Expressions {
                 && same.function() == Function.NOT_DISTINCT
                 && same.arguments().stream()
                         .allMatch(side -> side instanceof Call test && test.function() == Function.IS_NULL);
+    }
+
+    /** That a key lies in one of these partitions, in a table with so many. */
+    public static Expression inPartitions(List<Expression> key, int count, IntStream partitions) {
+        List<Expression> countAndKey = new ArrayList<>(key);
+        countAndKey.addFirst(new Literal((long) count, Type.BIGINT));
+        List<Expression> arguments = new ArrayList<>();
+        arguments.add(new Call(Function.PARTITION_OF, countAndKey, Type.BIGINT));
+        partitions.forEach(partition -> arguments.add(new Literal((long) partition, Type.BIGINT)));
+        return new Call(Function.IN, arguments, Type.BOOLEAN);
     }
 
     /** A reference to each column, in order. */

@@ -52,6 +52,14 @@ public sealed interface Command {
     /** The merged segment takes the place of the first of its parts. */
     record Merge(List<Long> parts, Segment merged) {}
 
+    /**
+     * Puts the rows of fresh segments into their partitions. Ends the upload. Changes nothing else if any part is gone.
+     *
+     * @param children each of one partition, with all the parts' rows between them
+     */
+    @Since(6)
+    record DealSegments(long upload, long table, List<Long> parts, List<Segment> children) implements Command {}
+
     /** Skips segments that are gone. Ends the upload, unless that is 0. */
     record ChangeReplicas(long upload, List<ReplicaChange> changes) implements Command {}
 

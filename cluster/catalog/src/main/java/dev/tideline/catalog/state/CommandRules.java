@@ -129,6 +129,7 @@ final class CommandRules {
             case CreateAndLoad load ->
                 load(load.upload(), create(load.table(), version), load.segments(), load.loadId());
             case MergeSegments merge -> merge(merge);
+            case Command.DealSegments deal -> deal(deal);
             case ChangeReplicas change -> changeReplicas(change);
             case Join(String host, int port) -> join(host, port);
             case Found founding -> found(founding);
@@ -354,6 +355,13 @@ final class CommandRules {
                 command.table(),
                 command.merges().stream().map(Merge::merged).toList());
         tables = new SegmentRules(tables, members).merge(command);
+        return saved(command.table());
+    }
+
+    private Outcome deal(Command.DealSegments command) {
+        Vouching.check(command, uploads);
+        end(command.upload(), command.table(), command.children());
+        tables = new DealRules(tables, members).deal(command);
         return saved(command.table());
     }
 

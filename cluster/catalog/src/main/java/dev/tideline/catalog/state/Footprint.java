@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.table.Segment;
 import static java.util.function.Predicate.not;
 
 import dev.tideline.catalog.state.TransactionStep.Append;
@@ -111,7 +112,7 @@ public final class Footprint {
         for (int partition = 0; before != after && partition < before.table().partitions(); partition++) {
             bytes += PARTITION + droppedPages(before.pages(partition), after.pages(partition));
         }
-        return bytes;
+        return bytes + droppedPages(before.pages(Segment.FRESH), after.pages(Segment.FRESH));
     }
 
     private static long droppedPages(List<SegmentPage> before, List<SegmentPage> after) {

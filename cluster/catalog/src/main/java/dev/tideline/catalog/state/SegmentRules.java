@@ -74,7 +74,7 @@ record SegmentRules(Tables tables, List<Member> members) {
     }
 
     /** Work that was planned before a drain may commit after it. A copy on such a node replaces no other. */
-    private boolean anyIsDrained(List<Integer> nodes) {
+    boolean anyIsDrained(List<Integer> nodes) {
         return nodes.stream()
                 .anyMatch(node ->
                         node >= 0 && node < members.size() && members.get(node).duty() == Member.Duty.DRAINED);

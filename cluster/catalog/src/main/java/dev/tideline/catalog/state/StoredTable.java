@@ -35,6 +35,10 @@ record StoredTable(TableSnapshot snapshot, SegmentIndex index) {
         return new StoredTable(snapshot.append(added), index.with(added.stream().map(Listing::of)));
     }
 
+    StoredTable withDealt(List<Segment> children) {
+        return new StoredTable(snapshot.withDealt(children), index.with(children.stream().map(Listing::of)));
+    }
+
     /** As {@link TableSnapshot#replace}. */
     StoredTable replace(Map<Integer, Map<Long, Optional<Segment>>> changes) {
         List<Listing> listings = new ArrayList<>();

@@ -65,6 +65,8 @@ public final class Vouching {
                         uploads.get(merges.upload()),
                         0,
                         merges.merges().stream().map(merge -> merge.merged().replicas()));
+            case Command.DealSegments deal ->
+                doubted(uploads.get(deal.upload()), 0, deal.children().stream().map(child -> child.replicas()));
             case Command.ChangeReplicas changes ->
                 doubted(
                         uploads.get(changes.upload()),

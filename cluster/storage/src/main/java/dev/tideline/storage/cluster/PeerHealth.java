@@ -1,5 +1,8 @@
 package dev.tideline.storage.cluster;
 
+import dev.tideline.columns.RowHash;
+import java.util.HashMap;
+import java.util.Comparator;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.state.CatalogState;
@@ -95,6 +98,15 @@ public final class PeerHealth {
     /** Up, and not lately slow to store files or unable to. */
     public boolean isGoodTarget(int node) {
         return isUp(node) && suspectedUntil.getOrDefault(node, 0L) <= beats;
+    }
+
+    /** The order in which to ask them for a file. It differs from node to node, which shares the askers out. */
+    public List<Integer> bestFirst(List<Integer> holders) {
+        Map<Integer, Integer> ranks = new HashMap<>();
+        holders.forEach(node -> ranks.put(node, isGoodTarget(node) ? 0 : isUp(node) ? 1 : 2));
+        return ranks.keySet().stream()
+                .sorted(Comparator.<Integer, Integer>comparing(ranks::get).thenComparingLong(node -> RowHash.mix((long) catalog.self() << Integer.SIZE | node)))
+                .toList();
     }
 
     public void suspect(int node) {

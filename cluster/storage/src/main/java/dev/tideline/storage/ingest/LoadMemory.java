@@ -62,6 +62,12 @@ public final class LoadMemory {
         return () -> segmentKilobytes.release(room);
     }
 
+    /** Counts so much of the buffer as used, which makes writes spill sooner. */
+    public Room hold(long bytes) {
+        use(bytes);
+        return () -> use(-bytes);
+    }
+
     void use(long bytes) {
         usedBytes.addAndGet(bytes);
     }

@@ -1,5 +1,7 @@
 package dev.tideline.storage.ingest;
 
+import java.util.function.Supplier;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
@@ -20,7 +22,8 @@ import java.util.List;
 
 /**
  * Turns a stream of rows into few, large segments, each of one partition and in arrival order. When
- * memory runs out, rows wait on the local disk instead of leaving as hundreds of small segments.
+ * memory runs out, rows wait on the local disk instead of leaving as hundreds of small segments. For the same
+ * reason, the last rows of a write leave as one fresh segment if they are few.
  */
 public final class SegmentCutter implements AutoCloseable {
     public interface Output {
@@ -48,6 +51,8 @@ public final class SegmentCutter implements AutoCloseable {
         }
     }
 
+    private final Table table;
+    private final boolean mayBeFresh;
     private final List<Type> types;
     private final LoadMemory memory;
     private final RunFile spill;
@@ -59,6 +64,12 @@ public final class SegmentCutter implements AutoCloseable {
     private long reportedBytes;
 
     public SegmentCutter(Table table, long tableRows, LoadMemory memory, Path scratch, Output output) {
+        this(table, tableRows, false, memory, scratch, output);
+    }
+
+    public SegmentCutter(Table table, long tableRows, boolean mayBeFresh, LoadMemory memory, Path scratch, Output output) {
+        this.table = table;
+        this.mayBeFresh = mayBeFresh;
         this.types = table.columns().stream().map(Column::type).toList();
         this.memory = memory;
         this.spill = new RunFile(scratch);
@@ -90,7 +101,15 @@ public final class SegmentCutter implements AutoCloseable {
 
     /** Sends out all the rows that are left. */
     public void flush() {
+        if (mayBeFresh && pending().isEmpty()) {
+            cutFresh(window.bytes(), window::take);
+        }
         emptyWindow();
+        List<Pending> rest = pending();
+        long bytes = rest.stream().mapToLong(pending -> pending.bytes).sum();
+        if (mayBeFresh && FreshPolicy.isSmall(table, rest.stream().mapToLong(pending -> pending.rows).sum()) && bytes <= memory.segmentBytes() / 2) {
+            cutFresh(bytes, () -> rest.stream().flatMap(pending -> take(pending).stream()).toList());
+        }
         pending().forEach(this::cut);
         spill.close();
         dictionaryBytes = 0;
@@ -149,13 +168,21 @@ public final class SegmentCutter implements AutoCloseable {
 
     private void cut(Pending pending) {
         pending.rowsBefore += memory.withSegmentRoom(pending.bytes, () -> {
-            EncodedSegment segment = encode(pending);
+            EncodedSegment segment = SegmentWriter.encode(types, take(pending));
             output.accept(pending.partition, pending.rowsBefore, segment);
             return segment.rows();
         });
     }
 
-    private EncodedSegment encode(Pending pending) {
+    private void cutFresh(long bytes, Supplier<List<Batch>> rows) {
+        if (bytes > 0) {
+            try (LoadMemory.Room _ = memory.awaitSegmentRoom(2 * bytes)) {
+                output.accept(Segment.FRESH, 0, SegmentWriter.encode(types, List.of(PartitionOrder.sorted(table, rows.get()))));
+            }
+        }
+    }
+
+    private List<Batch> take(Pending pending) {
         List<Batch> batches = new ArrayList<>();
         for (Spilled rows : pending.spilled) {
             batches.addAll(
@@ -166,7 +193,7 @@ public final class SegmentCutter implements AutoCloseable {
         pending.spilled.clear();
         pending.rows = 0;
         pending.bytes = 0;
-        return SegmentWriter.encode(types, batches);
+        return batches;
     }
 
     private void dropBuffer(Pending pending) {

@@ -90,9 +90,17 @@ public final class Staging implements AutoCloseable {
     public long add(Table table, int partition, long rowsBefore, long tableRows, EncodedSegment file) {
         long id = ticket().nextSegmentId();
         Placement placement = Placement.of(table.partitions(), catalog.local().members());
-        int shard = Shards.of(
-                rowsBefore, file.rows(), Shards.count(rowsBefore + file.rows(), tableRows, placement.nodes()));
+        // Each gateway keeps to a few nodes for its fresh segments, so its connections stay warm.
+ int shard = partition == Segment.FRESH ? catalog.self() : Shards.of(rowsBefore, file.rows(), Shards.count(rowsBefore + file.rows(), tableRows, placement.nodes()));
         enqueue(table, ReplicationFile.of(id, partition, file, COPIES, targets(placement, partition, shard)));
+        return id;
+    }
+
+    /** Takes a merge of fresh segments. Many nodes may borrow it, so these are spread over the whole cluster. */
+    public long addMerged(Table table, EncodedSegment file) {
+        long id = ticket().nextSegmentId();
+        Placement placement = Placement.of(table.partitions(), catalog.local().members());
+        enqueue(table, ReplicationFile.of(id, Segment.FRESH, file, COPIES, targets(placement, Segment.FRESH, Long.hashCode(id))));
         return id;
     }
 
@@ -210,7 +218,7 @@ public final class Staging implements AutoCloseable {
     static SqlException tooFewReplicas(Table table, Segment segment) {
         return new SqlException(
                 SqlState.UNREACHABLE, """
-                Partition %d of %s needs three replicas, but only nodes %s could store it; the others are \
-                unreachable or out of disk space. Nothing was saved.""".formatted(segment.partition(), table.name(), segment.replicas()));
+                %s of %s needs three replicas, but only nodes %s could store it; the others are \
+                unreachable or out of disk space. Nothing was saved.""".formatted(segment.isFresh() ? "A fresh segment" : "Partition " + segment.partition(), table.name(), segment.replicas()));
     }
 }

@@ -59,6 +59,13 @@ final class Window {
         return bytes;
     }
 
+    /** Empties the window. */
+    List<Batch> take() {
+        List<Batch> all = List.copyOf(batches);
+        clear();
+        return all;
+    }
+
     void clear() {
         batches.clear();
         smallAtEnd = 0;
@@ -75,28 +82,8 @@ final class Window {
         if (rows == 0) {
             return 0;
         }
-        Batch all = Batches.concatenate(List.copyOf(batches));
-        clear();
-        int[] partitionOfRow = partitioner.partitionsOf(all);
-        int[] starts = new int[partitions + 1];
-        for (int partition : partitionOfRow) {
-            starts[partition + 1]++;
-        }
-        for (int partition = 0; partition < partitions; partition++) {
-            starts[partition + 1] += starts[partition];
-        }
-        int[] next = starts.clone();
-        int[] sortedRows = new int[all.size()];
-        for (int row = 0; row < sortedRows.length; row++) {
-            sortedRows[next[partitionOfRow[row]]++] = row;
-        }
-        for (int partition = 0; partition < partitions; partition++) {
-            for (int from = starts[partition]; from < starts[partition + 1]; from += Batch.USUAL_ROWS) {
-                int[] run =
-                        Arrays.copyOfRange(sortedRows, from, Math.min(from + Batch.USUAL_ROWS, starts[partition + 1]));
-                runOfPartition.accept(all.gather(run, run.length), partition);
-            }
-        }
+        Batch all = Batches.concatenate(take());
+        new PartitionOrder(partitioner.partitionsOf(all), partitions).forEachRun(all, runOfPartition);
         return all.columns().stream()
                 .mapToLong(column ->
                         column instanceof TextVector text ? text.dictionary().usedBytes() : 0)

@@ -1,5 +1,6 @@
 package dev.tideline.storage.placement;
 
+import dev.tideline.columns.table.Segment;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.RowHash;
 import java.util.ArrayList;
@@ -90,9 +91,12 @@ public final class Placement {
     /**
      * The best usable nodes to join a shard's holders: its home, then stand-ins from the same district, then the rest.
      * A rack gets a second copy only when no other can take it. The order is fixed, so all that is written during an
-     * outage goes to the same stand-ins.
+     * outage goes to the same stand-ins. A fresh segment has no home, and goes to that of whichever partition its "shard" picks.
      */
     public List<Integer> choose(int partition, int shard, int count, List<Integer> holders, IntPredicate usable) {
+        if (partition == Segment.FRESH) {
+            return choose(Math.floorMod(RowHash.mix(shard), homes.length), 0, count, holders, usable);
+        }
         List<Integer> chosen = new ArrayList<>(holders);
         int wanted = holders.size() + count;
         int[] district = preferences.computeIfAbsent(new Slot(partition, shard), this::rankDistrict);

@@ -1,5 +1,7 @@
 package dev.tideline.storage.upkeep;
 
+import java.util.Map;
+import java.util.stream.Collectors;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.storage.placement.Shards;
 import java.util.ArrayList;
@@ -43,6 +45,15 @@ public enum CompactionPolicy {
             first += run == null ? 1 : run.segments().size();
         }
         return runs;
+    }
+
+    /** As {@link #runs}, for a node that will fetch what it lacks. */
+    List<List<Segment>> runsFromAnywhere(List<Segment> segments, long mostBytes) {
+        Map<Long, Segment> byId = segments.stream().collect(Collectors.toMap(Segment::id, segment -> segment));
+        List<Segment> together = segments.stream().map(segment -> segment.withReplicas(List.of(0))).toList();
+        return runs(together, mostBytes, _ -> true).stream()
+                .map(run -> run.segments().stream().map(part -> byId.get(part.id())).toList())
+                .toList();
     }
 
     private Run longestFrom(List<Segment> segments, long mostBytes, IntPredicate isUp) {

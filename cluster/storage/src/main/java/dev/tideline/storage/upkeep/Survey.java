@@ -1,5 +1,6 @@
 package dev.tideline.storage.upkeep;
 
+import java.util.stream.Stream;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.state.Member;
@@ -75,6 +76,11 @@ public final class Survey {
                 survey(partition, content.segments(partition), policy);
             }
         }
+        if (content.pages(Segment.FRESH).stream().anyMatch(ofInterest)) {
+            Map<List<Integer>, Standing> standings = new HashMap<>();
+            content.segments(Segment.FRESH)
+                    .forEach(segment -> considerMove(segment, standings.computeIfAbsent(segment.replicas(), this::judgeFresh), false));
+        }
     }
 
     public List<Merge> merges() {
@@ -120,8 +126,21 @@ public final class Survey {
 
     private Standing judge(Place place) {
         ReplicationFile.Targets targets = targets(place.partition(), place.shard());
-        List<Integer> replicas = place.replicas();
-        List<Integer> home = targets.choose(COPIES, List.of(), node -> !peers.isGone(node));
+        return judge(place.replicas(), targets.choose(COPIES, List.of(), node -> !peers.isGone(node)), targets);
+    }
+
+    /** A fresh segment is at home wherever it is, unless a holder is gone or is being drained. */
+    private Standing judgeFresh(List<Integer> replicas) {
+        ReplicationFile.Targets targets = targets(Segment.FRESH, replicas.getFirst());
+        List<Integer> staying = replicas.stream()
+                .filter(node -> !peers.isGone(node) && members.get(node).isActive())
+                .limit(COPIES)
+                .toList();
+        List<Integer> others = targets.choose(COPIES - staying.size(), staying, node -> !peers.isGone(node));
+        return judge(replicas, Stream.concat(staying.stream(), others.stream()).toList(), targets);
+    }
+
+    private Standing judge(List<Integer> replicas, List<Integer> home, ReplicationFile.Targets targets) {
         return new Standing(
                 replicas.stream().filter(peers::isUp).toList(),
                 home,

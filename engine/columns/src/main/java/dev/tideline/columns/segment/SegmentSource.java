@@ -1,8 +1,19 @@
 package dev.tideline.columns.segment;
 
+import dev.tideline.columns.table.Table;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 /** The segments that one node holds. */
 @FunctionalInterface
 public interface SegmentSource {
     /** Throws {@link SegmentUnavailableException} unless a copy with that checksum is here. */
     SegmentReader open(long id, long checksum);
+
+    /**
+     * Readies a fresh segment, so that it can be opened here for a while and read by partition. A source that can reach
+     * other nodes copies it from a holder if it must. Fails if no copy can be had.
+     */
+    default CompletableFuture<PartitionRuns> borrow(Table table, long id, long checksum, List<Integer> holders) {
+        return CompletableFuture.supplyAsync(() -> PartitionRuns.of(open(id, checksum), table), Runnable::run);
+    }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The catalog's record of an immutable file of rows, all from one partition.
+ * The catalog's record of an immutable file of rows, all from one partition unless it {@linkplain #isFresh is fresh}.
  *
  * @param checksum identifies the file's whole content, so that no other file can pass for it
  * @param rows as written, like the statistics. With a mask, both are only outer bounds: see {@link #liveRows}.
@@ -22,6 +22,9 @@ public record Segment(
         @Since(6) Optional<Mask> mask) {
     /** Writes make no larger segment. A larger one is the work of compaction, and has tiles if its table has a key. */
     public static final int MOST_UNTILED_ROWS = 1 << 20;
+
+    /** In place of a partition's number, for a segment that may have rows of any. */
+    public static final int FRESH = 1 << 24;
 
     /** What one column's statistics take as objects. */
     private static final long STATISTICS_BYTES = 96;
@@ -42,6 +45,11 @@ public record Segment(
             List<ColumnStatistics> statistics,
             List<Integer> replicas) {
         this(id, checksum, partition, rows, bytes, statistics, replicas, Optional.empty());
+    }
+
+    /** Whether it has the rows of small commits, in order of partition, which upkeep has yet to deal out. */
+    public boolean isFresh() {
+        return partition == FRESH;
     }
 
     public RowSet deleted() {

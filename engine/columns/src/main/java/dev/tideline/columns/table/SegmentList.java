@@ -87,11 +87,22 @@ public final class SegmentList extends AbstractList<Segment> implements RandomAc
     }
 
     private final List<Slice> slices;
+    private final BitSet partitions;
     private final int size;
     private final Map<Object, Object> derived = new ConcurrentHashMap<>();
     private volatile Segment[] unpacked;
 
+    /** None of them may be fresh. */
     public SegmentList(List<Slice> slices) {
+        this(slices, new BitSet());
+        if (!freshSlices().isEmpty()) {
+            throw new IllegalArgumentException("Fresh segments are listed with the partitions that are wanted of them");
+        }
+    }
+
+    /** @param partitions those whose rows are wanted of the fresh segments. It must not change afterwards. */
+    public SegmentList(List<Slice> slices, BitSet partitions) {
+        this.partitions = partitions;
         this.slices = slices;
         this.size = slices.stream().mapToInt(Slice::size).sum();
     }
@@ -104,9 +115,23 @@ public final class SegmentList extends AbstractList<Segment> implements RandomAc
         return type.cast(derived.computeIfAbsent(key, _ -> make.get()));
     }
 
-    /** By partition, and within each in arrival order. */
+    /** By partition, and within each in arrival order. The fresh ones come last. */
     public List<Slice> slices() {
         return slices;
+    }
+
+    /** Those that lie within one partition. */
+    public List<Slice> dealtSlices() {
+        return slices.stream().filter(slice -> !slice.page().isFresh()).toList();
+    }
+
+    public List<Slice> freshSlices() {
+        return slices.stream().filter(slice -> slice.page().isFresh()).toList();
+    }
+
+    /** The partitions that may have wanted rows in its fresh segments. */
+    public IntStream freshPartitions() {
+        return freshSlices().isEmpty() ? IntStream.empty() : partitions.stream();
     }
 
     public long rows() {

@@ -163,6 +163,10 @@ public final class SegmentPage {
         return partition;
     }
 
+    public boolean isFresh() {
+        return partition == Segment.FRESH;
+    }
+
     public int size() {
         return size;
     }

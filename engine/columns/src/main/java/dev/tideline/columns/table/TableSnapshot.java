@@ -1,5 +1,8 @@
 package dev.tideline.columns.table;
 
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.BitSet;
 import dev.tideline.columns.Droppable;
 import dev.tideline.columns.table.SegmentPage.Placed;
 import java.util.ArrayList;
@@ -22,7 +25,9 @@ public final class TableSnapshot implements TableStatistics {
     private record Totals(int segments, long rows, long bytes, int pages, long pageBytes, long summaries) {}
 
     private final Table table;
+    /** The pages of each partition, and then those of the fresh segments. */
     private final List<List<SegmentPage>> partitions;
+
     private final long arrivals;
     private final Droppable<Map<Integer, Summary>> summaries = new Droppable<>();
     private final Droppable<Map<Integer, ZoneMaps>> pageMarks = new Droppable<>();
@@ -32,7 +37,7 @@ public final class TableSnapshot implements TableStatistics {
 
     /** Takes the segments in the order in which their rows arrived. */
     public TableSnapshot(Table table, List<Segment> segments) {
-        this(table, appended(Collections.nCopies(table.partitions(), List.of()), 0, segments), segments.size());
+        this(table, appended(noPages(table), 0, segments), segments.size());
     }
 
     private TableSnapshot(Table table, List<List<SegmentPage>> partitions, long arrivals) {
@@ -46,8 +51,8 @@ public final class TableSnapshot implements TableStatistics {
         Map<Integer, List<SegmentPage>> found = new HashMap<>();
         pages.forEach(page ->
                 found.computeIfAbsent(page.partition(), _ -> new ArrayList<>()).add(page));
-        List<List<SegmentPage>> partitions = new ArrayList<>(Collections.nCopies(table.partitions(), List.of()));
-        found.forEach((partition, own) -> partitions.set(partition, List.copyOf(own)));
+        List<List<SegmentPage>> partitions = new ArrayList<>(noPages(table));
+        found.forEach((partition, own) -> partitions.set(slot(partitions, partition), List.copyOf(own)));
         return new TableSnapshot(table, partitions, arrivals);
     }
 
@@ -55,16 +60,19 @@ public final class TableSnapshot implements TableStatistics {
         return table;
     }
 
-    /** Later snapshots give the very same list for as long as the partition does not change. */
+    /**
+     * Of one partition, apart from its rows in fresh segments, whose pages {@link Segment#FRESH} gives. Later snapshots
+     * give the very same list for as long as it does not change.
+     */
     public List<SegmentPage> pages(int partition) {
-        return partitions.get(partition);
+        return partitions.get(slot(partitions, partition));
     }
 
     public Optional<SegmentPage> page(int partition, long digest) {
         return pagesIfAny(partition).filter(page -> page.digest() == digest).findFirst();
     }
 
-    /** By partition. */
+    /** By partition, and the fresh ones last. */
     public Stream<SegmentPage> pages() {
         return partitions.stream().flatMap(List::stream);
     }
@@ -171,8 +179,14 @@ public final class TableSnapshot implements TableStatistics {
     /** Takes, by partition and then by id, what is to stand in a segment's place: one of its partition, or nothing. */
     public TableSnapshot replace(Map<Integer, Map<Long, Optional<Segment>>> changes) {
         List<List<SegmentPage>> changed = new ArrayList<>(partitions);
-        changes.forEach((partition, own) -> changed.set(partition, Pages.replace(pages(partition), completed(own))));
+        changes.forEach((partition, own) -> changed.set(slot(changed, partition), Pages.replace(pages(partition), completed(own))));
         return new TableSnapshot(table, changed, arrivals);
+    }
+
+    /** Adds segments whose rows the table had already, in fresh ones. So they are no {@link #arrivals}. */
+    public TableSnapshot withDealt(List<Segment> children) {
+        List<Placed> placed = completed(children).stream().map(child -> new Placed(arrivals - 1, child)).toList();
+        return new TableSnapshot(table, appended(partitions, placed), arrivals);
     }
 
     /** The same rows under another definition. If that has more columns, every page is packed again. */
@@ -207,26 +221,38 @@ public final class TableSnapshot implements TableStatistics {
 
     /** A query may be reading another table of this name, with more partitions: one since dropped, or not yet committed. */
     private Stream<SegmentPage> pagesIfAny(int partition) {
-        return partition < partitions.size() ? pages(partition).stream() : Stream.empty();
+        return partition < table.partitions() || partition == Segment.FRESH ? pages(partition).stream() : Stream.empty();
+    }
+
+    private static List<List<SegmentPage>> noPages(Table table) {
+        return Collections.nCopies(table.partitions() + 1, List.of());
+    }
+
+    private static int slot(List<List<SegmentPage>> pages, int partition) {
+        return partition == Segment.FRESH ? pages.size() - 1 : Objects.checkIndex(partition, pages.size() - 1);
     }
 
     private static List<List<SegmentPage>> appended(List<List<SegmentPage>> before, long place, List<Segment> added) {
+        return appended(before, IntStream.range(0, added.size()).mapToObj(index -> new Placed(place + index, added.get(index))).toList());
+    }
+
+    private static List<List<SegmentPage>> appended(List<List<SegmentPage>> before, List<Placed> added) {
         if (added.isEmpty()) {
             return before;
         }
         Map<Integer, List<Placed>> byPartition = new HashMap<>();
-        for (Segment segment : added) {
-            byPartition
-                    .computeIfAbsent(segment.partition(), _ -> new ArrayList<>())
-                    .add(new Placed(place++, segment));
+        for (Placed entry : added) {
+            byPartition.computeIfAbsent(slot(before, entry.segment().partition()), _ -> new ArrayList<>()).add(entry);
         }
         List<List<SegmentPage>> after = new ArrayList<>(before);
-        byPartition.forEach((partition, own) -> after.set(partition, Pages.append(before.get(partition), own)));
+        byPartition.forEach((slot, own) -> after.set(slot, Pages.append(before.get(slot), own)));
         return after;
     }
 
     private SegmentList listSegments() {
-        return new SegmentList(pages().map(SegmentList.Slice::whole).toList());
+        BitSet all = new BitSet();
+        all.set(0, table.partitions());
+        return new SegmentList(pages().map(SegmentList.Slice::whole).toList(), all);
     }
 
     private Summary summary(int column) {

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.execution;
 
+import dev.tideline.dataflow.roster.FreshScans;
+import java.util.stream.Collectors;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.dataflow.gateway.Pipeline;
@@ -61,15 +63,12 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
         List<PlanFragment> scans = fragment.subtree().stream()
                 .filter(node -> node.operation() instanceof Operation.Scan)
                 .toList();
+        FreshScans fresh = FreshScans.of(scans.stream().collect(Collectors.toMap(PlanFragment::id, node -> segments(node.id()), (first, _) -> first, TreeMap::new)));
         if (scan.cut() instanceof Operation.Scan.KeyRanges(int count, var _)) {
-            return ScanSplits.byKeyRange(partitionsOfAll(scans), count);
+            return ScanSplits.byKeyRange(partitionsOfAll(scans), count, fresh);
         }
         return scans.size() == 1
-                ? partitions(source.id())
-                : partitionsOfAll(scans).stream()
-                        .map(ScannedPartition::whole)
-                        .sorted(Comparator.comparingLong(split -> -split.work().weight()))
-                        .toList();
+                ? partitions(source.id(), fresh) : ScanSplits.ofNeighbours(partitionsOfAll(scans), fresh);
     }
 
     /** A plain scan of each set of segments that these nodes read. */
@@ -128,21 +127,21 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
         return ((ScanInput.Segments) plan.scans().get(scan)).segments();
     }
 
-    private List<Split> partitions(int id) {
+    private List<Split> partitions(int id, FreshScans fresh) {
         Map<Integer, List<SegmentList.Slice>> partitions = new TreeMap<>();
-        for (SegmentList.Slice slice : segments(id).slices()) {
+        for (SegmentList.Slice slice : segments(id).dealtSlices()) {
             partitions
                     .computeIfAbsent(slice.page().partition(), _ -> new ArrayList<>())
                     .add(slice);
         }
-        return ScanSplits.byPartition(List.copyOf(partitions.values()));
+        return ScanSplits.byPartition(List.copyOf(partitions.values()), fresh);
     }
 
     /** What every scan reads of each partition. */
     private List<ScannedPartition> partitionsOfAll(List<PlanFragment> scans) {
         Map<Integer, ScannedPartition> partitions = new TreeMap<>();
         for (PlanFragment scan : scans) {
-            for (SegmentList.Slice slice : segments(scan.id()).slices()) {
+            for (SegmentList.Slice slice : segments(scan.id()).dealtSlices()) {
                 partitions
                         .computeIfAbsent(slice.page().partition(), ScannedPartition::new)
                         .add(scan == scans.getFirst() ? SplitListing.NamedPage.SOURCE : scan.id(), slice);

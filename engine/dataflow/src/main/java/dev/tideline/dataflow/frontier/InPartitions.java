@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.frontier;
 
+import dev.tideline.plan.Expressions;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
@@ -45,11 +46,6 @@ public record InPartitions(List<Expression> key, int count, BitSet partitions) {
     }
 
     public Expression test() {
-        List<Expression> countAndKey = new ArrayList<>(key);
-        countAndKey.addFirst(new Literal((long) count, Type.BIGINT));
-        List<Expression> arguments = new ArrayList<>();
-        arguments.add(new Call(Function.PARTITION_OF, countAndKey, Type.BIGINT));
-        partitions.stream().forEach(partition -> arguments.add(new Literal((long) partition, Type.BIGINT)));
-        return new Call(Function.IN, arguments, Type.BOOLEAN);
+        return Expressions.inPartitions(key, count, partitions.stream());
     }
 }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.frontier;
 
+import dev.tideline.dataflow.roster.SplitSource;
 import dev.tideline.columns.Type;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.roster.ScanSplits;
@@ -89,8 +90,7 @@ public final class PlanFrontiers {
             return Optional.empty();
         }
         if (read.cut() instanceof Operation.Scan.ByKey) {
-            return Optional.of(new ScanFrontier(
-                    read, SegmentRun.byPartition(stored.segments().slices(), splits)));
+            return Optional.of(new ScanFrontier(read, SegmentRun.byPartition(stored.segments().slices(), splits), SplitSource.of(splits).partitionOfEachSplit()));
         }
         return splits instanceof ScanSplits rowRanges
                 ? Optional.of(new ScanFrontier(read, rowRanges.runs()))

@@ -43,7 +43,15 @@ final class ScanFrontier {
     /** The partition key, or nothing if the scan lacks a part of it. */
     private final List<Expression> key;
 
+    /** By the number of the split. Empty unless the splits are cut by key. */
+    private final int[] partitionOfSplit;
+
     ScanFrontier(Operation.Scan read, List<SegmentRun> runs) {
+        this(read, runs, new int[0]);
+    }
+
+    ScanFrontier(Operation.Scan read, List<SegmentRun> runs, int[] partitionOfSplit) {
+        this.partitionOfSplit = partitionOfSplit;
         this.read = read;
         this.runs = runs;
         this.rests = new Rest[runs.size()];
@@ -116,27 +124,49 @@ final class ScanFrontier {
             boolean isUntouched = splits.cardinality() == run.splits();
             rests[index] = new Rest(
                     splits,
-                    isUntouched
-                            ? ofPage(run)
+                    isUntouched ? ofPage(run, splits)
                             : ofSegments(run, splits).reduce(Box::hull).orElseThrow());
         }
         return rests[index].box;
     }
 
-    private Box ofPage(SegmentRun run) {
+    private Box ofPage(SegmentRun run, BitSet splits) {
         SegmentPage page = run.slice().page();
-        Box box = box(page, column -> page.statistics(ordinal(column)), List.of());
-        return new Box(
-                box.ranges(), box.hashes(), Collections.nCopies(box.ranges().size(), (double)
-                        run.slice().rows()));
+        Box box = box(hashes(run, splits), column -> page.statistics(ordinal(column)), List.of());
+        return countedIfKnown(run, new Box(box.ranges(), box.hashes(), Collections.nCopies(box.ranges().size(), (double) run.slice().rows())));
     }
 
     private Stream<Box> ofSegments(SegmentRun run, BitSet splits) {
         SegmentPage page = run.slice().page();
         List<ColumnStatistics[]> columns =
                 read.scan().ordinals().stream().map(page::keptColumn).toList();
+        List<InPartitions> hashes = hashes(run, splits);
         return parts(run, splits).stream()
-                .map(part -> box(page, column -> columns.get(column)[part.position], part.splitRows));
+                .map(part -> countedIfKnown(run, box(hashes, column -> columns.get(column)[part.position], part.splitRows)));
+    }
+
+    /** What is left of a fresh segment may be of any partition, unless each split reads just its own partition's rows of it. */
+    private List<InPartitions> hashes(SegmentRun run, BitSet splits) {
+        SegmentPage page = run.slice().page();
+        if (key.isEmpty() || (page.isFresh() && !isSharedOut(run))) {
+            return List.of();
+        }
+        BitSet partitions = new BitSet();
+        if (page.isFresh()) {
+            splits.stream().forEach(split -> partitions.set(partitionOfSplit[split]));
+        } else {
+            partitions.set(page.partition());
+        }
+        return List.of(new InPartitions(key, read.scan().table().partitions(), partitions));
+    }
+
+    /** Nothing says how many of a fresh segment's rows each partition has. */
+    private Box countedIfKnown(SegmentRun run, Box box) {
+        return isSharedOut(run) ? box.uncounted() : box;
+    }
+
+    private boolean isSharedOut(SegmentRun run) {
+        return run.slice().page().isFresh() && partitionOfSplit.length > 0;
     }
 
     private static List<Part> parts(SegmentRun run, BitSet splits) {
@@ -160,7 +190,7 @@ final class ScanFrontier {
     }
 
     /** Counts are added up split by split, so that counting a split takes off at least what it really had. */
-    private Box box(SegmentPage page, IntFunction<ColumnStatistics> statistics, List<Long> splitRows) {
+    private Box box(List<InPartitions> hashes, IntFunction<ColumnStatistics> statistics, List<Long> splitRows) {
         Table table = read.scan().table();
         List<Range> ranges = new ArrayList<>();
         List<Double> counts = new ArrayList<>();
@@ -172,12 +202,7 @@ final class ScanFrontier {
                     .mapToDouble(rows -> Math.min(rows, known.rows() - known.nulls()))
                     .sum());
         }
-        BitSet partition = new BitSet();
-        partition.set(page.partition());
-        return new Box(
-                ranges,
-                key.isEmpty() ? List.of() : List.of(new InPartitions(key, table.partitions(), partition)),
-                counts);
+        return new Box(ranges, hashes, counts);
     }
 
     private int ordinal(int column) {

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Job;
@@ -53,8 +54,12 @@ final class PassProgress {
         int[] done = new int[all.length];
         if (table != null) {
             SplitSource.of(scanSplits).forEachPartition((partition, from, to) -> {
-                all[partition] += to - from;
-                done[partition] += counted.get(from, to).cardinality();
+                int counts = counted.get(from, to).cardinality();
+                // Any partition may have rows in a fresh segment.
+                (partition == Segment.FRESH ? IntStream.range(0, all.length) : IntStream.of(partition)).forEach(each -> {
+                    all[each] += to - from;
+                    done[each] += counts;
+                });
             });
         }
         boolean complete = counted.cardinality() == splitCount;

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
@@ -105,8 +106,9 @@ sealed interface Waiting {
             return idle;
         }
 
-        /** A row whose partition has no site can match nothing, and is dropped. */
+        /** Any row may have edges in a fresh segment. Otherwise, one whose partition has no site can match nothing. */
         private void sort(Batch rows) {
+            give(rows, Segment.FRESH);
             long[] hashes = RowHash.of(rows.columns(key), rows.size());
             int[] partitionOfRow = new int[rows.size()];
             int[] counts = new int[partitions];
@@ -124,12 +126,15 @@ sealed interface Waiting {
             }
             for (int partition = 0; partition < partitions; partition++) {
                 if (members[partition] != null) {
-                    Batch part = rows.gather(members[partition], members[partition].length);
-                    for (int site : sitesOfPartition.getOrDefault(partition, List.of())) {
-                        lines.get(site).add(part);
-                        wanted.set(site);
-                    }
+                    give(rows.gather(members[partition], members[partition].length), partition);
                 }
+            }
+        }
+
+        private void give(Batch rows, int partition) {
+            for (int site : sitesOfPartition.getOrDefault(partition, List.of())) {
+                lines.get(site).add(rows);
+                wanted.set(site);
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.outlook;
 
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.table.Snapshot;
@@ -156,7 +157,7 @@ public final class PendingRows {
                             table.column(ordinal).type()))
                     .toList();
             RowBox box = RowBox.of(columns, progress.someInPart ? 0 : least, most);
-            boxes.add(box.in(scheme.map(how -> new RowBox.Partition(how, partition))));
+            boxes.add(box.in(scheme.filter(_ -> partition != Segment.FRESH).map(how -> new RowBox.Partition(how, partition))));
         });
         List<Expression> scanned = Expressions.references(scan.scan().columns());
         return RangeEvaluator.project(

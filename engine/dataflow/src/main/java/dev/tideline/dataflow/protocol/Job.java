@@ -12,15 +12,20 @@ import java.util.Map;
  * attempt. A job's inputs go by the ids of the exchanges that they come through.
  *
  * @param broadcasts the rows of the inputs that every split needs whole
+ * @param fresh by the id of the scan, the fresh segments whose rows belong to splits that are cut by key
  */
 public record Job(
         PlanFragment fragment,
         Increment increment,
         Map<Integer, List<Batch>> broadcasts,
         OutputSpec output,
-        Policy policy) {
+        Policy policy, Map<Integer, List<FreshFile>> fresh) {
     /** The id of an input that comes through no exchange of the plan: a recursion's found rows, or what is combined. */
     public static final int UNPLANNED = 0;
+
+    public Job(PlanFragment fragment, Increment increment, Map<Integer, List<Batch>> broadcasts, OutputSpec output, Policy policy) {
+        this(fragment, increment, broadcasts, output, policy, Map.of());
+    }
 
     /** The id under which a job gets the part of an input that earlier passes covered. */
     public static int earlier(int input) {

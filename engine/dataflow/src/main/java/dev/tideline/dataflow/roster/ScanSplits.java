@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.roster;
 
+import java.util.stream.Stream;
+import dev.tideline.dataflow.protocol.FreshFile;
 import static dev.tideline.dataflow.protocol.SplitListing.Cut.MORSEL_ROWS;
 
 import dev.tideline.columns.table.ColumnStatistics;
@@ -30,11 +32,13 @@ public final class ScanSplits extends AbstractList<Split> {
     final SplitListing.Cut cut;
     final List<SplitRange> bundles = new ArrayList<>();
     private final List<Integer> firsts = new ArrayList<>();
+    private final Map<Integer, List<FreshFile>> fresh;
     private int size;
     private volatile SplitQueue agenda;
 
-    private ScanSplits(SplitListing.Cut cut, List<Slice> slices, boolean whole, List<Split> others) {
+    private ScanSplits(SplitListing.Cut cut, List<Slice> slices, boolean whole, List<Split> others, Map<Integer, List<FreshFile>> fresh) {
         this.cut = cut;
+ this.fresh = fresh;
         List<Map.Entry<List<Integer>, Slice>> parts = new ArrayList<>();
         slices.forEach(slice -> parts.addAll(slice.byReplicas().entrySet()));
         parts.sort(Comparator.comparingInt(part -> SplitRange.lead(part.getKey())));
@@ -50,11 +54,11 @@ public final class ScanSplits extends AbstractList<Split> {
                         slice.page().rows() * slice.size() / slice.page().size())
                 .sum();
         int morsels = Math.clamp(rows / nodeCount / MORSEL_ROWS / MOST_SPLITS_PER_NODE, 1, MOST_MORSELS_PER_SPLIT);
-        return new ScanSplits(new SplitListing.Cut(morsels * MORSEL_ROWS, order), slices, false, List.of());
+        return new ScanSplits(new SplitListing.Cut(morsels * MORSEL_ROWS, order), slices, false, List.of(), Map.of());
     }
 
     /** A split for each partition, given as slices that share their replicas. */
-    public static ScanSplits byPartition(List<List<Slice>> partitions) {
+    public static ScanSplits byPartition(List<List<Slice>> partitions, FreshScans fresh) {
         List<Slice> single = new ArrayList<>();
         List<Split> several = new ArrayList<>();
         for (List<Slice> partition : partitions) {
@@ -66,17 +70,34 @@ public final class ScanSplits extends AbstractList<Split> {
                         .toList()));
             }
         }
-        return new ScanSplits(new SplitListing.Cut(0, SplitListing.Cut.LARGEST_FIRST), single, true, several);
+        several.addAll(fresh.splitsBeside(partitions.stream().mapToInt(slices -> slices.getFirst().page().partition())));
+        return new ScanSplits(new SplitListing.Cut(0, SplitListing.Cut.LARGEST_FIRST), single, true, several, fresh.files());
+    }
+
+    /** A split for each partition of several scans, the largest first. */
+    public static ScanSplits ofNeighbours(List<ScannedPartition> partitions, FreshScans fresh) {
+        List<Split> splits = Stream.concat(
+                        partitions.stream().map(ScannedPartition::whole).sorted(Comparator.comparingLong(split -> -split.work().weight())),
+                        fresh.splitsBeside(partitions.stream().mapToInt(ScannedPartition::number)).stream())
+                .toList();
+        return new ScanSplits(new SplitListing.Cut(0, SplitListing.Cut.AS_LISTED), List.of(), true, splits, fresh.files());
     }
 
     /** So many splits for each partition, which are done one after another. */
-    public static ScanSplits byKeyRange(List<ScannedPartition> partitions, int ranges) {
+    public static ScanSplits byKeyRange(List<ScannedPartition> partitions, int ranges, FreshScans fresh) {
         ScanSplits splits = new ScanSplits(
-                new SplitListing.Cut(0, SplitListing.Cut.LARGEST_PARTITION_FIRST), List.of(), false, List.of());
+                new SplitListing.Cut(0, SplitListing.Cut.LARGEST_PARTITION_FIRST), List.of(), false, List.of(), fresh.files());
         partitions.stream()
                 .sorted(Comparator.comparingInt(partition -> SplitRange.lead(partition.replicas())))
                 .forEach(partition -> splits.add(new SplitRange(splits.size, partition, ranges)));
+        fresh.splitsBeside(partitions.stream().mapToInt(ScannedPartition::number))
+                .forEach(whole -> splits.add(new SplitRange(splits.size, ScannedPartition.divided(whole, ranges))));
         return splits;
+    }
+
+    /** What the job of these splits must name beside them, by the id of the scan. */
+    public static Map<Integer, List<FreshFile>> freshFiles(List<Split> splits) {
+        return splits instanceof ScanSplits scan ? scan.fresh : Map.of();
     }
 
     /** Which segments each split reads, if they were made {@link #byMorsel}. */

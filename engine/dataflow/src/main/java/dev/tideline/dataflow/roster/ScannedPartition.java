@@ -65,8 +65,7 @@ public record ScannedPartition(int number, SortedMap<Integer, List<Slice>> slice
     }
 
     /** A split for each of so many key ranges. */
-    List<Split> divided(int ranges) {
-        Split whole = whole();
+    static List<Split> divided(Split whole, int ranges) {
         return IntStream.range(0, ranges)
                 .mapToObj(range -> new SplitData.Keys(KeyRange.ALL.part(range, ranges)))
                 .map(keys -> new Split(((SplitData.Scan) whole.work()).with(keys), whole.replicas()))

@@ -13,7 +13,7 @@ import java.util.Map;
  * @param splitRows each segment in turn is cut into splits of so many rows. Zero if each split may read from them all.
  */
 public record SegmentRun(Slice slice, int firstSplit, int splits, int splitRows) {
-    /** For segments that are read by splits which are cut by key, each within one partition. */
+    /** For segments that are read by splits which are cut by key, each within one partition. Any of them may read a fresh one. */
     public static List<SegmentRun> byPartition(List<Slice> slices, List<Split> splits) {
         Map<Integer, Integer> firsts = new HashMap<>();
         Map<Integer, Integer> ends = new HashMap<>();
@@ -23,6 +23,9 @@ public record SegmentRun(Slice slice, int firstSplit, int splits, int splitRows)
         });
         return slices.stream()
                 .map(slice -> {
+                    if (slice.page().isFresh()) {
+                        return new SegmentRun(slice, 0, splits.size(), 0);
+                    }
                     int first = firsts.get(slice.page().partition());
                     return new SegmentRun(slice, first, ends.get(slice.page().partition()) - first, 0);
                 })

@@ -26,8 +26,9 @@ public record SplitQueue(List<Split> splits, int[] numbers) {
                     Object least = byColumn
                             ? segments.get(index).statistics().get(order).minimum()
                             : null;
-                    items.add(new Item(
-                            splits.get(index), splitRange.first + index, (double) index / splitRange.size, least));
+                    // No partition can be sealed until the fresh segments have been read.
+                    double progress = splitRange.partition() == Segment.FRESH ? -1 : (double) index / splitRange.size;
+                    items.add(new Item(splits.get(index), splitRange.first + index, progress, least));
                 }
             }
         }

@@ -81,7 +81,7 @@ final class SplitRange {
 
     List<Split> splits() {
         if (splits == null) {
-            splits = divided == null ? cut() : divided.divided(size);
+            splits = divided == null ? cut() : ScannedPartition.divided(divided.whole(), size);
         }
         return splits;
     }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.roster;
 
+import java.util.Arrays;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.SegmentPage;
@@ -146,6 +147,13 @@ public final class SplitSource {
     /** For a scan, says which splits are of which partition, without making them. */
     public void forEachPartition(Stretch stretch) {
         bundles.forEach(bundle -> stretch.accept(bundle.partition(), bundle.first, bundle.first + bundle.size));
+    }
+
+    /** For a scan, the partition of each split, by its number. */
+    public int[] partitionOfEachSplit() {
+        int[] partitions = new int[size()];
+        forEachPartition((partition, from, to) -> Arrays.fill(partitions, from, to, partition));
+        return partitions;
     }
 
     /** All the work that is not a scan of stored segments. */

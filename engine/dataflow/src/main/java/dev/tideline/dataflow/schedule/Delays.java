@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
@@ -37,7 +38,7 @@ record Delays(List<Split> splits, Ledger ledger, Collection<NodeProgress> assign
         return waiting.stream()
                 .mapToObj(split -> splits.get(split).work())
                 .<Integer>mapMulti((work, partitions) -> {
-                    if (work instanceof SplitData.Scan scan) {
+                    if (work instanceof SplitData.Scan scan && scan.partition() != Segment.FRESH) {
                         partitions.accept(scan.partition());
                     }
                 })

@@ -1,5 +1,8 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.columns.table.Segment;
+import dev.tideline.plan.estimate.Pruning;
+import dev.tideline.plan.physical.Operation;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -122,6 +125,15 @@ final class Reachability {
                 partitions.add(scan.partition());
             }
         }
+        String fresh = "";
+        if (partitions.remove(Segment.FRESH) && job.fragment().source().operation() instanceof Operation.Scan read) {
+            Pruning.partitions(read.scan(), read.condition()).stream().forEach(partitions::add);
+            fresh = " The latest rows of these partitions are in fresh segments on those nodes.";
+        } else if (!job.fresh().isEmpty()) {
+            SortedSet<Integer> holders = new TreeSet<>();
+            job.fresh().values().forEach(files -> files.forEach(file -> holders.addAll(file.holders())));
+            fresh = " They must also reach fresh segments, on nodes %s.".formatted(holders);
+        }
         String named = partitions.stream()
                 .limit(MOST_PARTITIONS_NAMED)
                 .map(String::valueOf)
@@ -143,9 +155,9 @@ final class Reachability {
         }
         return new SqlException(
                 SqlState.UNREACHABLE,
-                ("%s: no replica delivered within %d ms (tried nodes %s). "
+                ("%s: no replica delivered within %d ms (tried nodes %s).%s "
                                 + "Rows already delivered are correct, but the result is incomplete. "
                                 + "Retry when a replica is back, or raise tideline.partition_deadline.")
-                        .formatted(subject, deadline / MILLISECOND, nodes));
+                        .formatted(subject, deadline / MILLISECOND, nodes, fresh));
     }
 }

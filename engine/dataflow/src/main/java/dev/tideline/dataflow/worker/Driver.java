@@ -282,11 +282,12 @@ final class Driver {
             // A join may skip one side.
             confirmData(task);
         }
+        SplitData work = task.work() instanceof SplitData.Scan scan && pass == null ? taskQueue.withFreshRows(scan) : task.work();
         BiConsumer<Map<Integer, Iterable<Batch>>, ShardIndex> run = (slice, index) -> {
             Map<Integer, Iterable<Batch>> inputs = new TreeMap<>(slice);
             inputs.replaceAll((_, rows) -> host.asArrived(rows));
             try (MemoryBudget operators = scratch.child()) {
-                new FragmentRun(fragment, task.work(), inputs, operators, gauges, new Reading(injectedFailure))
+                new FragmentRun(fragment, work, inputs, operators, gauges, new Reading(injectedFailure))
                         .run(
                                 index,
                                 result.keepsBatches() ? gauges.leaving(out) : Sink.keepingNothing(gauges.leaving(out)));

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.worker;
 
+import java.util.function.UnaryOperator;
+import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.MemoryBudget;
@@ -45,6 +47,7 @@ final class PartitionPass {
     private final Executor background;
     private final long sliceRows;
     private final long pileWidth;
+    private final int stepRows;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
     /** By the id of the node that takes their rows. */
@@ -69,10 +72,8 @@ final class PartitionPass {
         long wanted = Math.min(1 + 2 * split.storedRows() / sliceRows, MOST_PILES * KeyRange.POSITIONS / range.width());
         this.pileWidth = Math.min(split.range().width(), Math.max(1, KeyRange.POSITIONS / Long.highestOneBit(wanted)));
         long stripes = split.storedRows() / host.cores() / LEAST_STEPS_PER_CORE / Chunk.MAX_ROWS;
-        int stepRows = Math.clamp(stripes * Chunk.MAX_ROWS, Chunk.MAX_ROWS, MOST_STEP_ROWS);
-        cut(split.morsels(), stepRows).forEach(morsels -> addStep(morsels, Map.of()));
-        split.neighbours()
-                .forEach((scan, all) -> cut(all, stepRows).forEach(some -> addStep(List.of(), Map.of(scan, some))));
+        this.stepRows = Math.clamp(stripes * Chunk.MAX_ROWS, Chunk.MAX_ROWS, MOST_STEP_ROWS);
+        addSteps(split);
     }
 
     /** Whether it has, or will have, all of this split's rows. */
@@ -87,16 +88,35 @@ final class PartitionPass {
 
     /** Starts reading for the next steps. Returns what a driver must wait for: the disk, or other drivers' last steps. Or null. */
     synchronized CompletableFuture<?> prepare(ReadAhead readAhead) {
-        return steps.isEmpty() ? ended : readAhead.prepare(steps);
+        return steps.isEmpty() && hasBegun ? ended : readAhead.prepare(steps);
     }
 
     /** Some morsels of one scan, which the caller must deal into its piles. Null if all have been taken. */
-    synchronized Task takeStep(Fragment fragment) {
-        if (!hasBegun) {
-            hasBegun = true;
-            filtering = fragment.passFilter().map(sides -> new PassFiltering(sides, fragment, range, steps));
+    Task takeStep(Fragment fragment, UnaryOperator<SplitData.Scan> withFreshRows) {
+        Task step;
+        boolean isOver;
+        synchronized (this) {
+            if (!hasBegun) {
+                hasBegun = true;
+                begin(fragment, withFreshRows);
+            }
+            step = steps.poll();
+            isOver = unfinishedSteps == 0 || failure != null;
         }
-        return steps.poll();
+        if (isOver) {
+            ended.complete(null);
+        }
+        return step;
+    }
+
+    /** Which fresh rows the partition has is known only once they have been borrowed. */
+    private void begin(Fragment fragment, UnaryOperator<SplitData.Scan> withFreshRows) {
+        try {
+            addSteps(withFreshRows.apply(new SplitData.Scan(partition.partition(), List.of())));
+            filtering = fragment.passFilter().map(sides -> new PassFiltering(sides, fragment, range, steps));
+        } catch (SegmentUnavailableException missing) {
+            failure = missing;
+        }
     }
 
     /** Empty unless one side of a join may filter the other, and the pass is under way. */
@@ -164,6 +184,11 @@ final class PartitionPass {
 
     private long rowsIn(KeyRange some) {
         return piles.values().stream().mapToLong(each -> each.rowsIn(some)).sum();
+    }
+
+    private void addSteps(SplitData.Scan split) {
+        cut(split.morsels(), stepRows).forEach(morsels -> addStep(morsels, Map.of()));
+        split.neighbours().forEach((scan, all) -> cut(all, stepRows).forEach(some -> addStep(List.of(), Map.of(scan, some))));
     }
 
     private void addStep(List<Morsel> morsels, Map<Integer, List<Morsel>> neighbours) {

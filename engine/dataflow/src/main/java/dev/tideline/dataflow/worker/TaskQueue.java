@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.FullHeapException;
@@ -52,6 +53,7 @@ final class TaskQueue {
     private final JobId id;
     private final byte[] definition;
     private final ReadAhead readAhead;
+    private final FreshReads fresh;
     private final MemoryBudget budget;
     private final ShuffleStore shuffleStore;
     private final IntFunction<IndexCache> indexes;
@@ -105,6 +107,7 @@ final class TaskQueue {
         this.definition = definition;
         this.lastWords = error -> post.reply(new Message.Failed(id, error.state(), error.getMessage()));
         this.readAhead = new ReadAhead(host::read, host.cores(), segments, budget);
+        this.fresh = new FreshReads(host, segments);
         this.budget = budget;
         this.shuffleStore = shuffleStore;
         this.indexes = indexes;
@@ -253,6 +256,11 @@ final class TaskQueue {
         return readAhead;
     }
 
+    /** A split of a partition, with all that it reads. Throws {@link SegmentUnavailableException} if its fresh rows are not here. */
+    SplitData.Scan withFreshRows(SplitData.Scan split) {
+        return fresh.addedTo(split, fragment().job());
+    }
+
     PartitionPasses passes() {
         return passes;
     }
@@ -271,6 +279,7 @@ final class TaskQueue {
 
     /** Only the first is logged, since a failed disk has thousands. */
     void lacksCopy(int split, String why) {
+        fresh.tryAgainSoon();
         if (!lackedCopy) {
             lackedCopy = true;
             LOG.info("{} must read from another replica: {}", id.query(), why);
@@ -353,6 +362,10 @@ final class TaskQueue {
             long startedAt = host.nanos();
             Task next = null;
             do {
+                if (fragment != null && fresh.awaited(fragment.job()) instanceof CompletableFuture<?> borrowed) {
+                    borrowed.thenRun(() -> host.compute(() -> step(driver)));
+                    return;
+                }
                 boolean readsForItself = wasIdle && next != null || driver.isYoungLookup();
                 if (!readsForItself && awaitedRead() instanceof CompletableFuture<?> read) {
                     read.thenRun(() -> host.compute(() -> step(driver)));
@@ -389,6 +402,9 @@ final class TaskQueue {
 
     /** Returns the task that comes next. Delivering a draft copies it, and so is done under the grant too. */
     private Task runOne(Driver driver, MemoryBudget grant) {
+        if (peek() instanceof Task first && fresh.awaited(fragment().job()) != null) {
+            return first;
+        }
         if (awaitedPass() instanceof PartitionPass pass) {
             advance(pass, driver, grant);
         } else if (take() instanceof Task task) {
@@ -408,7 +424,7 @@ final class TaskQueue {
     }
 
     private void advance(PartitionPass pass, Driver driver, MemoryBudget grant) {
-        if (pass.takeStep(fragment()) instanceof Task step) {
+        if (pass.takeStep(fragment(), this::withFreshRows) instanceof Task step) {
             try (MemoryBudget scratch = grant.child()) {
                 driver.pile(step, pass, scratch);
             }

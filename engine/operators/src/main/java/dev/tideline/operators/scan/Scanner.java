@@ -70,14 +70,14 @@ public final class Scanner {
     }
 
     /**
-     * Scans from a multiple of {@link Chunk#MAX_ROWS}. Sends no empty batch, and does not finish the sink.
+     * Sends no empty batch, and does not finish the sink.
      *
      * @param deleted are dropped before any test, so they raise no error
      * @param keys of the table's partition key, whose columns need not be among the scan's
      */
     public void scan(
             long segmentId, SegmentReader segment, int fromRow, int toRow, RowSet deleted, KeyRange keys, Sink sink) {
-        if (fromRow % Chunk.MAX_ROWS != 0 || toRow > segment.rows()) {
+        if (toRow > segment.rows()) {
             throw new IllegalArgumentException(
                     "Cannot scan rows " + fromRow + " to " + toRow + " of " + segment.rows());
         }

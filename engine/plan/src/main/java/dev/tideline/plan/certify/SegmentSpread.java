@@ -76,6 +76,9 @@ record SegmentSpread(TableSnapshot table, int ordinal) {
                 .toList();
         List<ColumnStatistics> bounded =
                 partitions.stream().filter(ColumnStatistics::hasBounds).toList();
+        if (bounded.isEmpty()) {
+            return false;
+        }
         Object latestStart = bounded.stream()
                 .map(ColumnStatistics::minimum)
                 .max(Values::compare)

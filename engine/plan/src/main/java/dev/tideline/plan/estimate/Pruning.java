@@ -1,5 +1,7 @@
 package dev.tideline.plan.estimate;
 
+import dev.tideline.columns.table.Segment;
+import java.util.stream.IntStream;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
@@ -64,10 +66,9 @@ public final class Pruning {
         }
         Stream<SegmentPage> pages = everyPartition
                 ? ZoneMapFilter.likelyPages(table, telling)
-                : partitions.stream().mapToObj(table::pages).flatMap(List::stream);
+                : IntStream.concat(partitions.stream(), IntStream.of(Segment.FRESH).filter(_ -> !partitions.isEmpty())).mapToObj(table::pages).flatMap(List::stream);
         return new SegmentList(pages.map(page -> ZoneMapFilter.sift(page, telling))
-                .filter(slice -> slice.size() > 0)
-                .toList());
+                .filter(slice -> slice.size() > 0).toList(), partitions);
     }
 
     /** The partitions that may hold a row meeting the condition. It looks at no segment. */

@@ -1,5 +1,6 @@
 package dev.tideline.plan.placement;
 
+import java.util.BitSet;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.Table;
@@ -38,8 +39,8 @@ final class PartitionChain {
     private final Plan.Unary lowest;
     private final PhysicalNode scanned;
     private final PartitionSizes sizes;
-    private final List<Slice> inPlace = new ArrayList<>();
-    private final List<Slice> scattered = new ArrayList<>();
+    private final List<PartitionSize> inPlace = new ArrayList<>();
+    private final List<PartitionSize> scattered = new ArrayList<>();
 
     PartitionChain(PhysicalPlanner planner, Step top) {
         this.planner = planner;
@@ -60,7 +61,7 @@ final class PartitionChain {
         for (PartitionSize partition : sizes.all()) {
             boolean stays = sizes.canStayInPlace(partition)
                     && !(gathersLarge && partition.rows() > planner.capacity.mostSplitRows());
-            (stays ? inPlace : scattered).addAll(partition.slices());
+            (stays ? inPlace : scattered).add(partition);
         }
     }
 
@@ -76,7 +77,7 @@ final class PartitionChain {
         if (!hasScattered()) {
             return inPlace(scanned);
         }
-        PhysicalNode rows = scanOf(scattered);
+        PhysicalNode rows = planner.scans.over(segmentsOf(scattered), true, () -> planner.scans.chain(lowest.input()));
         OutputForm form =
                 lowest instanceof Plan.Grouped grouped ? GroupingPlacement.partials(grouped) : OutputForm.Rows.ALL;
         PhysicalNode brought = suitsGateway(rows)
@@ -85,7 +86,7 @@ final class PartitionChain {
         PhysicalNode met = withSteps(brought, true);
         return inPlace.isEmpty()
                 ? met
-                : planner.nodes.union(Optional.empty(), List.of(inPlace(scanOf(inPlace)), met), early);
+                : planner.nodes.union(Optional.empty(), List.of(inPlace(scanInPlace()), met), early);
     }
 
     /**
@@ -96,19 +97,30 @@ final class PartitionChain {
         if (!hasScattered()) {
             return inPlace(scanned);
         }
-        boolean areSmall = PartitionSize.of(List.of(new SegmentList(inPlace))).stream()
+        boolean areSmall = inPlace.stream()
                 .allMatch(partition -> partition.rows() <= planner.capacity.mostSplitRows());
         if (areSmall || planner.large.overflowedGateway()) {
             return usualPlacement.get();
         }
         return planner.nodes.union(
                 Optional.empty(),
-                List.of(inPlace(scanOf(inPlace)), planner.scans.over(scattered, usualPlacement)),
+                List.of(inPlace(scanInPlace()), planner.scans.over(segmentsOf(scattered), true, usualPlacement)),
                 false);
     }
 
-    private PhysicalNode scanOf(List<Slice> some) {
-        return planner.scans.over(some, () -> planner.scans.chain(lowest.input()));
+    private PhysicalNode scanInPlace() {
+        return planner.scans.over(segmentsOf(inPlace), false, () -> planner.scans.chain(lowest.input()));
+    }
+
+    private SegmentList segmentsOf(List<PartitionSize> partitions) {
+        List<Slice> slices = new ArrayList<>();
+        BitSet numbers = new BitSet();
+        for (PartitionSize partition : partitions) {
+            slices.addAll(partition.slices());
+            numbers.set(partition.number());
+        }
+        slices.addAll(planner.scans.segmentsOf(scanned).freshSlices());
+        return new SegmentList(slices, numbers);
     }
 
     private PhysicalNode inPlace(PhysicalNode rows) {
@@ -188,7 +200,7 @@ final class PartitionChain {
         Table table = table();
         SegmentList segments = planner.scans.segmentsOf(rows);
         double kept = lowest instanceof Plan.Grouped grouped
-                ? states(grouped) * PartitionSize.of(List.of(segments)).size() / table.partitions()
+                ? states(grouped) * scattered.size() / table.partitions()
                 : planner.estimates.rows(lowest.input())
                         * segments.rows()
                         / planner.snapshot.tables().get(table.name()).rows();

@@ -16,7 +16,7 @@ final class PartitionSizes {
 
     /** @param partitions how many the tables have, whether or not the scans read them all */
     PartitionSizes(List<SegmentList> scans, int partitions, Capacity capacity) {
-        this.all = PartitionSize.of(scans);
+        this.all = PartitionSize.of(scans, partitions);
         long[] sorted = all.stream().mapToLong(PartitionSize::rows).sorted().toArray();
         int middle = sorted.length - 1 - partitions / 2;
         this.rows = LongStream.of(sorted).sum();

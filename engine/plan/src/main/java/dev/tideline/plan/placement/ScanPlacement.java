@@ -1,5 +1,6 @@
 package dev.tideline.plan.placement;
 
+import java.util.stream.Stream;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.Snapshot;
@@ -26,6 +27,7 @@ final class ScanPlacement {
     private final NodeFactory nodes;
     private final Map<Integer, ScanInput> inputs = new HashMap<>();
     private Optional<SegmentList> only = Optional.empty();
+    private boolean testsPartitions;
 
     ScanPlacement(Snapshot snapshot, NodeFactory nodes) {
         this.snapshot = snapshot;
@@ -43,7 +45,7 @@ final class ScanPlacement {
                 ? columnsUsed(project)
                 : Plans.positions(0, scan.ordinals().size());
         PhysicalNode read =
-                nodes.of(filtered, new Operation.Scan(scan, condition, kept, new Operation.Scan.RowRanges()));
+                nodes.of(filtered, new Operation.Scan(scan, narrowed(scan, condition), kept, new Operation.Scan.RowRanges()));
         inputs.put(
                 read.id(),
                 only.isPresent()
@@ -66,13 +68,33 @@ final class ScanPlacement {
                 .orElseGet(() -> nodes.rowByRow(plan, chain(plan.inputs().getFirst())));
     }
 
-    /** Places some steps over one scan, as if its table had only these segments. */
-    PhysicalNode over(List<Slice> some, Supplier<PhysicalNode> placement) {
+    /**
+     * Places some steps over one scan that has the partition key, as if its table had only these partitions.
+     *
+     * @param mayReadRowRanges whether the scan may stay uncut by key. It would then read all of each fresh segment, and so
+     *     must test each row's partition.
+     */
+    PhysicalNode over(SegmentList some, boolean mayReadRowRanges, Supplier<PhysicalNode> placement) {
         Optional<SegmentList> before = only;
-        only = Optional.of(new SegmentList(some));
+        boolean testedBefore = testsPartitions;
+        only = Optional.of(some);
+        testsPartitions = mayReadRowRanges && !some.freshSlices().isEmpty();
         PhysicalNode placed = placement.get();
         only = before;
+        testsPartitions = testedBefore;
         return placed;
+    }
+
+    private Expression narrowed(Plan.Scan scan, Expression condition) {
+        if (!testsPartitions) {
+            return condition;
+        }
+        List<Expression> columns = Expressions.references(scan.columns());
+        List<Expression> key = scan.table().partitionKey().stream()
+                .map(ordinal -> columns.get(scan.ordinals().indexOf(ordinal)))
+                .toList();
+        Expression wanted = Expressions.inPartitions(key, scan.table().partitions(), only.orElseThrow().freshPartitions());
+        return Expressions.and(Stream.concat(Stream.of(wanted), Expressions.conjuncts(condition).stream()).toList());
     }
 
     /** What the node's leftmost scan reads. */

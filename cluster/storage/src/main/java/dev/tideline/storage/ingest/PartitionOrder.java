@@ -1,0 +1,47 @@
+package dev.tideline.storage.ingest;
+
+import dev.tideline.columns.table.Table;
+import java.util.function.ObjIntConsumer;
+import java.util.List;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.Batch;
+import java.util.Arrays;
+
+/** The order in which some rows stand by partition. Those of one partition stay as they arrived. */
+public final class PartitionOrder {
+    /** Where each partition's rows begin, and then the end. */
+    private final int[] starts;
+
+    private final int[] rows;
+
+    PartitionOrder(int[] partitionOfRow, int partitions) {
+        starts = new int[partitions + 1];
+        for (int partition : partitionOfRow) {
+            starts[partition + 1]++;
+        }
+        for (int partition = 0; partition < partitions; partition++) {
+            starts[partition + 1] += starts[partition];
+        }
+        int[] next = starts.clone();
+        rows = new int[partitionOfRow.length];
+        for (int row = 0; row < rows.length; row++) {
+            rows[next[partitionOfRow[row]]++] = row;
+        }
+    }
+
+    /** The rows as a fresh segment has them. The table must have a key. */
+    public static Batch sorted(Table table, List<Batch> batches) {
+        Batch all = Batches.concatenate(batches);
+        return all.size() == 1 ? all : all.gather(new PartitionOrder(table.partitionsOf(all), table.partitions()).rows, all.size());
+    }
+
+    /** Gives out the rows in batches of one partition each. */
+    void forEachRun(Batch all, ObjIntConsumer<Batch> runOfPartition) {
+        for (int partition = 0; partition + 1 < starts.length; partition++) {
+            for (int from = starts[partition]; from < starts[partition + 1]; from += Batch.USUAL_ROWS) {
+                int[] run = Arrays.copyOfRange(rows, from, Math.min(from + Batch.USUAL_ROWS, starts[partition + 1]));
+                runOfPartition.accept(all.gather(run, run.length), partition);
+            }
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package dev.tideline.storage.upkeep;
+
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.table.Table;
+import java.util.function.Supplier;
+import dev.tideline.storage.ingest.Staging;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.storage.disk.SegmentStore;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.storage.shipping.Replicas;
+import dev.tideline.storage.cluster.PeerHealth;
+import dev.tideline.storage.ingest.PartitionOrder;
+import java.util.Optional;
+import dev.tideline.columns.table.OlderRows;
+import java.util.Map;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.tideline.storage.ingest.LoadMemory;
+import java.util.List;
+import java.util.HashMap;
+import dev.tideline.storage.ingest.FreshPolicy;
+import dev.tideline.columns.segment.EncodedSegment;
+import dev.tideline.storage.shipping.Confirmation;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.columns.Column;
+import dev.tideline.catalog.Catalog;
+import dev.tideline.columns.Batch;
+import java.util.ArrayList;
+
+/**
+ * Carries out one merge or deal of fresh segments. The result is saved as a write is, on three nodes, and swapped in by one
+ * command, so a crash at any point leaves either the parts or their successors. For one thread.
+ */
+public final class FreshRewrites {
+    private static final Logger LOG = LoggerFactory.getLogger(FreshRewrites.class);
+    /** So long is a part left out that no holder could give, so that it does not hold up the others. */
+    private static final int UNREADABLE_BEATS = 20;
+
+    private final Catalog catalog;
+    private final PeerHealth peers;
+    private final SegmentStore store;
+    private final Replicas replicas;
+    private final LoadMemory memory;
+    private final Supplier<Staging> stagings;
+    private final Map<Long, Long> unreadableUntilBeat = new HashMap<>();
+
+    public FreshRewrites(Catalog catalog, PeerHealth peers, SegmentStore store, Replicas replicas, LoadMemory memory, Supplier<Staging> stagings) {
+        this.catalog = catalog;
+        this.peers = peers;
+        this.store = store;
+        this.replicas = replicas;
+        this.memory = memory;
+        this.stagings = stagings;
+    }
+
+    boolean wasUnreadable(Segment part) {
+        return unreadableUntilBeat.getOrDefault(part.id(), 0L) > peers.beats();
+    }
+
+    /** Returns whether the parts are gone. */
+    boolean merge(Table table, List<Segment> parts) {
+        try (Staging staging = stagings.get()) {
+            long id = memory.withSegmentRoom(memory.segmentBytes(), () -> {
+                List<Batch> batches = new ArrayList<>();
+                open(parts).forEach(part -> part.readAll().forEach(rows -> batches.add(OlderRows.complete(table, rows))));
+                Batch sorted = PartitionOrder.sorted(table, batches);
+                batches.clear();
+                return staging.addMerged(table, encode(table, List.of(sorted)));
+            });
+            staging.ship();
+            Command.Merge merge = new Command.Merge(ids(parts), staging.take(id));
+            return swap(parts, new Command.MergeSegments(staging.upload(), table.id(), List.of(merge)));
+        }
+    }
+
+    /** Returns whether the parts are gone. */
+    boolean deal(TableSnapshot content, List<Segment> parts) {
+        Table table = content.table();
+        long startNanos = System.nanoTime();
+        try (Staging staging = stagings.get();
+                LoadMemory.Room _ = memory.hold(parts.stream().mapToLong(FreshPolicy::bytesToDeal).sum())) {
+            List<Long> ids = new ArrayList<>();
+            new FreshRows(table, open(parts)).deal(memory.segmentBytes() / 2, (rows, partition) -> {
+                long rowsBefore = content.pages(partition).stream().mapToLong(SegmentPage::rows).sum();
+                ids.add(staging.add(table, partition, rowsBefore, content.rows(), encode(table, rows)));
+            });
+            staging.ship();
+            List<Segment> children = ids.stream().map(staging::take).toList();
+            boolean dealt = swap(parts, new Command.DealSegments(staging.upload(), table.id(), ids(parts), children));
+            LOG.debug("Dealt {} fresh segments of {} into {} in {} ms", parts.size(), table.name(), children.size(), (System.nanoTime() - startNanos) / 1_000_000);
+            return dealt;
+        }
+    }
+
+    private boolean swap(List<Segment> parts, Command command) {
+        catalog.submit(command).orThrow();
+        return catalog.local().segment(parts.getFirst().id()).isEmpty();
+    }
+
+    /** From this node's disk, or else from another's. */
+    private List<SegmentReader> open(List<Segment> parts) {
+        Map<Long, byte[]> files = new HashMap<>();
+        parts.forEach(part -> store.read(part.id(), part.checksum()).ifPresent(bytes -> files.put(part.id(), bytes)));
+        List<Segment> elsewhere = parts.stream()
+                .filter(part -> !files.containsKey(part.id()))
+                .map(part -> part.withReplicas(peers.bestFirst(part.replicas())))
+                .toList();
+        List<Optional<byte[]>> fetched = Confirmation.fetch(elsewhere, replicas);
+        unreadableUntilBeat.values().removeIf(beat -> beat <= peers.beats());
+        for (int index = 0; index < elsewhere.size(); index++) {
+            long id = elsewhere.get(index).id();
+            fetched.get(index).ifPresentOrElse(bytes -> files.put(id, bytes), () -> unreadableUntilBeat.put(id, peers.beats() + UNREADABLE_BEATS));
+        }
+        return parts.stream()
+                .map(part -> SegmentReader.of(
+                        Optional.ofNullable(files.get(part.id()))
+                                .orElseThrow(() -> new SqlException(SqlState.UNREACHABLE, "no holder gave segment " + part.id())),
+                        part.checksum()))
+                .toList();
+    }
+
+    private static EncodedSegment encode(Table table, List<Batch> rows) {
+        return SegmentWriter.encode(table.columns().stream().map(Column::type).toList(), rows);
+    }
+
+    private static List<Long> ids(List<Segment> segments) {
+        return segments.stream().map(Segment::id).toList();
+    }
+}

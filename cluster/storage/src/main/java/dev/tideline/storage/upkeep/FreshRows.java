@@ -1,0 +1,89 @@
+package dev.tideline.storage.upkeep;
+
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.OlderRows;
+import java.util.function.ObjIntConsumer;
+import java.util.List;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.Batch;
+import java.util.ArrayList;
+import java.util.ArrayDeque;
+
+/** Reads fresh segments side by side, a stripe of each at a time, and gives out their rows partition by partition. */
+final class FreshRows {
+    /** One segment, and how far it has been read. */
+    private final class Cursor {
+        private final SegmentReader reader;
+        private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+        private int[] partitions = new int[0];
+        private int stripe;
+        private int row;
+
+        Cursor(SegmentReader reader) {
+            this.reader = reader;
+        }
+
+        /** Of its next row, or {@link #ENDED}. */
+        int partition() {
+            if (row == partitions.length) {
+                batches.poll();
+                if (batches.isEmpty() && stripe < reader.stripes()) {
+                    reader.readStripe(stripe++).forEach(rows -> batches.add(OlderRows.complete(table, rows)));
+                }
+                partitions = batches.isEmpty() ? new int[0] : table.partitionsOf(batches.element());
+                row = 0;
+            }
+            return batches.isEmpty() ? ENDED : partitions[row];
+        }
+
+        /** Some of the next rows, all of one partition. */
+        Batch take() {
+            int from = row;
+            while (row < partitions.length && partitions[row] == partitions[from]) {
+                row++;
+            }
+            return Batches.slice(batches.element(), from, row - from);
+        }
+    }
+
+    private static final int ENDED = Integer.MAX_VALUE;
+
+    private final Table table;
+    private final List<Cursor> cursors;
+
+    FreshRows(Table table, List<SegmentReader> parts) {
+        this.table = table;
+        this.cursors = parts.stream().map(reader -> new Cursor(reader)).toList();
+    }
+
+    /** Gives out a segment's worth at a time. A partition's rows keep the order of their parts. */
+    void deal(long mostBytes, ObjIntConsumer<List<Batch>> rowsOfPartition) {
+        for (int partition = next(); partition != ENDED; partition = next()) {
+            List<Batch> child = new ArrayList<>();
+            long rows = 0;
+            long bytes = 0;
+            for (Cursor cursor : cursors) {
+                while (cursor.partition() == partition) {
+                    Batch run = cursor.take();
+                    long runBytes = Batches.rowBytes(run);
+                    if (rows > 0 && (rows + run.size() > Segment.MOST_UNTILED_ROWS || bytes + runBytes > mostBytes)) {
+                        rowsOfPartition.accept(child, partition);
+                        child = new ArrayList<>();
+                        rows = 0;
+                        bytes = 0;
+                    }
+                    child.add(run);
+                    rows += run.size();
+                    bytes += runBytes;
+                }
+            }
+            rowsOfPartition.accept(child, partition);
+        }
+    }
+
+    private int next() {
+        return cursors.stream().mapToInt(Cursor::partition).min().orElse(ENDED);
+    }
+}
