@@ -24,7 +24,7 @@ interface Subject {
     default Snapshot place(long seed, int nodeCount, boolean sharded) {
         return dataset().place(segment -> {
             SplittableRandom random = new SplittableRandom(
-                    seed * 100_003 + (sharded && segment.partition() % 4 == 0 ? -segment.id() : segment.partition()));
+                    seed * 100_003 + (segment.isFresh() || sharded && segment.partition() % 4 == 0 ? -segment.id() : segment.partition()));
             int cell = Cells.of(random.nextInt(nodeCount), nodeCount);
             int first = cell * Cells.NODES_PER_CELL;
             int end = cell == Cells.count(nodeCount) - 1 ? nodeCount : first + Cells.NODES_PER_CELL;

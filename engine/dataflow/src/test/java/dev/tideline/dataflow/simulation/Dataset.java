@@ -1,5 +1,9 @@
 package dev.tideline.dataflow.simulation;
 
+import java.util.stream.IntStream;
+import java.util.random.RandomGenerator;
+import java.util.Comparator;
+import java.util.Collections;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.RowHash;
@@ -52,6 +56,38 @@ public final class Dataset {
                         encoded.statistics(),
                         List.of()));
         readers.add(SegmentReader.of(encoded.bytes(), encoded.checksum()));
+    }
+
+    /**
+     * The same rows, as they might lie while commits arrive. A share of each table's segments is gathered into a few fresh
+     * ones, neighbours together. One time in four, those are left out of order, which may cost only time.
+     */
+    public Dataset withFreshSegments(RandomGenerator random) {
+        Dataset copy = new Dataset();
+        tables.forEach((table, segments) -> {
+            copy.load(table, List.of());
+            double share = table.partitionKey().isEmpty() ? 0 : List.of(0.1, 0.5, 0.5, 1.0).get(random.nextInt(4));
+            int files = 1 + random.nextInt(4);
+            Map<Integer, List<List<Object>>> fresh = new TreeMap<>();
+            for (int index = 0; index < segments.size(); index++) {
+                List<List<Object>> rows = new ArrayList<>();
+                for (Batch batch : reader(segments.get(index).id()).readAll()) { IntStream.range(0, batch.size()).mapToObj(batch::row).forEach(rows::add); }
+                if (random.nextDouble() < share) {
+                    fresh.computeIfAbsent(index * files / segments.size(), _ -> new ArrayList<>()).addAll(rows);
+                } else {
+                    copy.addSegment(table, segments.get(index).partition(), rows);
+                }
+            }
+            for (List<List<Object>> rows : fresh.values()) {
+                if (random.nextInt(4) == 0) {
+                    Collections.shuffle(rows, random);
+                } else {
+                    rows.sort(Comparator.comparingInt(row -> partitionOf(table, row)));
+                }
+                copy.addSegment(table, Segment.FRESH, rows);
+            }
+        });
+        return copy;
     }
 
     public Optional<Table> table(String name) {

@@ -1,5 +1,10 @@
 package dev.tideline.dataflow.simulation;
 
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.segment.PartitionRuns;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -166,6 +171,11 @@ public final class SimulatedNode {
         return checkCount;
     }
 
+    private boolean lends(long segment, SimulatedNode asker) {
+        boolean isCutOff = isMute() || isDeaf() || asker.isMute() || asker.isDeaf() || cutLinks.get(asker.number) || asker.cutLinks.get(number);
+        return process != null && !diskLost && !lostSegments.test(segment) && (asker == this || !isCutOff);
+    }
+
     boolean isMute() {
         return cluster.now() < muteUntil;
     }
@@ -195,11 +205,11 @@ public final class SimulatedNode {
         }
     }
 
-    private final class Process implements Host {
+    private final class Process implements Host, SegmentSource {
         final MemoryBudget budget = new MemoryBudget(cluster.memoryBytes);
         final Engine engine = new Engine(
                 this,
-                this::open,
+                this,
                 (_, made) -> cluster.storage().store(this, cannotStore || isMute() || isDeaf(), made),
                 budget);
         private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
@@ -397,7 +407,27 @@ public final class SimulatedNode {
             controlAfter(delay, () -> cluster.transmit(SimulatedNode.this, node, message));
         }
 
-        private SegmentReader open(long id, long checksum) {
+        /** Asks all the holders at once, and fails when none of them will ever answer. */
+        @Override
+        public CompletableFuture<PartitionRuns> borrow(Table table, long id, long checksum, List<Integer> holders) {
+            CompletableFuture<PartitionRuns> runs = new CompletableFuture<>();
+            AtomicInteger asked = new AtomicInteger(holders.size());
+            for (int holder : holders) {
+                SimulatedNode lender = cluster.node(holder);
+                long delay = Math.max(0, lender.pausedUntil - cluster.now()) + lender.slowness * MILLISECOND;
+                controlAfter(delay, () -> {
+                    if (lender.lends(id, SimulatedNode.this)) {
+                        runs.complete(PartitionRuns.of(cluster.dataset.reader(id), table));
+                    } else if (asked.decrementAndGet() == 0) {
+                        runs.completeExceptionally(new SegmentUnavailableException("No holder gave it"));
+                    }
+                });
+            }
+            return runs;
+        }
+
+        @Override
+        public SegmentReader open(long id, long checksum) {
             owedNanos += cluster.costs == null ? 0 : cluster.costs.nanosPerMorsel();
             if (diskLost || lostSegments.test(id)) {
                 throw new SegmentUnavailableException("The disk is gone");

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.soundness;
 
+import dev.tideline.dataflow.simulation.Dataset;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.SqlState;
@@ -121,6 +122,27 @@ class ArrivalOrdersTest {
         }
     }
 
+    /** Each fresh segment is on one of the three nodes, whichever partitions' rows it has. */
+    @Test
+    void soDoesEveryKindOfPlanOverFreshSegments() {
+        List<BiFunction<RandomPlans, Random, Plan>> kinds = List.of(
+                (plans, _) -> plans.groupedScan(),
+                (plans, random) -> plans.plan(1 + random.nextInt(3)),
+                (plans, _) -> plans.settledScan(),
+                (plans, _) -> plans.sortedGroups(),
+                (plans, _) -> plans.sortedCombination(),
+                (plans, _) -> plans.groupedCombination(),
+                (plans, _) -> plans.holdersOnHolders());
+        List<Wait> leftEarly = IntStream.range(0, SEEDS / 3)
+                .parallel()
+                .boxed()
+                .flatMap(seed -> tryEveryOrder(seed, true, kinds.get(seed % kinds.size())).stream())
+                .map(Certificate::waits)
+                .toList();
+        assertThat(Collections.frequency(leftEarly, Wait.STREAMS)).isGreaterThan(SEEDS / 100);
+        assertThat(Collections.frequency(leftEarly, Wait.SEALED)).isGreaterThan(SEEDS / 100);
+    }
+
     /** The steps of a chain that do not release at once, from the top down. */
     private static String seals(Certificate top) {
         return Stream.iterate(
@@ -145,9 +167,14 @@ class ArrivalOrdersTest {
 
     /** Returns the plan's certificate if some of its rows left before the last partition came. */
     private static Optional<Certificate> tryEveryOrder(int seed, BiFunction<RandomPlans, Random, Plan> draw) {
+        return tryEveryOrder(seed, false, draw);
+    }
+
+    private static Optional<Certificate> tryEveryOrder(int seed, boolean fresh, BiFunction<RandomPlans, Random, Plan> draw) {
         Random random = new Random(seed);
         RandomTables tables = new RandomTables(random);
-        Snapshot snapshot = tables.snapshot();
+        Dataset dataset = fresh ? tables.dataset.withFreshSegments(random) : tables.dataset;
+        Snapshot snapshot = RandomTables.snapshot(dataset);
         RandomPlans plans = new RandomPlans(random, tables);
         Plan plan = Rewriter.rewrite(draw.apply(plans, random), snapshot);
         Optional<Map<List<Object>, Long>> answer = new SingleNode(tables.rows).answer(plan);
@@ -158,8 +185,7 @@ class ArrivalOrdersTest {
         boolean leftEarly = false;
         for (List<Integer> order : ORDERS) {
             Arrival arrival = Arrival.of(
-                    certificate,
-                    tables.dataset,
+                    certificate, dataset,
                     snapshot,
                     order,
                     Arrival.LAYOUTS.get(random.nextInt(3)),

@@ -96,12 +96,22 @@ class OutlookTest {
 
     @Test
     void soDoThoseOfRandomPlans() {
-        long narrowed = IntStream.range(0, 150 * SEEDS)
+        checkRandomPlans(150 * SEEDS, false, 5L * SEEDS);
+    }
+
+    @Test
+    void andThoseOverFreshSegments() {
+        checkRandomPlans(50 * SEEDS, true, SEEDS);
+    }
+
+    private static void checkRandomPlans(int seeds, boolean fresh, long fewestNarrowed) {
+        long narrowed = IntStream.range(0, seeds)
                 .parallel()
                 .filter(seed -> {
                     Random random = new Random(seed);
                     RandomTables tables = new RandomTables(random);
-                    Snapshot snapshot = tables.snapshot();
+                    Dataset dataset = fresh ? tables.dataset.withFreshSegments(random) : tables.dataset;
+Snapshot snapshot = RandomTables.snapshot(dataset);
                     RandomPlans plans = new RandomPlans(random, tables);
                     Plan plan = switch (seed % 5) {
                         case 0 -> plans.groupedScan();
@@ -112,8 +122,7 @@ class OutlookTest {
                     };
                     Certificate certificate = Certifier.certify(Rewriter.rewrite(plan, snapshot), snapshot, false);
                     WatchedRun run = WatchedRun.of(
-                            certificate,
-                            tables.dataset,
+                            certificate, dataset,
                             snapshot,
                             ArrivalOrdersTest.ORDERS.get(random.nextInt(6)),
                             LAYOUTS.get(random.nextInt(LAYOUTS.size())),
@@ -122,7 +131,7 @@ class OutlookTest {
                     return run.narrowed();
                 })
                 .count();
-        assertThat(narrowed).isGreaterThan(5L * SEEDS);
+        assertThat(narrowed).isGreaterThan(fewestNarrowed);
     }
 
     /** Sound bounds could still be useless. These are the best that the counts and zone maps allow. */

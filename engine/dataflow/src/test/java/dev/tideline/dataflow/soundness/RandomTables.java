@@ -65,6 +65,10 @@ final class RandomTables {
 
     /** Partition P lives on node P + 1 alone, so that pausing a node holds exactly one partition back. */
     Snapshot snapshot() {
-        return dataset.place(segment -> List.of(segment.partition() + 1));
+        return snapshot(dataset);
+    }
+
+    static Snapshot snapshot(Dataset dataset) {
+        return dataset.place(segment -> List.of(1 + (segment.isFresh() ? (int) segment.id() % PARTITIONS : segment.partition())));
     }
 }

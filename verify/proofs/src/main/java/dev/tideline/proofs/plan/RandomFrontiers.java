@@ -1,5 +1,6 @@
 package dev.tideline.proofs.plan;
 
+import dev.tideline.dataflow.roster.FreshScans;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.dataflow.frontier.Edge;
 import dev.tideline.dataflow.frontier.Frontier;
@@ -117,7 +118,7 @@ final class RandomFrontiers {
         ScanSplits splits = byPartition
                 ? ScanSplits.byPartition(List.copyOf(slices.stream()
                         .collect(Collectors.groupingBy(slice -> slice.page().partition()))
-                        .values()))
+                        .values()), FreshScans.of(Map.of()))
                 : ScanSplits.byMorsel(slices, SplitListing.Cut.AS_LISTED, 1);
         BitSet uncounted = new BitSet();
         List<String> unread = new ArrayList<>();
