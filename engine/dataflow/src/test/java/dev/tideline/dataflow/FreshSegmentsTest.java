@@ -1,5 +1,6 @@
 package dev.tideline.dataflow;
 
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import dev.tideline.columns.table.Table;
 import java.util.stream.Stream;
@@ -51,13 +52,18 @@ class FreshSegmentsTest {
         List<String> queries = Stream.of(Workload.withAwkward(), Workload.WITHIN_PARTITIONS, Workload.CHATTY, RangedStepsTest.QUERIES)
                 .flatMap(List::stream)
                 .toList();
-        play(List.of(new Workload(1, 7), new Workload(2, 24)), queries);
+        play(List.of(new Workload(1, 7), new Workload(2, 24)), queries, SEEDS, scenario -> scenario);
     }
 
     @Test
     void norThatOfAStepByTheKey() {
         List<String> queries = Stream.concat(KeyedRows.QUERIES.stream(), KeyedRows.OVER_JOINS.stream()).toList();
-        play(KeyedRows.all(List.of("a", "b", "c"), queries), queries);
+        play(KeyedRows.all(List.of("a", "b", "c"), queries), queries, SEEDS, scenario -> scenario);
+    }
+
+    @Test
+    void norTheRowsThatWorkersStore() {
+        play(List.of(new Workload(1, 7)), Workload.all(), SEEDS / 4, Scenario::storing);
     }
 
     @Test
@@ -111,14 +117,13 @@ class FreshSegmentsTest {
         return trial.on(Sizes.USUAL, 2 + PARTITIONS, segment -> List.of(1 + Math.min(segment.partition(), PARTITIONS)));
     }
 
-    private static void play(List<? extends Subject> subjects, List<String> queries) {
-        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> {
+    private static void play(List<? extends Subject> subjects, List<String> queries, long seeds, UnaryOperator<Scenario> variant) { LongStream.range(FIRST_SEED, FIRST_SEED + seeds).parallel().forEach(seed -> {
             SplittableRandom random = new SplittableRandom(~seed);
             Subject settled = subjects.get(random.nextInt(subjects.size()));
             Subject subject = new WithFresh(settled, settled.dataset().withFreshSegments(random));
             Memory memory = random.nextBoolean() ? Memory.USUAL : Memory.USUAL.spillingPast(64L << random.nextInt(7));
             Scenario scenario = new Scenario(seed, memory, queries, random.nextBoolean() ? 5 : 33, subject);
-            assertThatCode((seed % 5 == 0 ? scenario.storing() : scenario)::play).as("seed %d", seed).doesNotThrowAnyException();
+            assertThatCode(variant.apply(scenario)::play).as("seed %d", seed).doesNotThrowAnyException();
         });
     }
 }
