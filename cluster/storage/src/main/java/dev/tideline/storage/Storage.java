@@ -1,19 +1,15 @@
 package dev.tideline.storage;
 
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.table.SegmentPage;
-import dev.tideline.columns.table.Segment;
-import dev.tideline.columns.segment.PartitionRuns;
-import dev.tideline.storage.upkeep.FreshUpkeep;
-import dev.tideline.storage.upkeep.FreshRewrites;
-import java.util.concurrent.CompletableFuture;
-import dev.tideline.storage.shipping.BorrowedSegments;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.segment.PartitionRuns;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
@@ -24,11 +20,14 @@ import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.ingest.Staging;
 import dev.tideline.storage.ingest.WorkerUploads;
 import dev.tideline.storage.placement.Placement;
+import dev.tideline.storage.shipping.BorrowedSegments;
 import dev.tideline.storage.shipping.Replicas;
 import dev.tideline.storage.shipping.Replicator;
 import dev.tideline.storage.upkeep.CompactionPolicy;
 import dev.tideline.storage.upkeep.Compactor;
 import dev.tideline.storage.upkeep.Drains;
+import dev.tideline.storage.upkeep.FreshRewrites;
+import dev.tideline.storage.upkeep.FreshUpkeep;
 import dev.tideline.storage.upkeep.Maintenance;
 import dev.tideline.storage.upkeep.Mover;
 import dev.tideline.storage.upkeep.Preloader;
@@ -46,6 +45,7 @@ import dev.tideline.transport.Transport;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One node's part in keeping the cluster's rows. Queries {@link #pinSnapshot pin a snapshot} and
@@ -92,7 +92,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
         replicator = new Replicator(catalog, replicas, peers);
         workerUploads =
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
-        borrowed = new BorrowedSegments(catalog, peers, store, replicas, cache, scratch, background.pool("borrow", BORROWING_THREADS));
+        borrowed = new BorrowedSegments(
+                catalog, peers, store, replicas, cache, scratch, background.pool("borrow", BORROWING_THREADS));
         SpareCapacity spare = SpareCapacity.ofThisNode();
         scrubber = new Scrubber(store, spare, peers);
         tiling = new TilingPolicy(options.fewestStretches(), options.segmentBytes());
@@ -108,7 +109,13 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 new Compactor(catalog, peers, uploads, store, replicator, memory),
                 options.segmentBytes());
 
-        FreshRewrites rewrites = new FreshRewrites(catalog, peers, store, replicas, memory, () -> new Staging(catalog, uploads, replicator, replicas, memory));
+        FreshRewrites rewrites = new FreshRewrites(
+                catalog,
+                peers,
+                store,
+                replicas,
+                memory,
+                () -> new Staging(catalog, uploads, replicator, replicas, memory));
         background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, rewrites, memory)::tend));
         background.everyBeat("watch", peers::beat, spare::sample);
         background.everyBeat("scrub", scrubber::scrub);
@@ -216,7 +223,10 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 survey.merges().stream()
                                 .mapToInt(merge -> merge.segments().size())
                                 .sum()
-                        + toTile + table.pages(Segment.FRESH).stream().mapToInt(SegmentPage::size).sum(),
+                        + toTile
+                        + table.pages(Segment.FRESH).stream()
+                                .mapToInt(SegmentPage::size)
+                                .sum(),
                 survey.moves().size(),
                 (int) underReplicated);
     }

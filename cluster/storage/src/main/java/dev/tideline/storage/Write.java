@@ -1,6 +1,5 @@
 package dev.tideline.storage;
 
-import dev.tideline.storage.ingest.FreshPolicy;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.table.BadRowException;
@@ -9,6 +8,7 @@ import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.ingest.FreshPolicy;
 import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.ingest.SegmentCutter;
 import dev.tideline.storage.ingest.Staging;

@@ -1,9 +1,5 @@
 package dev.tideline.storage;
 
-import java.util.concurrent.locks.LockSupport;
-import dev.tideline.storage.ingest.FreshPolicy;
-import java.time.Duration;
-import dev.tideline.columns.Cancellation;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
@@ -19,16 +15,19 @@ import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.catalog.state.Upload;
 import dev.tideline.catalog.state.Vouching;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.ingest.FreshPolicy;
 import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.ingest.Staging;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.pcollections.HashTreePMap;
@@ -277,7 +277,12 @@ public final class WriteSet implements AutoCloseable {
         FreshPolicy policy = FreshPolicy.of(memory);
         long startNanos = System.nanoTime();
         for (long table : written.keySet()) {
-            while (catalog.local().table(table).map(policy::pause).orElse(Duration.ZERO).toNanos() > System.nanoTime() - startNanos) {
+            while (catalog.local()
+                            .table(table)
+                            .map(policy::pause)
+                            .orElse(Duration.ZERO)
+                            .toNanos()
+                    > System.nanoTime() - startNanos) {
                 Cancellation.checkBeforeWaiting();
                 LockSupport.parkNanos(PAUSE_POLL_NANOS);
             }

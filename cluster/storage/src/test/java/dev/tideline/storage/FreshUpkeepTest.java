@@ -1,34 +1,35 @@
 package dev.tideline.storage;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import dev.tideline.columns.table.TableSnapshot;
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.segment.SegmentUnavailableException;
-import dev.tideline.columns.table.Segment;
-import dev.tideline.columns.RowHash;
-import java.nio.file.Path;
-import dev.tideline.columns.segment.PartitionRuns;
-import dev.tideline.catalog.state.Outcome;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.function.IntFunction;
-import dev.tideline.storage.ingest.FreshPolicy;
-import java.time.Duration;
-import dev.tideline.catalog.state.Command;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.ArrayList;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.tideline.storage.StorageCluster.await;
 import static dev.tideline.storage.StorageCluster.ids;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Outcome;
+import dev.tideline.columns.RowHash;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.segment.PartitionRuns;
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.ingest.FreshPolicy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.AfterEach;
-import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Small commits into many partitions, and the upkeep that follows them, with crashes at each of its steps. */
 class FreshUpkeepTest {
@@ -90,7 +91,9 @@ class FreshUpkeepTest {
             return fresh().stream().anyMatch(segment -> segment.rows() >= 160);
         });
         for (Segment segment : fresh()) {
-            assertThat(cluster.read(segment.replicas().getFirst(), segment).stream().map(FreshUpkeepTest::partitionOf)).isSorted();
+            assertThat(cluster.read(segment.replicas().getFirst(), segment).stream()
+                            .map(FreshUpkeepTest::partitionOf))
+                    .isSorted();
         }
         assertThat(cluster.read("events")).isEqualTo(ids(0, rows));
     }
@@ -175,7 +178,8 @@ class FreshUpkeepTest {
         cluster.catalog.apply(new Command.Join("127.0.0.1", 5)).orThrow();
         cluster.catalog.apply(new Command.Drain(drained)).orThrow();
         await("it has left the node that is drained", () -> hasThreeCopiesBut(drained));
-        assertThat(cluster.read(fresh().getFirst().replicas().getFirst(), fresh().getFirst())).hasSize(500);
+        assertThat(cluster.read(fresh().getFirst().replicas().getFirst(), fresh().getFirst()))
+                .hasSize(500);
     }
 
     @Test
@@ -183,18 +187,33 @@ class FreshUpkeepTest {
         holdBack(Command.DealSegments.class);
         commit(1, 1000);
         Segment segment = fresh().getFirst();
-        int stranger = IntStream.range(0, 5).filter(node -> !segment.replicas().contains(node)).findFirst().orElseThrow();
+        int stranger = IntStream.range(0, 5)
+                .filter(node -> !segment.replicas().contains(node))
+                .findFirst()
+                .orElseThrow();
         cluster.stop(segment.replicas().getFirst());
         assertThatThrownBy(() -> cluster.read(stranger, segment)).isInstanceOf(SegmentUnavailableException.class);
 
-        PartitionRuns runs = cluster.node(stranger).borrow(table, segment.id(), segment.checksum(), segment.replicas()).join();
+        PartitionRuns runs = cluster.node(stranger)
+                .borrow(table, segment.id(), segment.checksum(), segment.replicas())
+                .join();
         List<Long> stored = cluster.read(stranger, segment);
         List<Long> ofSeventh = new ArrayList<>();
         runs.forEach(7, (from, to) -> ofSeventh.addAll(stored.subList(from, to)));
-        assertThat(ofSeventh).isEqualTo(ids(FIRST_ROWS, rows).stream().filter(id -> partitionOf(id) == 7).toList());
+        assertThat(ofSeventh)
+                .isEqualTo(ids(FIRST_ROWS, rows).stream()
+                        .filter(id -> partitionOf(id) == 7)
+                        .toList());
 
         cluster.catalog.interceptor = (_, _) -> null;
-        await("the copy is gone", () -> cluster.folder(stranger).resolve("scratch").toFile().list((_, name) -> name.startsWith("borrowed")).length == 0);
+        await(
+                "the copy is gone",
+                () -> cluster.folder(stranger)
+                                .resolve("scratch")
+                                .toFile()
+                                .list((_, name) -> name.startsWith("borrowed"))
+                                .length
+                        == 0);
     }
 
     @Test
@@ -223,7 +242,8 @@ class FreshUpkeepTest {
             TableSnapshot content = pinned.snapshot().tables().get("events");
             assertThat(cluster.read(content)).isEqualTo(ids(0, rows));
             for (Segment segment : content.segments()) {
-                assertThat(cluster.read(segment.replicas().getFirst(), segment)).allMatch(id -> partitionOf(id) == segment.partition());
+                assertThat(cluster.read(segment.replicas().getFirst(), segment))
+                        .allMatch(id -> partitionOf(id) == segment.partition());
             }
         }
     }

@@ -1,27 +1,28 @@
 package dev.tideline.dataflow;
 
-import java.util.function.UnaryOperator;
-import org.junit.jupiter.api.Test;
-import dev.tideline.columns.table.Table;
-import java.util.stream.Stream;
-import dev.tideline.columns.SqlState;
-import java.util.SplittableRandom;
-import dev.tideline.columns.table.Snapshot;
-import dev.tideline.dataflow.host.Sizes;
-import dev.tideline.columns.table.Segment;
-import dev.tideline.dataflow.gateway.QueryOptions;
-import java.util.stream.LongStream;
-import java.util.List;
-import dev.tideline.dataflow.simulation.Dataset;
-import java.util.Comparator;
-import dev.tideline.plan.certificate.Certificate;
+import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static dev.tideline.dataflow.host.Durations.SECOND;
+
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
+import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Memory;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.simulation.Client;
+import dev.tideline.dataflow.simulation.Dataset;
+import dev.tideline.plan.certificate.Certificate;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.tideline.dataflow.simulation.Client;
-import dev.tideline.dataflow.host.Memory;
 
 /** Rows that have not yet been dealt into partitions change no answer, and no step has to leave its partition for them. */
 class FreshSegmentsTest {
@@ -49,7 +50,8 @@ class FreshSegmentsTest {
 
     @Test
     void faultsNeverChangeAnAnswer() {
-        List<String> queries = Stream.of(Workload.withAwkward(), Workload.WITHIN_PARTITIONS, Workload.CHATTY, RangedStepsTest.QUERIES)
+        List<String> queries = Stream.of(
+                        Workload.withAwkward(), Workload.WITHIN_PARTITIONS, Workload.CHATTY, RangedStepsTest.QUERIES)
                 .flatMap(List::stream)
                 .toList();
         play(List.of(new Workload(1, 7), new Workload(2, 24)), queries, SEEDS, scenario -> scenario);
@@ -57,7 +59,8 @@ class FreshSegmentsTest {
 
     @Test
     void norThatOfAStepByTheKey() {
-        List<String> queries = Stream.concat(KeyedRows.QUERIES.stream(), KeyedRows.OVER_JOINS.stream()).toList();
+        List<String> queries = Stream.concat(KeyedRows.QUERIES.stream(), KeyedRows.OVER_JOINS.stream())
+                .toList();
         play(KeyedRows.all(List.of("a", "b", "c"), queries), queries, SEEDS, scenario -> scenario);
     }
 
@@ -92,7 +95,9 @@ class FreshSegmentsTest {
         trial.cluster.node(1 + PARTITIONS).crash();
         Client client = trial.run(sql);
         assertThat(client.error().state()).isEqualTo(SqlState.UNREACHABLE);
-        assertThat(client.error().getMessage()).containsPattern("Table [ab], partition_id [0-4][,:]").contains("fresh segments");
+        assertThat(client.error().getMessage())
+                .containsPattern("Table [ab], partition_id [0-4][,:]")
+                .contains("fresh segments");
         assertThat(client.rows()).isEmpty();
     }
 
@@ -117,7 +122,9 @@ class FreshSegmentsTest {
         return trial.on(Sizes.USUAL, 2 + PARTITIONS, segment -> List.of(1 + Math.min(segment.partition(), PARTITIONS)));
     }
 
-    private static void play(List<? extends Subject> subjects, List<String> queries, long seeds, UnaryOperator<Scenario> variant) { LongStream.range(FIRST_SEED, FIRST_SEED + seeds).parallel().forEach(seed -> {
+    private static void play(
+            List<? extends Subject> subjects, List<String> queries, long seeds, UnaryOperator<Scenario> variant) {
+        LongStream.range(FIRST_SEED, FIRST_SEED + seeds).parallel().forEach(seed -> {
             SplittableRandom random = new SplittableRandom(~seed);
             Subject settled = subjects.get(random.nextInt(subjects.size()));
             Subject subject = new WithFresh(settled, settled.dataset().withFreshSegments(random));

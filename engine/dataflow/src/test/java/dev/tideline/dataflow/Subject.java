@@ -23,8 +23,10 @@ interface Subject {
     /** Three replicas in one cell. The same partition always has the same ones, unless it is sharded. */
     default Snapshot place(long seed, int nodeCount, boolean sharded) {
         return dataset().place(segment -> {
-            SplittableRandom random = new SplittableRandom(
-                    seed * 100_003 + (segment.isFresh() || sharded && segment.partition() % 4 == 0 ? -segment.id() : segment.partition()));
+            SplittableRandom random = new SplittableRandom(seed * 100_003
+                    + (segment.isFresh() || sharded && segment.partition() % 4 == 0
+                            ? -segment.id()
+                            : segment.partition()));
             int cell = Cells.of(random.nextInt(nodeCount), nodeCount);
             int first = cell * Cells.NODES_PER_CELL;
             int end = cell == Cells.count(nodeCount) - 1 ? nodeCount : first + Cells.NODES_PER_CELL;

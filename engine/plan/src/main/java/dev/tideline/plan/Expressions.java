@@ -1,6 +1,5 @@
 package dev.tideline.plan;
 
-import java.util.stream.IntStream;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression.Call;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** Taking expressions apart, and putting them together. */
 public final class Expressions {

@@ -137,7 +137,9 @@ public final class SystemTables {
                             .column(
                                     "partition_id",
                                     INTEGER,
-                                    replica -> replica.segment().isFresh() ? null : replica.segment().partition())
+                                    replica -> replica.segment().isFresh()
+                                            ? null
+                                            : replica.segment().partition())
                             .column(
                                     "segment",
                                     BIGINT,

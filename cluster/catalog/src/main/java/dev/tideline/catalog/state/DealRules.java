@@ -1,12 +1,13 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.table.Segment;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
 import static dev.tideline.catalog.state.CommandRules.require;
+
+import dev.tideline.columns.table.Segment;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 
 /** The rule by which fresh segments make way for segments of one partition each. */
 record DealRules(Tables tables, List<Member> members) {
@@ -23,9 +24,12 @@ record DealRules(Tables tables, List<Member> members) {
         Map<Long, Optional<Segment>> gone = new HashMap<>();
         command.parts().forEach(part -> require(gone.put(part, Optional.empty()) == null, "a deal names a part twice"));
         require(
-                command.children().stream().allMatch(child -> child.partition() >= 0 && child.partition() < stored.table().partitions()),
+                command.children().stream()
+                        .allMatch(child -> child.partition() >= 0
+                                && child.partition() < stored.table().partitions()),
                 "a deal left rows in no partition");
-        SegmentRules.requireSameLiveRows(command.parts().stream().map(fresh::get).toList(), command.children());
+        SegmentRules.requireSameLiveRows(
+                command.parts().stream().map(fresh::get).toList(), command.children());
         return tables.with(stored.replace(Map.of(Segment.FRESH, gone)).withDealt(command.children()));
     }
 }

@@ -1,11 +1,11 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.table.Segment;
 import static java.util.function.Predicate.not;
 
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;

@@ -36,7 +36,8 @@ record StoredTable(TableSnapshot snapshot, SegmentIndex index) {
     }
 
     StoredTable withDealt(List<Segment> children) {
-        return new StoredTable(snapshot.withDealt(children), index.with(children.stream().map(Listing::of)));
+        return new StoredTable(
+                snapshot.withDealt(children), index.with(children.stream().map(Listing::of)));
     }
 
     /** As {@link TableSnapshot#replace}. */

@@ -1,12 +1,12 @@
 package dev.tideline.storage.cluster;
 
-import dev.tideline.columns.RowHash;
-import java.util.HashMap;
-import java.util.Comparator;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.copy.Tree;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.columns.RowHash;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -105,7 +105,8 @@ public final class PeerHealth {
         Map<Integer, Integer> ranks = new HashMap<>();
         holders.forEach(node -> ranks.put(node, isGoodTarget(node) ? 0 : isUp(node) ? 1 : 2));
         return ranks.keySet().stream()
-                .sorted(Comparator.<Integer, Integer>comparing(ranks::get).thenComparingLong(node -> RowHash.mix((long) catalog.self() << Integer.SIZE | node)))
+                .sorted(Comparator.<Integer, Integer>comparing(ranks::get)
+                        .thenComparingLong(node -> RowHash.mix((long) catalog.self() << Integer.SIZE | node)))
                 .toList();
     }
 

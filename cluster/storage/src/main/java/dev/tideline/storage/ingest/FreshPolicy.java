@@ -1,12 +1,12 @@
 package dev.tideline.storage.ingest;
 
-import dev.tideline.columns.table.TableSnapshot;
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.table.SegmentPage;
-import dev.tideline.columns.table.Segment;
-import java.util.List;
-import java.time.Duration;
 import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import java.time.Duration;
+import java.util.List;
 
 /**
  * When rows go into fresh segments, and when they are dealt out of them. The figures behind these limits are in
@@ -59,7 +59,11 @@ public record FreshPolicy(long mostDealBytes) {
 
     /** A deal holds each file, and one stripe of it decoded. */
     public static long bytesToDeal(Segment segment) {
-        return segment.bytes() + (segment.bytes() + (long) segment.rows() * segment.statistics().size() * Long.BYTES) * Math.min(segment.rows(), Chunk.MAX_ROWS) / Math.max(1, segment.rows());
+        return segment.bytes()
+                + (segment.bytes()
+                                + (long) segment.rows() * segment.statistics().size() * Long.BYTES)
+                        * Math.min(segment.rows(), Chunk.MAX_ROWS)
+                        / Math.max(1, segment.rows());
     }
 
     /** How long a commit waits, so that upkeep can catch up. It grows with the backlog until the two keep pace. */

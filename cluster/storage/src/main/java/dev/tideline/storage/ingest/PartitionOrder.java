@@ -1,11 +1,11 @@
 package dev.tideline.storage.ingest;
 
-import dev.tideline.columns.table.Table;
-import java.util.function.ObjIntConsumer;
-import java.util.List;
-import dev.tideline.columns.Batches;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.table.Table;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /** The order in which some rows stand by partition. Those of one partition stay as they arrived. */
 public final class PartitionOrder {
@@ -32,7 +32,9 @@ public final class PartitionOrder {
     /** The rows as a fresh segment has them. The table must have a key. */
     public static Batch sorted(Table table, List<Batch> batches) {
         Batch all = Batches.concatenate(batches);
-        return all.size() == 1 ? all : all.gather(new PartitionOrder(table.partitionsOf(all), table.partitions()).rows, all.size());
+        return all.size() == 1
+                ? all
+                : all.gather(new PartitionOrder(table.partitionsOf(all), table.partitions()).rows, all.size());
     }
 
     /** Gives out the rows in batches of one partition each. */

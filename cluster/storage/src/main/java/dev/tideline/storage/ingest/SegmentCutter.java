@@ -1,7 +1,5 @@
 package dev.tideline.storage.ingest;
 
-import java.util.function.Supplier;
-import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
@@ -12,6 +10,7 @@ import dev.tideline.columns.WideVector;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.placement.Shards;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Turns a stream of rows into few, large segments, each of one partition and in arrival order. When
@@ -67,7 +67,8 @@ public final class SegmentCutter implements AutoCloseable {
         this(table, tableRows, false, memory, scratch, output);
     }
 
-    public SegmentCutter(Table table, long tableRows, boolean mayBeFresh, LoadMemory memory, Path scratch, Output output) {
+    public SegmentCutter(
+            Table table, long tableRows, boolean mayBeFresh, LoadMemory memory, Path scratch, Output output) {
         this.table = table;
         this.mayBeFresh = mayBeFresh;
         this.types = table.columns().stream().map(Column::type).toList();
@@ -107,8 +108,15 @@ public final class SegmentCutter implements AutoCloseable {
         emptyWindow();
         List<Pending> rest = pending();
         long bytes = rest.stream().mapToLong(pending -> pending.bytes).sum();
-        if (mayBeFresh && FreshPolicy.isSmall(table, rest.stream().mapToLong(pending -> pending.rows).sum()) && bytes <= memory.segmentBytes() / 2) {
-            cutFresh(bytes, () -> rest.stream().flatMap(pending -> take(pending).stream()).toList());
+        if (mayBeFresh
+                && FreshPolicy.isSmall(
+                        table, rest.stream().mapToLong(pending -> pending.rows).sum())
+                && bytes <= memory.segmentBytes() / 2) {
+            cutFresh(
+                    bytes,
+                    () -> rest.stream()
+                            .flatMap(pending -> take(pending).stream())
+                            .toList());
         }
         pending().forEach(this::cut);
         spill.close();
@@ -177,7 +185,10 @@ public final class SegmentCutter implements AutoCloseable {
     private void cutFresh(long bytes, Supplier<List<Batch>> rows) {
         if (bytes > 0) {
             try (LoadMemory.Room _ = memory.awaitSegmentRoom(2 * bytes)) {
-                output.accept(Segment.FRESH, 0, SegmentWriter.encode(types, List.of(PartitionOrder.sorted(table, rows.get()))));
+                output.accept(
+                        Segment.FRESH,
+                        0,
+                        SegmentWriter.encode(types, List.of(PartitionOrder.sorted(table, rows.get()))));
             }
         }
     }

@@ -91,7 +91,10 @@ public final class Staging implements AutoCloseable {
         long id = ticket().nextSegmentId();
         Placement placement = Placement.of(table.partitions(), catalog.local().members());
         // Each gateway keeps to a few nodes for its fresh segments, so its connections stay warm.
- int shard = partition == Segment.FRESH ? catalog.self() : Shards.of(rowsBefore, file.rows(), Shards.count(rowsBefore + file.rows(), tableRows, placement.nodes()));
+        int shard = partition == Segment.FRESH
+                ? catalog.self()
+                : Shards.of(
+                        rowsBefore, file.rows(), Shards.count(rowsBefore + file.rows(), tableRows, placement.nodes()));
         enqueue(table, ReplicationFile.of(id, partition, file, COPIES, targets(placement, partition, shard)));
         return id;
     }
@@ -100,7 +103,10 @@ public final class Staging implements AutoCloseable {
     public long addMerged(Table table, EncodedSegment file) {
         long id = ticket().nextSegmentId();
         Placement placement = Placement.of(table.partitions(), catalog.local().members());
-        enqueue(table, ReplicationFile.of(id, Segment.FRESH, file, COPIES, targets(placement, Segment.FRESH, Long.hashCode(id))));
+        enqueue(
+                table,
+                ReplicationFile.of(
+                        id, Segment.FRESH, file, COPIES, targets(placement, Segment.FRESH, Long.hashCode(id))));
         return id;
     }
 
@@ -216,9 +222,11 @@ public final class Staging implements AutoCloseable {
     }
 
     static SqlException tooFewReplicas(Table table, Segment segment) {
-        return new SqlException(
-                SqlState.UNREACHABLE, """
+        return new SqlException(SqlState.UNREACHABLE, """
                 %s of %s needs three replicas, but only nodes %s could store it; the others are \
-                unreachable or out of disk space. Nothing was saved.""".formatted(segment.isFresh() ? "A fresh segment" : "Partition " + segment.partition(), table.name(), segment.replicas()));
+                unreachable or out of disk space. Nothing was saved.""".formatted(
+                        segment.isFresh() ? "A fresh segment" : "Partition " + segment.partition(),
+                        table.name(),
+                        segment.replicas()));
     }
 }

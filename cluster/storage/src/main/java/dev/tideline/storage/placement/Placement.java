@@ -1,8 +1,8 @@
 package dev.tideline.storage.placement;
 
-import dev.tideline.columns.table.Segment;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.RowHash;
+import dev.tideline.columns.table.Segment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -1,29 +1,29 @@
 package dev.tideline.storage.shipping;
 
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.segment.SegmentUnavailableException;
-import dev.tideline.storage.disk.SegmentStore;
-import dev.tideline.columns.segment.SegmentReader;
-import dev.tideline.columns.table.Segment;
-import dev.tideline.storage.cluster.PeerHealth;
-import java.nio.file.Path;
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.PartitionRuns;
-import java.util.Optional;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.List;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import dev.tideline.storage.cluster.PeerHealth;
+import dev.tideline.storage.disk.SegmentStore;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CompletableFuture;
-import dev.tideline.columns.segment.ChunkCache;
-import dev.tideline.catalog.state.CatalogState;
-import dev.tideline.catalog.Catalog;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Lets queries on this node read any fresh segment by partition. One that is not here is copied to the scratch folder, and
@@ -56,7 +56,14 @@ public final class BorrowedSegments {
     private final Executor threads;
     private final Map<Name, Loan> loans = new ConcurrentHashMap<>();
 
-    public BorrowedSegments(Catalog catalog, PeerHealth peers, SegmentStore store, Replicas replicas, ChunkCache cache, Path scratch, Executor threads) {
+    public BorrowedSegments(
+            Catalog catalog,
+            PeerHealth peers,
+            SegmentStore store,
+            Replicas replicas,
+            ChunkCache cache,
+            Path scratch,
+            Executor threads) {
         this.catalog = catalog;
         this.peers = peers;
         this.store = store;
@@ -83,7 +90,8 @@ public final class BorrowedSegments {
 
     /** Empty unless a copy has been borrowed. */
     public Optional<SegmentReader> open(long id, long checksum) {
-        if (loans.isEmpty() || !(loans.get(new Name(id, checksum)) instanceof Loan loan && loan.file instanceof Path file)) {
+        if (loans.isEmpty()
+                || !(loans.get(new Name(id, checksum)) instanceof Loan loan && loan.file instanceof Path file)) {
             return Optional.empty();
         }
         loan.usedAtBeat = peers.beats();
@@ -95,7 +103,9 @@ public final class BorrowedSegments {
         CatalogState state = catalog.local();
         loans.forEach((name, loan) -> {
             long idle = peers.beats() - loan.usedAtBeat;
-            if (loan.runs.isDone() && idle > IDLE_BEATS_ONCE_UNLISTED && (idle > IDLE_BEATS || state.segment(name.id).isEmpty())) {
+            if (loan.runs.isDone()
+                    && idle > IDLE_BEATS_ONCE_UNLISTED
+                    && (idle > IDLE_BEATS || state.segment(name.id).isEmpty())) {
                 end(name, loan);
             }
         });
@@ -105,7 +115,8 @@ public final class BorrowedSegments {
         return loan.runs.isDone()
                 && (loan.runs.isCompletedExceptionally()
                         || loan.damaged
-                        || (loan.file == null && store.goodCopy(name.id, name.checksum).isEmpty()));
+                        || (loan.file == null
+                                && store.goodCopy(name.id, name.checksum).isEmpty()));
     }
 
     private SegmentReader obtain(Name name, Loan loan, List<Integer> holders) {
@@ -128,7 +139,8 @@ public final class BorrowedSegments {
             }
             return SegmentReader.open(file, name.checksum, cache, () -> loan.damaged = true);
         } catch (IOException failure) {
-            throw new SegmentUnavailableException("Segment " + name.id + " could not be kept: " + failure.getMessage(), failure);
+            throw new SegmentUnavailableException(
+                    "Segment " + name.id + " could not be kept: " + failure.getMessage(), failure);
         }
     }
 

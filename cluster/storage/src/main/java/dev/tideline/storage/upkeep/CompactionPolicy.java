@@ -1,12 +1,12 @@
 package dev.tideline.storage.upkeep;
 
-import java.util.Map;
-import java.util.stream.Collectors;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.storage.placement.Shards;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /**
  * Which neighbouring segments of a partition to merge. A merge must leave every row in a segment
@@ -50,9 +50,12 @@ public enum CompactionPolicy {
     /** As {@link #runs}, for a node that will fetch what it lacks. */
     List<List<Segment>> runsFromAnywhere(List<Segment> segments, long mostBytes) {
         Map<Long, Segment> byId = segments.stream().collect(Collectors.toMap(Segment::id, segment -> segment));
-        List<Segment> together = segments.stream().map(segment -> segment.withReplicas(List.of(0))).toList();
+        List<Segment> together = segments.stream()
+                .map(segment -> segment.withReplicas(List.of(0)))
+                .toList();
         return runs(together, mostBytes, _ -> true).stream()
-                .map(run -> run.segments().stream().map(part -> byId.get(part.id())).toList())
+                .map(run ->
+                        run.segments().stream().map(part -> byId.get(part.id())).toList())
                 .toList();
     }
 

@@ -1,35 +1,35 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.columns.table.TableSnapshot;
-import dev.tideline.columns.table.Table;
-import java.util.function.Supplier;
-import dev.tideline.storage.ingest.Staging;
-import dev.tideline.columns.SqlState;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.segment.SegmentWriter;
-import dev.tideline.storage.disk.SegmentStore;
-import dev.tideline.columns.segment.SegmentReader;
-import dev.tideline.columns.table.SegmentPage;
-import dev.tideline.columns.table.Segment;
-import dev.tideline.storage.shipping.Replicas;
-import dev.tideline.storage.cluster.PeerHealth;
-import dev.tideline.storage.ingest.PartitionOrder;
-import java.util.Optional;
-import dev.tideline.columns.table.OlderRows;
-import java.util.Map;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.tideline.storage.ingest.LoadMemory;
-import java.util.List;
-import java.util.HashMap;
-import dev.tideline.storage.ingest.FreshPolicy;
-import dev.tideline.columns.segment.EncodedSegment;
-import dev.tideline.storage.shipping.Confirmation;
-import dev.tideline.catalog.state.Command;
-import dev.tideline.columns.Column;
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Command;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.segment.EncodedSegment;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.OlderRows;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.cluster.PeerHealth;
+import dev.tideline.storage.disk.SegmentStore;
+import dev.tideline.storage.ingest.FreshPolicy;
+import dev.tideline.storage.ingest.LoadMemory;
+import dev.tideline.storage.ingest.PartitionOrder;
+import dev.tideline.storage.ingest.Staging;
+import dev.tideline.storage.shipping.Confirmation;
+import dev.tideline.storage.shipping.Replicas;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries out one merge or deal of fresh segments. The result is saved as a write is, on three nodes, and swapped in by one
@@ -48,7 +48,13 @@ public final class FreshRewrites {
     private final Supplier<Staging> stagings;
     private final Map<Long, Long> unreadableUntilBeat = new HashMap<>();
 
-    public FreshRewrites(Catalog catalog, PeerHealth peers, SegmentStore store, Replicas replicas, LoadMemory memory, Supplier<Staging> stagings) {
+    public FreshRewrites(
+            Catalog catalog,
+            PeerHealth peers,
+            SegmentStore store,
+            Replicas replicas,
+            LoadMemory memory,
+            Supplier<Staging> stagings) {
         this.catalog = catalog;
         this.peers = peers;
         this.store = store;
@@ -66,7 +72,8 @@ public final class FreshRewrites {
         try (Staging staging = stagings.get()) {
             long id = memory.withSegmentRoom(memory.segmentBytes(), () -> {
                 List<Batch> batches = new ArrayList<>();
-                open(parts).forEach(part -> part.readAll().forEach(rows -> batches.add(OlderRows.complete(table, rows))));
+                open(parts)
+                        .forEach(part -> part.readAll().forEach(rows -> batches.add(OlderRows.complete(table, rows))));
                 Batch sorted = PartitionOrder.sorted(table, batches);
                 batches.clear();
                 return staging.addMerged(table, encode(table, List.of(sorted)));
@@ -82,16 +89,24 @@ public final class FreshRewrites {
         Table table = content.table();
         long startNanos = System.nanoTime();
         try (Staging staging = stagings.get();
-                LoadMemory.Room _ = memory.hold(parts.stream().mapToLong(FreshPolicy::bytesToDeal).sum())) {
+                LoadMemory.Room _ = memory.hold(
+                        parts.stream().mapToLong(FreshPolicy::bytesToDeal).sum())) {
             List<Long> ids = new ArrayList<>();
             new FreshRows(table, open(parts)).deal(memory.segmentBytes() / 2, (rows, partition) -> {
-                long rowsBefore = content.pages(partition).stream().mapToLong(SegmentPage::rows).sum();
+                long rowsBefore = content.pages(partition).stream()
+                        .mapToLong(SegmentPage::rows)
+                        .sum();
                 ids.add(staging.add(table, partition, rowsBefore, content.rows(), encode(table, rows)));
             });
             staging.ship();
             List<Segment> children = ids.stream().map(staging::take).toList();
             boolean dealt = swap(parts, new Command.DealSegments(staging.upload(), table.id(), ids(parts), children));
-            LOG.debug("Dealt {} fresh segments of {} into {} in {} ms", parts.size(), table.name(), children.size(), (System.nanoTime() - startNanos) / 1_000_000);
+            LOG.debug(
+                    "Dealt {} fresh segments of {} into {} in {} ms",
+                    parts.size(),
+                    table.name(),
+                    children.size(),
+                    (System.nanoTime() - startNanos) / 1_000_000);
             return dealt;
         }
     }
@@ -113,12 +128,16 @@ public final class FreshRewrites {
         unreadableUntilBeat.values().removeIf(beat -> beat <= peers.beats());
         for (int index = 0; index < elsewhere.size(); index++) {
             long id = elsewhere.get(index).id();
-            fetched.get(index).ifPresentOrElse(bytes -> files.put(id, bytes), () -> unreadableUntilBeat.put(id, peers.beats() + UNREADABLE_BEATS));
+            fetched.get(index)
+                    .ifPresentOrElse(
+                            bytes -> files.put(id, bytes),
+                            () -> unreadableUntilBeat.put(id, peers.beats() + UNREADABLE_BEATS));
         }
         return parts.stream()
                 .map(part -> SegmentReader.of(
                         Optional.ofNullable(files.get(part.id()))
-                                .orElseThrow(() -> new SqlException(SqlState.UNREACHABLE, "no holder gave segment " + part.id())),
+                                .orElseThrow(() ->
+                                        new SqlException(SqlState.UNREACHABLE, "no holder gave segment " + part.id())),
                         part.checksum()))
                 .toList();
     }

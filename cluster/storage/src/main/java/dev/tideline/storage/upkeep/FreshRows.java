@@ -1,15 +1,15 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.segment.SegmentReader;
-import dev.tideline.columns.table.Segment;
-import dev.tideline.columns.table.OlderRows;
-import java.util.function.ObjIntConsumer;
-import java.util.List;
-import dev.tideline.columns.Batches;
 import dev.tideline.columns.Batch;
-import java.util.ArrayList;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.table.OlderRows;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /** Reads fresh segments side by side, a stripe of each at a time, and gives out their rows partition by partition. */
 final class FreshRows {

@@ -1,23 +1,23 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.columns.table.TableSnapshot;
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.SqlException;
-import java.util.Set;
-import dev.tideline.columns.table.SegmentPage;
-import dev.tideline.columns.table.Segment;
-import dev.tideline.columns.RowHash;
-import dev.tideline.storage.cluster.Pins;
-import dev.tideline.storage.cluster.PeerHealth;
-import java.util.Map;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.tideline.storage.ingest.LoadMemory;
-import java.util.List;
-import dev.tideline.columns.Heap;
-import java.util.HashMap;
-import dev.tideline.storage.ingest.FreshPolicy;
 import dev.tideline.catalog.Catalog;
+import dev.tideline.columns.Heap;
+import dev.tideline.columns.RowHash;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.cluster.PeerHealth;
+import dev.tideline.storage.cluster.Pins;
+import dev.tideline.storage.ingest.FreshPolicy;
+import dev.tideline.storage.ingest.LoadMemory;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Merges a table's fresh segments while they are small, and deals them into its partitions once they are many or no more
@@ -89,7 +89,10 @@ public final class FreshUpkeep {
         }
         Pins.Pin pin = pins.pin();
         try {
-            boolean progressed = catalog.local().table(table).map(content -> tend(content, watch)).orElse(false);
+            boolean progressed = catalog.local()
+                    .table(table)
+                    .map(content -> tend(content, watch))
+                    .orElse(false);
             watch.restBeats = progressed ? 0 : watch.restBeats;
             return progressed;
         } catch (SqlException outage) {
@@ -119,15 +122,21 @@ public final class FreshUpkeep {
             return false;
         }
         List<Segment> fresh = content.segments(Segment.FRESH).stream()
-                .filter(segment -> segment.replicas().stream().anyMatch(peers::isUp) && !rewrites.wasUnreadable(segment))
+                .filter(segment ->
+                        segment.replicas().stream().anyMatch(peers::isUp) && !rewrites.wasUnreadable(segment))
                 .toList();
         int full = policy.fullDeal(content.table(), fresh);
         List<Segment> dealt = fresh.subList(0, full == 0 && isQuiet(content.table(), watch) ? fresh.size() : full);
-        List<List<Segment>> merges = CompactionPolicy.WHILE_LOADING.runsFromAnywhere(fresh.subList(dealt.size(), fresh.size()), mergeBytes);
+        List<List<Segment>> merges =
+                CompactionPolicy.WHILE_LOADING.runsFromAnywhere(fresh.subList(dealt.size(), fresh.size()), mergeBytes);
 
         Map<Chore, Long> dueSince = new HashMap<>();
-        boolean deals = !dealt.isEmpty() && beatsDue(new Chore(true, dealt.getFirst().id()), watch, dueSince) >= (long) place * OVERDUE_DEAL_BEATS;
-        boolean merging = !merges.isEmpty() && beatsDue(new Chore(false, merges.getFirst().getFirst().id()), watch, dueSince) >= (long) place * OVERDUE_MERGE_BEATS;
+        boolean deals = !dealt.isEmpty()
+                && beatsDue(new Chore(true, dealt.getFirst().id()), watch, dueSince)
+                        >= (long) place * OVERDUE_DEAL_BEATS;
+        boolean merging = !merges.isEmpty()
+                && beatsDue(new Chore(false, merges.getFirst().getFirst().id()), watch, dueSince)
+                        >= (long) place * OVERDUE_MERGE_BEATS;
         watch.dueSinceBeat = dueSince;
         return deals ? rewrites.deal(content, dealt) : merging && rewrites.merge(content.table(), merges.getFirst());
     }
@@ -138,17 +147,23 @@ public final class FreshUpkeep {
     }
 
     private boolean isQuiet(Table table, Watch watch) {
-        return peers.beats() - watch.grewAtBeat >= Math.clamp(table.partitions() / PARTITIONS_PER_QUIET_BEAT, LEAST_QUIET_BEATS, MOST_QUIET_BEATS);
+        return peers.beats() - watch.grewAtBeat
+                >= Math.clamp(table.partitions() / PARTITIONS_PER_QUIET_BEAT, LEAST_QUIET_BEATS, MOST_QUIET_BEATS);
     }
 
     /** How many nodes that are up come before this one. Commits of fresh segments, and their merges, do not change the line. */
     private int placeInLine(TableSnapshot content) {
-        long dealtRows = content.rows() - content.pages(Segment.FRESH).stream().mapToLong(SegmentPage::rows).sum();
+        long dealtRows = content.rows()
+                - content.pages(Segment.FRESH).stream()
+                        .mapToLong(SegmentPage::rows)
+                        .sum();
         long draw = RowHash.mix(content.table().id()) + RowHash.mix(dealtRows);
         long own = RowHash.mix(draw + catalog.self());
         return peers.isActive(catalog.self())
                 ? (int) catalog.local().members().stream()
-                        .filter(member -> member.isActive() && peers.isUp(member.number()) && RowHash.mix(draw + member.number()) < own)
+                        .filter(member -> member.isActive()
+                                && peers.isUp(member.number())
+                                && RowHash.mix(draw + member.number()) < own)
                         .count()
                 : Integer.MAX_VALUE;
     }

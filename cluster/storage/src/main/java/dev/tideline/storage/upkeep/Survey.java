@@ -1,6 +1,5 @@
 package dev.tideline.storage.upkeep;
 
-import java.util.stream.Stream;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.state.Member;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What one table needs done, and by whom. Every node works it out alike from the catalog, so work
@@ -79,7 +79,8 @@ public final class Survey {
         if (content.pages(Segment.FRESH).stream().anyMatch(ofInterest)) {
             Map<List<Integer>, Standing> standings = new HashMap<>();
             content.segments(Segment.FRESH)
-                    .forEach(segment -> considerMove(segment, standings.computeIfAbsent(segment.replicas(), this::judgeFresh), false));
+                    .forEach(segment -> considerMove(
+                            segment, standings.computeIfAbsent(segment.replicas(), this::judgeFresh), false));
         }
     }
 

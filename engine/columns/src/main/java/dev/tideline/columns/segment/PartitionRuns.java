@@ -1,13 +1,13 @@
 package dev.tideline.columns.segment;
 
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.table.Table;
-import dev.tideline.columns.RowHash;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import dev.tideline.columns.Batches;
-import java.util.Arrays;
-import java.util.ArrayList;
 
 /** Where each partition's rows are in a fresh segment. It is worked out from the keys, so it holds in any order of rows. */
 public final class PartitionRuns {
@@ -50,12 +50,15 @@ public final class PartitionRuns {
                 row++;
             }
         }
-        return new PartitionRuns(starts.add(row).build().toArray(), partitions.build().toArray());
+        return new PartitionRuns(
+                starts.add(row).build().toArray(), partitions.build().toArray());
     }
 
     public void forEach(int partition, Rows rows) {
         int found = Arrays.binarySearch(byPartition, (long) partition << Integer.SIZE);
-        for (int at = found < 0 ? -found - 1 : found; at < byPartition.length && byPartition[at] >>> Integer.SIZE == partition; at++) {
+        for (int at = found < 0 ? -found - 1 : found;
+                at < byPartition.length && byPartition[at] >>> Integer.SIZE == partition;
+                at++) {
             int run = (int) byPartition[at];
             rows.accept(starts[run], starts[run + 1]);
         }

@@ -3,6 +3,7 @@ package dev.tideline.columns.segment;
 import dev.tideline.columns.table.Table;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+
 /** The segments that one node holds. */
 @FunctionalInterface
 public interface SegmentSource {

@@ -1,17 +1,17 @@
 package dev.tideline.columns.table;
 
-import java.util.Objects;
-import java.util.stream.IntStream;
-import java.util.BitSet;
 import dev.tideline.columns.Droppable;
 import dev.tideline.columns.table.SegmentPage.Placed;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -179,13 +179,16 @@ public final class TableSnapshot implements TableStatistics {
     /** Takes, by partition and then by id, what is to stand in a segment's place: one of its partition, or nothing. */
     public TableSnapshot replace(Map<Integer, Map<Long, Optional<Segment>>> changes) {
         List<List<SegmentPage>> changed = new ArrayList<>(partitions);
-        changes.forEach((partition, own) -> changed.set(slot(changed, partition), Pages.replace(pages(partition), completed(own))));
+        changes.forEach((partition, own) ->
+                changed.set(slot(changed, partition), Pages.replace(pages(partition), completed(own))));
         return new TableSnapshot(table, changed, arrivals);
     }
 
     /** Adds segments whose rows the table had already, in fresh ones. So they are no {@link #arrivals}. */
     public TableSnapshot withDealt(List<Segment> children) {
-        List<Placed> placed = completed(children).stream().map(child -> new Placed(arrivals - 1, child)).toList();
+        List<Placed> placed = completed(children).stream()
+                .map(child -> new Placed(arrivals - 1, child))
+                .toList();
         return new TableSnapshot(table, appended(partitions, placed), arrivals);
     }
 
@@ -221,7 +224,9 @@ public final class TableSnapshot implements TableStatistics {
 
     /** A query may be reading another table of this name, with more partitions: one since dropped, or not yet committed. */
     private Stream<SegmentPage> pagesIfAny(int partition) {
-        return partition < table.partitions() || partition == Segment.FRESH ? pages(partition).stream() : Stream.empty();
+        return partition < table.partitions() || partition == Segment.FRESH
+                ? pages(partition).stream()
+                : Stream.empty();
     }
 
     private static List<List<SegmentPage>> noPages(Table table) {
@@ -233,7 +238,11 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     private static List<List<SegmentPage>> appended(List<List<SegmentPage>> before, long place, List<Segment> added) {
-        return appended(before, IntStream.range(0, added.size()).mapToObj(index -> new Placed(place + index, added.get(index))).toList());
+        return appended(
+                before,
+                IntStream.range(0, added.size())
+                        .mapToObj(index -> new Placed(place + index, added.get(index)))
+                        .toList());
     }
 
     private static List<List<SegmentPage>> appended(List<List<SegmentPage>> before, List<Placed> added) {
@@ -242,7 +251,9 @@ public final class TableSnapshot implements TableStatistics {
         }
         Map<Integer, List<Placed>> byPartition = new HashMap<>();
         for (Placed entry : added) {
-            byPartition.computeIfAbsent(slot(before, entry.segment().partition()), _ -> new ArrayList<>()).add(entry);
+            byPartition
+                    .computeIfAbsent(slot(before, entry.segment().partition()), _ -> new ArrayList<>())
+                    .add(entry);
         }
         List<List<SegmentPage>> after = new ArrayList<>(before);
         byPartition.forEach((slot, own) -> after.set(slot, Pages.append(before.get(slot), own)));

@@ -1,13 +1,12 @@
 package dev.tideline.dataflow.execution;
 
-import dev.tideline.dataflow.roster.FreshScans;
-import java.util.stream.Collectors;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitListing;
+import dev.tideline.dataflow.roster.FreshScans;
 import dev.tideline.dataflow.roster.ScanSplits;
 import dev.tideline.dataflow.roster.ScannedPartition;
 import dev.tideline.plan.physical.Operation;
@@ -18,13 +17,13 @@ import dev.tideline.plan.source.ScanInput;
 import dev.tideline.plan.source.SourceSplit;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Cuts the tables that a plan scans into splits. */
 record TableSplits(PhysicalPlan plan, int nodeCount) {
@@ -63,12 +62,15 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
         List<PlanFragment> scans = fragment.subtree().stream()
                 .filter(node -> node.operation() instanceof Operation.Scan)
                 .toList();
-        FreshScans fresh = FreshScans.of(scans.stream().collect(Collectors.toMap(PlanFragment::id, node -> segments(node.id()), (first, _) -> first, TreeMap::new)));
+        FreshScans fresh = FreshScans.of(scans.stream()
+                .collect(Collectors.toMap(
+                        PlanFragment::id, node -> segments(node.id()), (first, _) -> first, TreeMap::new)));
         if (scan.cut() instanceof Operation.Scan.KeyRanges(int count, var _)) {
             return ScanSplits.byKeyRange(partitionsOfAll(scans), count, fresh);
         }
         return scans.size() == 1
-                ? partitions(source.id(), fresh) : ScanSplits.ofNeighbours(partitionsOfAll(scans), fresh);
+                ? partitions(source.id(), fresh)
+                : ScanSplits.ofNeighbours(partitionsOfAll(scans), fresh);
     }
 
     /** A plain scan of each set of segments that these nodes read. */

@@ -1,12 +1,7 @@
 package dev.tideline.dataflow.frontier;
 
-import dev.tideline.plan.Expressions;
-import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
-import dev.tideline.plan.Expression.Call;
-import dev.tideline.plan.Expression.Literal;
-import dev.tideline.plan.Function;
-import java.util.ArrayList;
+import dev.tideline.plan.Expressions;
 import java.util.BitSet;
 import java.util.List;
 

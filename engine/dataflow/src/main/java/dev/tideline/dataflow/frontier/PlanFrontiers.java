@@ -1,10 +1,10 @@
 package dev.tideline.dataflow.frontier;
 
-import dev.tideline.dataflow.roster.SplitSource;
 import dev.tideline.columns.Type;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.roster.ScanSplits;
 import dev.tideline.dataflow.roster.SegmentRun;
+import dev.tideline.dataflow.roster.SplitSource;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.estimate.Range;
 import dev.tideline.plan.physical.Operation;
@@ -90,7 +90,10 @@ public final class PlanFrontiers {
             return Optional.empty();
         }
         if (read.cut() instanceof Operation.Scan.ByKey) {
-            return Optional.of(new ScanFrontier(read, SegmentRun.byPartition(stored.segments().slices(), splits), SplitSource.of(splits).partitionOfEachSplit()));
+            return Optional.of(new ScanFrontier(
+                    read,
+                    SegmentRun.byPartition(stored.segments().slices(), splits),
+                    SplitSource.of(splits).partitionOfEachSplit()));
         }
         return splits instanceof ScanSplits rowRanges
                 ? Optional.of(new ScanFrontier(read, rowRanges.runs()))

@@ -124,7 +124,8 @@ final class ScanFrontier {
             boolean isUntouched = splits.cardinality() == run.splits();
             rests[index] = new Rest(
                     splits,
-                    isUntouched ? ofPage(run, splits)
+                    isUntouched
+                            ? ofPage(run, splits)
                             : ofSegments(run, splits).reduce(Box::hull).orElseThrow());
         }
         return rests[index].box;
@@ -133,7 +134,13 @@ final class ScanFrontier {
     private Box ofPage(SegmentRun run, BitSet splits) {
         SegmentPage page = run.slice().page();
         Box box = box(hashes(run, splits), column -> page.statistics(ordinal(column)), List.of());
-        return countedIfKnown(run, new Box(box.ranges(), box.hashes(), Collections.nCopies(box.ranges().size(), (double) run.slice().rows())));
+        return countedIfKnown(
+                run,
+                new Box(
+                        box.ranges(),
+                        box.hashes(),
+                        Collections.nCopies(
+                                box.ranges().size(), (double) run.slice().rows())));
     }
 
     private Stream<Box> ofSegments(SegmentRun run, BitSet splits) {
@@ -142,7 +149,8 @@ final class ScanFrontier {
                 read.scan().ordinals().stream().map(page::keptColumn).toList();
         List<InPartitions> hashes = hashes(run, splits);
         return parts(run, splits).stream()
-                .map(part -> countedIfKnown(run, box(hashes, column -> columns.get(column)[part.position], part.splitRows)));
+                .map(part ->
+                        countedIfKnown(run, box(hashes, column -> columns.get(column)[part.position], part.splitRows)));
     }
 
     /** What is left of a fresh segment may be of any partition, unless each split reads just its own partition's rows of it. */

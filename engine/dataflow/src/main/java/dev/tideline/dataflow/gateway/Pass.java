@@ -121,7 +121,13 @@ public final class Pass {
             }
         }
         this.query = query;
-        this.job = new Job(fragment, pipeline.increment(from, to), broadcasts, output, query.policy(), ScanSplits.freshFiles(pipeline.scanSplits()));
+        this.job = new Job(
+                fragment,
+                pipeline.increment(from, to),
+                broadcasts,
+                output,
+                query.policy(),
+                ScanSplits.freshFiles(pipeline.scanSplits()));
         this.meter = query.analysis().meter(pipeline.fragment(), output.form());
         // Each redo is a job, with a copy of the broadcasts on every node that it uses.
         long broadcastBytes = broadcasts.values().stream()

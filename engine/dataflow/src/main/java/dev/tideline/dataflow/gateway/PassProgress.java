@@ -56,10 +56,11 @@ final class PassProgress {
             SplitSource.of(scanSplits).forEachPartition((partition, from, to) -> {
                 int counts = counted.get(from, to).cardinality();
                 // Any partition may have rows in a fresh segment.
-                (partition == Segment.FRESH ? IntStream.range(0, all.length) : IntStream.of(partition)).forEach(each -> {
-                    all[each] += to - from;
-                    done[each] += counts;
-                });
+                (partition == Segment.FRESH ? IntStream.range(0, all.length) : IntStream.of(partition))
+                        .forEach(each -> {
+                            all[each] += to - from;
+                            done[each] += counts;
+                        });
             });
         }
         boolean complete = counted.cardinality() == splitCount;

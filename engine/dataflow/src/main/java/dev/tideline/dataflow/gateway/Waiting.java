@@ -1,10 +1,10 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RowHash;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;

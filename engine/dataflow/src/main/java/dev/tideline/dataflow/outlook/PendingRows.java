@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.outlook;
 
-import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.frontier.BoxValue;
@@ -157,7 +157,8 @@ public final class PendingRows {
                             table.column(ordinal).type()))
                     .toList();
             RowBox box = RowBox.of(columns, progress.someInPart ? 0 : least, most);
-            boxes.add(box.in(scheme.filter(_ -> partition != Segment.FRESH).map(how -> new RowBox.Partition(how, partition))));
+            boxes.add(box.in(
+                    scheme.filter(_ -> partition != Segment.FRESH).map(how -> new RowBox.Partition(how, partition))));
         });
         List<Expression> scanned = Expressions.references(scan.scan().columns());
         return RangeEvaluator.project(

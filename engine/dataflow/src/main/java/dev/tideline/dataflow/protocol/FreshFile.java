@@ -1,7 +1,7 @@
 package dev.tideline.dataflow.protocol;
 
-import java.util.List;
 import dev.tideline.columns.table.Cells;
+import java.util.List;
 
 /**
  * A fresh segment, of which each split that is cut by key reads its own partition's rows. The job names it once for all

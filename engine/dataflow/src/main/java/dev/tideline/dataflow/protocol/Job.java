@@ -19,11 +19,17 @@ public record Job(
         Increment increment,
         Map<Integer, List<Batch>> broadcasts,
         OutputSpec output,
-        Policy policy, Map<Integer, List<FreshFile>> fresh) {
+        Policy policy,
+        Map<Integer, List<FreshFile>> fresh) {
     /** The id of an input that comes through no exchange of the plan: a recursion's found rows, or what is combined. */
     public static final int UNPLANNED = 0;
 
-    public Job(PlanFragment fragment, Increment increment, Map<Integer, List<Batch>> broadcasts, OutputSpec output, Policy policy) {
+    public Job(
+            PlanFragment fragment,
+            Increment increment,
+            Map<Integer, List<Batch>> broadcasts,
+            OutputSpec output,
+            Policy policy) {
         this(fragment, increment, broadcasts, output, policy, Map.of());
     }
 

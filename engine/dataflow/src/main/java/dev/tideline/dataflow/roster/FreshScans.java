@@ -1,16 +1,16 @@
 package dev.tideline.dataflow.roster;
 
-import java.util.TreeMap;
-import dev.tideline.dataflow.protocol.SplitData;
-import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.columns.table.SegmentList;
-import java.util.Map;
-import java.util.List;
-import java.util.stream.IntStream;
 import dev.tideline.dataflow.protocol.FreshFile;
-import java.util.Comparator;
-import java.util.BitSet;
+import dev.tideline.dataflow.protocol.Split;
+import dev.tideline.dataflow.protocol.SplitData;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * The fresh segments beneath a fragment whose scans are cut by key.

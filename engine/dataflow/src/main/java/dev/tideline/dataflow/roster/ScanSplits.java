@@ -1,11 +1,10 @@
 package dev.tideline.dataflow.roster;
 
-import java.util.stream.Stream;
-import dev.tideline.dataflow.protocol.FreshFile;
 import static dev.tideline.dataflow.protocol.SplitListing.Cut.MORSEL_ROWS;
 
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.SegmentList.Slice;
+import dev.tideline.dataflow.protocol.FreshFile;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitListing;
 import java.util.AbstractList;
@@ -16,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /**
  * The splits of a scan, numbered but not yet made. A large table has millions, and each is made only by the relay of
@@ -36,9 +36,14 @@ public final class ScanSplits extends AbstractList<Split> {
     private int size;
     private volatile SplitQueue agenda;
 
-    private ScanSplits(SplitListing.Cut cut, List<Slice> slices, boolean whole, List<Split> others, Map<Integer, List<FreshFile>> fresh) {
+    private ScanSplits(
+            SplitListing.Cut cut,
+            List<Slice> slices,
+            boolean whole,
+            List<Split> others,
+            Map<Integer, List<FreshFile>> fresh) {
         this.cut = cut;
- this.fresh = fresh;
+        this.fresh = fresh;
         List<Map.Entry<List<Integer>, Slice>> parts = new ArrayList<>();
         slices.forEach(slice -> parts.addAll(slice.byReplicas().entrySet()));
         parts.sort(Comparator.comparingInt(part -> SplitRange.lead(part.getKey())));
@@ -70,23 +75,33 @@ public final class ScanSplits extends AbstractList<Split> {
                         .toList()));
             }
         }
-        several.addAll(fresh.splitsBeside(partitions.stream().mapToInt(slices -> slices.getFirst().page().partition())));
-        return new ScanSplits(new SplitListing.Cut(0, SplitListing.Cut.LARGEST_FIRST), single, true, several, fresh.files());
+        several.addAll(fresh.splitsBeside(
+                partitions.stream().mapToInt(slices -> slices.getFirst().page().partition())));
+        return new ScanSplits(
+                new SplitListing.Cut(0, SplitListing.Cut.LARGEST_FIRST), single, true, several, fresh.files());
     }
 
     /** A split for each partition of several scans, the largest first. */
     public static ScanSplits ofNeighbours(List<ScannedPartition> partitions, FreshScans fresh) {
         List<Split> splits = Stream.concat(
-                        partitions.stream().map(ScannedPartition::whole).sorted(Comparator.comparingLong(split -> -split.work().weight())),
+                        partitions.stream()
+                                .map(ScannedPartition::whole)
+                                .sorted(Comparator.comparingLong(
+                                        split -> -split.work().weight())),
                         fresh.splitsBeside(partitions.stream().mapToInt(ScannedPartition::number)).stream())
                 .toList();
-        return new ScanSplits(new SplitListing.Cut(0, SplitListing.Cut.AS_LISTED), List.of(), true, splits, fresh.files());
+        return new ScanSplits(
+                new SplitListing.Cut(0, SplitListing.Cut.AS_LISTED), List.of(), true, splits, fresh.files());
     }
 
     /** So many splits for each partition, which are done one after another. */
     public static ScanSplits byKeyRange(List<ScannedPartition> partitions, int ranges, FreshScans fresh) {
         ScanSplits splits = new ScanSplits(
-                new SplitListing.Cut(0, SplitListing.Cut.LARGEST_PARTITION_FIRST), List.of(), false, List.of(), fresh.files());
+                new SplitListing.Cut(0, SplitListing.Cut.LARGEST_PARTITION_FIRST),
+                List.of(),
+                false,
+                List.of(),
+                fresh.files());
         partitions.stream()
                 .sorted(Comparator.comparingInt(partition -> SplitRange.lead(partition.replicas())))
                 .forEach(partition -> splits.add(new SplitRange(splits.size, partition, ranges)));

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.roster;
 
-import java.util.Arrays;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.SegmentPage;
@@ -10,6 +9,7 @@ import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitListing;
 import dev.tideline.dataflow.protocol.SplitSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;

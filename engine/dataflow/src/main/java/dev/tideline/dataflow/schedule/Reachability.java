@@ -1,18 +1,18 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.columns.table.Segment;
-import dev.tideline.plan.estimate.Pruning;
-import dev.tideline.plan.physical.Operation;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.plan.estimate.Pruning;
+import dev.tideline.plan.physical.Operation;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

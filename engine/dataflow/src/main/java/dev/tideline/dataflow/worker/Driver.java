@@ -282,7 +282,9 @@ final class Driver {
             // A join may skip one side.
             confirmData(task);
         }
-        SplitData work = task.work() instanceof SplitData.Scan scan && pass == null ? taskQueue.withFreshRows(scan) : task.work();
+        SplitData work = task.work() instanceof SplitData.Scan scan && pass == null
+                ? taskQueue.withFreshRows(scan)
+                : task.work();
         BiConsumer<Map<Integer, Iterable<Batch>>, ShardIndex> run = (slice, index) -> {
             Map<Integer, Iterable<Batch>> inputs = new TreeMap<>(slice);
             inputs.replaceAll((_, rows) -> host.asArrived(rows));

@@ -1,24 +1,25 @@
 package dev.tideline.dataflow.worker;
 
-import java.util.TreeMap;
-import dev.tideline.dataflow.protocol.SplitData;
-import dev.tideline.columns.segment.SegmentUnavailableException;
-import dev.tideline.columns.segment.SegmentSource;
-import dev.tideline.plan.physical.PlanFragment;
-import dev.tideline.columns.segment.PartitionRuns;
-import dev.tideline.plan.physical.Operation;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.List;
-import dev.tideline.dataflow.protocol.Job;
-import dev.tideline.dataflow.host.Host;
-import java.util.concurrent.Future;
-import dev.tideline.dataflow.protocol.FreshFile;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
+
+import dev.tideline.columns.segment.PartitionRuns;
+import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.segment.SegmentUnavailableException;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.FreshFile;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitData.Morsel;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.PlanFragment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fresh segments that one job's splits share on this node. Before the first split runs, each is borrowed if it is not
@@ -75,7 +76,8 @@ final class FreshReads {
         int source = job.fragment().source().id();
         for (Borrowed file : ready()) {
             file.runs.resultNow().forEach(split.partition(), (from, to) -> {
-                List<Morsel> morsels = file.scan == source ? own : neighbours.computeIfAbsent(file.scan, _ -> new ArrayList<>());
+                List<Morsel> morsels =
+                        file.scan == source ? own : neighbours.computeIfAbsent(file.scan, _ -> new ArrayList<>());
                 morsels.add(file.whole.part(from, to));
             });
         }
@@ -96,7 +98,10 @@ final class FreshReads {
             if (node.operation() instanceof Operation.Scan read) {
                 for (FreshFile file : job.fresh().getOrDefault(node.id(), List.of())) {
                     Morsel whole = file.whole();
-                    all.add(new Borrowed(node.id(), whole, segments.borrow(read.scan().table(), whole.segment(), whole.checksum(), file.holders())));
+                    all.add(new Borrowed(
+                            node.id(),
+                            whole,
+                            segments.borrow(read.scan().table(), whole.segment(), whole.checksum(), file.holders())));
                 }
             }
         }

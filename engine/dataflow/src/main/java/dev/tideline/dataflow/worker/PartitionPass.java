@@ -1,12 +1,11 @@
 package dev.tideline.dataflow.worker;
 
-import java.util.function.UnaryOperator;
-import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.piles.KeyPiles;
+import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.SplitData;
@@ -21,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 
 /**
  * One read of a partition, for all the key ranges of it that this node expects to do. It deals the rows into
@@ -188,7 +188,8 @@ final class PartitionPass {
 
     private void addSteps(SplitData.Scan split) {
         cut(split.morsels(), stepRows).forEach(morsels -> addStep(morsels, Map.of()));
-        split.neighbours().forEach((scan, all) -> cut(all, stepRows).forEach(some -> addStep(List.of(), Map.of(scan, some))));
+        split.neighbours()
+                .forEach((scan, all) -> cut(all, stepRows).forEach(some -> addStep(List.of(), Map.of(scan, some))));
     }
 
     private void addStep(List<Morsel> morsels, Map<Integer, List<Morsel>> neighbours) {

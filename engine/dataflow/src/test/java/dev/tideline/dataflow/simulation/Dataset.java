@@ -1,9 +1,5 @@
 package dev.tideline.dataflow.simulation;
 
-import java.util.stream.IntStream;
-import java.util.random.RandomGenerator;
-import java.util.Comparator;
-import java.util.Collections;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.RowHash;
@@ -15,12 +11,16 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** Tables as real segments in memory, which any number of simulations can place on their nodes. */
 public final class Dataset {
@@ -66,14 +66,19 @@ public final class Dataset {
         Dataset copy = new Dataset();
         tables.forEach((table, segments) -> {
             copy.load(table, List.of());
-            double share = table.partitionKey().isEmpty() ? 0 : List.of(0.1, 0.5, 0.5, 1.0).get(random.nextInt(4));
+            double share = table.partitionKey().isEmpty()
+                    ? 0
+                    : List.of(0.1, 0.5, 0.5, 1.0).get(random.nextInt(4));
             int files = 1 + random.nextInt(4);
             Map<Integer, List<List<Object>>> fresh = new TreeMap<>();
             for (int index = 0; index < segments.size(); index++) {
                 List<List<Object>> rows = new ArrayList<>();
-                for (Batch batch : reader(segments.get(index).id()).readAll()) { IntStream.range(0, batch.size()).mapToObj(batch::row).forEach(rows::add); }
+                for (Batch batch : reader(segments.get(index).id()).readAll()) {
+                    IntStream.range(0, batch.size()).mapToObj(batch::row).forEach(rows::add);
+                }
                 if (random.nextDouble() < share) {
-                    fresh.computeIfAbsent(index * files / segments.size(), _ -> new ArrayList<>()).addAll(rows);
+                    fresh.computeIfAbsent(index * files / segments.size(), _ -> new ArrayList<>())
+                            .addAll(rows);
                 } else {
                     copy.addSegment(table, segments.get(index).partition(), rows);
                 }

@@ -1,10 +1,5 @@
 package dev.tideline.dataflow.simulation;
 
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.segment.SegmentSource;
-import dev.tideline.columns.segment.PartitionRuns;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,9 +9,12 @@ import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.FullHeapException;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillFile;
+import dev.tideline.columns.segment.PartitionRuns;
 import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Sizes;
@@ -28,7 +26,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
 
 /** One machine, and the faults that it can suffer. */
@@ -172,7 +172,12 @@ public final class SimulatedNode {
     }
 
     private boolean lends(long segment, SimulatedNode asker) {
-        boolean isCutOff = isMute() || isDeaf() || asker.isMute() || asker.isDeaf() || cutLinks.get(asker.number) || asker.cutLinks.get(number);
+        boolean isCutOff = isMute()
+                || isDeaf()
+                || asker.isMute()
+                || asker.isDeaf()
+                || cutLinks.get(asker.number)
+                || asker.cutLinks.get(number);
         return process != null && !diskLost && !lostSegments.test(segment) && (asker == this || !isCutOff);
     }
 

@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.soundness;
 
-import dev.tideline.dataflow.simulation.Dataset;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.simulation.Client;
+import dev.tideline.dataflow.simulation.Dataset;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Prospect;
@@ -170,7 +170,8 @@ class ArrivalOrdersTest {
         return tryEveryOrder(seed, false, draw);
     }
 
-    private static Optional<Certificate> tryEveryOrder(int seed, boolean fresh, BiFunction<RandomPlans, Random, Plan> draw) {
+    private static Optional<Certificate> tryEveryOrder(
+            int seed, boolean fresh, BiFunction<RandomPlans, Random, Plan> draw) {
         Random random = new Random(seed);
         RandomTables tables = new RandomTables(random);
         Dataset dataset = fresh ? tables.dataset.withFreshSegments(random) : tables.dataset;
@@ -185,11 +186,7 @@ class ArrivalOrdersTest {
         boolean leftEarly = false;
         for (List<Integer> order : ORDERS) {
             Arrival arrival = Arrival.of(
-                    certificate, dataset,
-                    snapshot,
-                    order,
-                    Arrival.LAYOUTS.get(random.nextInt(3)),
-                    random.nextLong());
+                    certificate, dataset, snapshot, order, Arrival.LAYOUTS.get(random.nextInt(3)), random.nextLong());
             Client client = arrival.client();
             assertThat(client.isOver()).as(story).isTrue();
             if (answer.isPresent()) {

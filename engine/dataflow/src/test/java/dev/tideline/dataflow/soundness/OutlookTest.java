@@ -111,7 +111,7 @@ class OutlookTest {
                     Random random = new Random(seed);
                     RandomTables tables = new RandomTables(random);
                     Dataset dataset = fresh ? tables.dataset.withFreshSegments(random) : tables.dataset;
-Snapshot snapshot = RandomTables.snapshot(dataset);
+                    Snapshot snapshot = RandomTables.snapshot(dataset);
                     RandomPlans plans = new RandomPlans(random, tables);
                     Plan plan = switch (seed % 5) {
                         case 0 -> plans.groupedScan();
@@ -122,7 +122,8 @@ Snapshot snapshot = RandomTables.snapshot(dataset);
                     };
                     Certificate certificate = Certifier.certify(Rewriter.rewrite(plan, snapshot), snapshot, false);
                     WatchedRun run = WatchedRun.of(
-                            certificate, dataset,
+                            certificate,
+                            dataset,
                             snapshot,
                             ArrivalOrdersTest.ORDERS.get(random.nextInt(6)),
                             LAYOUTS.get(random.nextInt(LAYOUTS.size())),

@@ -69,6 +69,7 @@ final class RandomTables {
     }
 
     static Snapshot snapshot(Dataset dataset) {
-        return dataset.place(segment -> List.of(1 + (segment.isFresh() ? (int) segment.id() % PARTITIONS : segment.partition())));
+        return dataset.place(
+                segment -> List.of(1 + (segment.isFresh() ? (int) segment.id() % PARTITIONS : segment.partition())));
     }
 }

@@ -1,10 +1,9 @@
 package dev.tideline.plan.estimate;
 
-import dev.tideline.columns.table.Segment;
-import java.util.stream.IntStream;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Snapshot;
@@ -23,6 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Leaves out the segments that committed metadata proves to hold no matching row. */
@@ -66,9 +66,15 @@ public final class Pruning {
         }
         Stream<SegmentPage> pages = everyPartition
                 ? ZoneMapFilter.likelyPages(table, telling)
-                : IntStream.concat(partitions.stream(), IntStream.of(Segment.FRESH).filter(_ -> !partitions.isEmpty())).mapToObj(table::pages).flatMap(List::stream);
-        return new SegmentList(pages.map(page -> ZoneMapFilter.sift(page, telling))
-                .filter(slice -> slice.size() > 0).toList(), partitions);
+                : IntStream.concat(
+                                partitions.stream(), IntStream.of(Segment.FRESH).filter(_ -> !partitions.isEmpty()))
+                        .mapToObj(table::pages)
+                        .flatMap(List::stream);
+        return new SegmentList(
+                pages.map(page -> ZoneMapFilter.sift(page, telling))
+                        .filter(slice -> slice.size() > 0)
+                        .toList(),
+                partitions);
     }
 
     /** The partitions that may hold a row meeting the condition. It looks at no segment. */

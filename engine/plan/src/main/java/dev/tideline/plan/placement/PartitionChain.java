@@ -1,6 +1,5 @@
 package dev.tideline.plan.placement;
 
-import java.util.BitSet;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.Table;
@@ -17,6 +16,7 @@ import dev.tideline.plan.physical.Operation.Aggregate.OnSight;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PhysicalNode;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -97,8 +97,7 @@ final class PartitionChain {
         if (!hasScattered()) {
             return inPlace(scanned);
         }
-        boolean areSmall = inPlace.stream()
-                .allMatch(partition -> partition.rows() <= planner.capacity.mostSplitRows());
+        boolean areSmall = inPlace.stream().allMatch(partition -> partition.rows() <= planner.capacity.mostSplitRows());
         if (areSmall || planner.large.overflowedGateway()) {
             return usualPlacement.get();
         }

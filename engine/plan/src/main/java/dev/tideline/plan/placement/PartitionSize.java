@@ -20,12 +20,15 @@ record PartitionSize(int number, List<Slice> slices, long freshRows) {
         for (SegmentList scan : scans) {
             for (Slice slice : scan.dealtSlices()) {
                 partitions
-                        .computeIfAbsent(slice.page().partition(), PartitionSize::empty).slices.add(slice);
+                        .computeIfAbsent(slice.page().partition(), PartitionSize::empty)
+                        .slices
+                        .add(slice);
             }
             long fresh = scan.freshSlices().stream().mapToLong(Slice::rows).sum();
             scan.freshPartitions().forEach(number -> {
                 PartitionSize known = partitions.getOrDefault(number, empty(number));
-                partitions.put(number, new PartitionSize(number, known.slices, known.freshRows + Math.ceilDiv(fresh, count)));
+                partitions.put(
+                        number, new PartitionSize(number, known.slices, known.freshRows + Math.ceilDiv(fresh, count)));
             });
         }
         return partitions.values();
@@ -50,6 +53,7 @@ record PartitionSize(int number, List<Slice> slices, long freshRows) {
                                 .flatMap(slice -> slice.byReplicas().keySet().stream())
                                 .map(Set::copyOf)
                                 .distinct()
-                                .count() <= 1;
+                                .count()
+                        <= 1;
     }
 }

@@ -1,8 +1,6 @@
 package dev.tideline.plan.placement;
 
-import java.util.stream.Stream;
 import dev.tideline.columns.table.SegmentList;
-import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
@@ -20,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Makes the scans of a plan, and remembers what each reads. */
 final class ScanPlacement {
@@ -44,8 +43,8 @@ final class ScanPlacement {
         List<Integer> kept = plan instanceof Plan.Project project
                 ? columnsUsed(project)
                 : Plans.positions(0, scan.ordinals().size());
-        PhysicalNode read =
-                nodes.of(filtered, new Operation.Scan(scan, narrowed(scan, condition), kept, new Operation.Scan.RowRanges()));
+        PhysicalNode read = nodes.of(
+                filtered, new Operation.Scan(scan, narrowed(scan, condition), kept, new Operation.Scan.RowRanges()));
         inputs.put(
                 read.id(),
                 only.isPresent()
@@ -93,8 +92,10 @@ final class ScanPlacement {
         List<Expression> key = scan.table().partitionKey().stream()
                 .map(ordinal -> columns.get(scan.ordinals().indexOf(ordinal)))
                 .toList();
-        Expression wanted = Expressions.inPartitions(key, scan.table().partitions(), only.orElseThrow().freshPartitions());
-        return Expressions.and(Stream.concat(Stream.of(wanted), Expressions.conjuncts(condition).stream()).toList());
+        Expression wanted = Expressions.inPartitions(
+                key, scan.table().partitions(), only.orElseThrow().freshPartitions());
+        return Expressions.and(Stream.concat(Stream.of(wanted), Expressions.conjuncts(condition).stream())
+                .toList());
     }
 
     /** What the node's leftmost scan reads. */

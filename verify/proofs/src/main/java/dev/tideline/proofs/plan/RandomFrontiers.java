@@ -1,12 +1,12 @@
 package dev.tideline.proofs.plan;
 
-import dev.tideline.dataflow.roster.FreshScans;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.dataflow.frontier.Edge;
 import dev.tideline.dataflow.frontier.Frontier;
 import dev.tideline.dataflow.frontier.PlanFrontiers;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitListing;
+import dev.tideline.dataflow.roster.FreshScans;
 import dev.tideline.dataflow.roster.ScanSplits;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
@@ -116,9 +116,12 @@ final class RandomFrontiers {
 
         List<SegmentList.Slice> slices = table.snapshot().segments().slices();
         ScanSplits splits = byPartition
-                ? ScanSplits.byPartition(List.copyOf(slices.stream()
-                        .collect(Collectors.groupingBy(slice -> slice.page().partition()))
-                        .values()), FreshScans.of(Map.of()))
+                ? ScanSplits.byPartition(
+                        List.copyOf(slices.stream()
+                                .collect(Collectors.groupingBy(
+                                        slice -> slice.page().partition()))
+                                .values()),
+                        FreshScans.of(Map.of()))
                 : ScanSplits.byMorsel(slices, SplitListing.Cut.AS_LISTED, 1);
         BitSet uncounted = new BitSet();
         List<String> unread = new ArrayList<>();
