@@ -15,16 +15,19 @@ import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.catalog.state.Upload;
 import dev.tideline.catalog.state.Vouching;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.ingest.FreshPolicy;
 import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.ingest.Staging;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.pcollections.HashTreePMap;
@@ -49,6 +53,8 @@ public final class WriteSet implements AutoCloseable {
 
     /** Each further attempt takes another holder's restart, within the time of one commit. */
     private static final int MOST_COMMIT_ATTEMPTS = 8;
+
+    private static final long PAUSE_POLL_NANOS = 10_000_000;
 
     /** A moment to roll back to. */
     public record Mark(int steps, PMap<String, RowChecksum> staged) {}
@@ -235,6 +241,7 @@ public final class WriteSet implements AutoCloseable {
             if (steps.isEmpty()) {
                 return new Outcome.Saved(catalog.local().version(), 0, false);
             }
+            letUpkeepCatchUp();
             Set<Long> justShipped = stage(List.copyOf(open.values()));
             for (int attempt = 1; ; attempt++) {
                 Command commit = vouchedCommit(justShipped, load);
@@ -263,6 +270,23 @@ public final class WriteSet implements AutoCloseable {
                 SqlState.CONCURRENT_CHANGE,
                 "This transaction conflicts with another, which committed first: %s. Nothing was saved. Repeat it."
                         .formatted(why));
+    }
+
+    /** More fresh segments would slow every query of their table, so it is their writers that wait. */
+    private void letUpkeepCatchUp() {
+        FreshPolicy policy = FreshPolicy.of(memory);
+        long startNanos = System.nanoTime();
+        for (long table : written.keySet()) {
+            while (catalog.local()
+                            .table(table)
+                            .map(policy::pause)
+                            .orElse(Duration.ZERO)
+                            .toNanos()
+                    > System.nanoTime() - startNanos) {
+                Cancellation.checkBeforeWaiting();
+                LockSupport.parkNanos(PAUSE_POLL_NANOS);
+            }
+        }
     }
 
     private Outcome submit(Command commit) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** Taking expressions apart, and putting them together. */
 public final class Expressions {
@@ -58,6 +59,16 @@ public final class Expressions {
                 && same.function() == Function.NOT_DISTINCT
                 && same.arguments().stream()
                         .allMatch(side -> side instanceof Call test && test.function() == Function.IS_NULL);
+    }
+
+    /** That a key lies in one of these partitions, in a table with so many. */
+    public static Expression inPartitions(List<Expression> key, int count, IntStream partitions) {
+        List<Expression> countAndKey = new ArrayList<>(key);
+        countAndKey.addFirst(new Literal((long) count, Type.BIGINT));
+        List<Expression> arguments = new ArrayList<>();
+        arguments.add(new Call(Function.PARTITION_OF, countAndKey, Type.BIGINT));
+        partitions.forEach(partition -> arguments.add(new Literal((long) partition, Type.BIGINT)));
+        return new Call(Function.IN, arguments, Type.BOOLEAN);
     }
 
     /** A reference to each column, in order. */

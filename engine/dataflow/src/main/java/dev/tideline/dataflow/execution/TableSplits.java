@@ -6,6 +6,7 @@ import dev.tideline.dataflow.gateway.Pipeline;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitListing;
+import dev.tideline.dataflow.roster.FreshScans;
 import dev.tideline.dataflow.roster.ScanSplits;
 import dev.tideline.dataflow.roster.ScannedPartition;
 import dev.tideline.plan.physical.Operation;
@@ -16,13 +17,13 @@ import dev.tideline.plan.source.ScanInput;
 import dev.tideline.plan.source.SourceSplit;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Cuts the tables that a plan scans into splits. */
 record TableSplits(PhysicalPlan plan, int nodeCount) {
@@ -61,15 +62,15 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
         List<PlanFragment> scans = fragment.subtree().stream()
                 .filter(node -> node.operation() instanceof Operation.Scan)
                 .toList();
+        FreshScans fresh = FreshScans.of(scans.stream()
+                .collect(Collectors.toMap(
+                        PlanFragment::id, node -> segments(node.id()), (first, _) -> first, TreeMap::new)));
         if (scan.cut() instanceof Operation.Scan.KeyRanges(int count, var _)) {
-            return ScanSplits.byKeyRange(partitionsOfAll(scans), count);
+            return ScanSplits.byKeyRange(partitionsOfAll(scans), count, fresh);
         }
         return scans.size() == 1
-                ? partitions(source.id())
-                : partitionsOfAll(scans).stream()
-                        .map(ScannedPartition::whole)
-                        .sorted(Comparator.comparingLong(split -> -split.work().weight()))
-                        .toList();
+                ? partitions(source.id(), fresh)
+                : ScanSplits.ofNeighbours(partitionsOfAll(scans), fresh);
     }
 
     /** A plain scan of each set of segments that these nodes read. */
@@ -128,21 +129,21 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
         return ((ScanInput.Segments) plan.scans().get(scan)).segments();
     }
 
-    private List<Split> partitions(int id) {
+    private List<Split> partitions(int id, FreshScans fresh) {
         Map<Integer, List<SegmentList.Slice>> partitions = new TreeMap<>();
-        for (SegmentList.Slice slice : segments(id).slices()) {
+        for (SegmentList.Slice slice : segments(id).dealtSlices()) {
             partitions
                     .computeIfAbsent(slice.page().partition(), _ -> new ArrayList<>())
                     .add(slice);
         }
-        return ScanSplits.byPartition(List.copyOf(partitions.values()));
+        return ScanSplits.byPartition(List.copyOf(partitions.values()), fresh);
     }
 
     /** What every scan reads of each partition. */
     private List<ScannedPartition> partitionsOfAll(List<PlanFragment> scans) {
         Map<Integer, ScannedPartition> partitions = new TreeMap<>();
         for (PlanFragment scan : scans) {
-            for (SegmentList.Slice slice : segments(scan.id()).slices()) {
+            for (SegmentList.Slice slice : segments(scan.id()).dealtSlices()) {
                 partitions
                         .computeIfAbsent(slice.page().partition(), ScannedPartition::new)
                         .add(scan == scans.getFirst() ? SplitListing.NamedPage.SOURCE : scan.id(), slice);
