@@ -9,7 +9,6 @@ import java.util.Arrays;
  * dictionary, so work done for each entry is worth remembering by the dictionary's identity.
  */
 public final class Dictionary {
-    
 
     /** Hashing an entry out of order costs about as much as hashing this many in order. */
     private static final int ENTRIES_PER_LONE_HASH = 4;
@@ -48,7 +47,6 @@ public final class Dictionary {
     public int size() {
         return size;
     }
-
 
     public int length(int code) {
         return offsets[code + 1] - offsets[code];
@@ -127,8 +125,6 @@ public final class Dictionary {
         }
         return new Dictionary(copied, starts, count);
     }
-
-
 
     /** Whether each code is one more than the last, so that their entries are one run of bytes. */
     public static boolean areConsecutive(int[] codes, int count) {

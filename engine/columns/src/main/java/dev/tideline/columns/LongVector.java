@@ -1,6 +1,7 @@
 package dev.tideline.columns;
 
 import java.util.Arrays;
+
 public record LongVector(long[] values, boolean[] nulls, int size) implements Vector {
     private static final long[] ZEROS = new long[Batch.USUAL_ROWS];
     private static final long[] ONES = filled(1, Batch.USUAL_ROWS);

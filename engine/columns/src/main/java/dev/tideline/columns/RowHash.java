@@ -110,6 +110,4 @@ public final class RowHash {
         dictionary.hash(codes, count, words);
         return words;
     }
-
-
 }

@@ -1,6 +1,7 @@
 package dev.tideline.columns;
 
 import java.util.Arrays;
+
 /** Text, as codes into a dictionary. The code under a NULL is still a valid one. */
 public record TextVector(int[] codes, Dictionary dictionary, boolean[] nulls, int size) implements Vector {
     private static final int[] COUNTING = counting(Batch.USUAL_ROWS);
@@ -22,7 +23,9 @@ public record TextVector(int[] codes, Dictionary dictionary, boolean[] nulls, in
 
     /** NULL in every row. A batch of the usual size takes no memory for it. */
     public static TextVector allNull(int count) {
-        return count <= ALL_NULL.size ? new TextVector(ALL_NULL.codes, ALL_NULL.dictionary, ALL_NULL.nulls, count) : newAllNull(count);
+        return count <= ALL_NULL.size
+                ? new TextVector(ALL_NULL.codes, ALL_NULL.dictionary, ALL_NULL.nulls, count)
+                : newAllNull(count);
     }
 
     /** Whether {@link #allNull} made it, and shared its arrays. */

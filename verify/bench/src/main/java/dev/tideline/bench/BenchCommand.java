@@ -36,7 +36,13 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "bench",
-        subcommands = {DayCommand.class, KernelsCommand.class, LargeCommand.class, MembersCommand.class, SegmentsCommand.class},
+        subcommands = {
+            DayCommand.class,
+            KernelsCommand.class,
+            LargeCommand.class,
+            MembersCommand.class,
+            SegmentsCommand.class
+        },
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         sortOptions = false,

@@ -1,10 +1,9 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.columns.TextVector;
 import dev.tideline.algebra.fold.Sums;
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;

@@ -24,7 +24,8 @@ abstract class FoldAccumulator implements Accumulator {
 
     @Override
     public List<Vector> lift(int[] each, int count, List<Vector> arguments) {
-        return words.liftByCopying(count, inputs(arguments)).orElseGet(() -> Accumulator.super.lift(each, count, arguments));
+        return words.liftByCopying(count, inputs(arguments))
+                .orElseGet(() -> Accumulator.super.lift(each, count, arguments));
     }
 
     /** The arguments in the order in which the fold reads them. */

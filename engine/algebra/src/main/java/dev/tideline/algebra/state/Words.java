@@ -1,10 +1,9 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.algebra.term.Term;
-import java.util.Optional;
 import dev.tideline.algebra.term.Fold;
 import dev.tideline.algebra.term.Kernel;
 import dev.tideline.algebra.term.Shortcut;
+import dev.tideline.algebra.term.Term;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.DoubleVector;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 

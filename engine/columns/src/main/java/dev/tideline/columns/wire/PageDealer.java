@@ -1,18 +1,17 @@
 package dev.tideline.columns.wire;
 
-import dev.tideline.columns.Headroom;
-import dev.tideline.columns.TextVector;
-import java.util.stream.IntStream;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.Headroom;
 import dev.tideline.columns.LittleEndian;
-import dev.tideline.columns.LongVector;
 import dev.tideline.columns.RadixPartitioner;
+import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Deals rows into piles and encodes each pile as a batch, in one step. Whole numbers are dealt a block at a time, within the
@@ -171,18 +170,6 @@ public final class PageDealer {
             ends[page] += length;
         }
     }
-
-
-
-
-
-
-
-
-
-
-
-
 
     private void deal(PagePart.Numbers numbers) {
         int dealt = 0;

@@ -1,8 +1,7 @@
 package dev.tideline.columns.wire;
 
-import dev.tideline.columns.Dictionary;
-import java.util.function.BiConsumer;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.DictionaryBuilder;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
@@ -11,6 +10,7 @@ import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 

@@ -29,7 +29,6 @@ final class VectorFormat {
     /** The same, after a hash for each. */
     static final int HASHED_TEXTS = ZEROS + 4;
 
-
     private VectorFormat() {}
 
     static void writeBatch(WireWriter out, Batch batch) {
@@ -80,8 +79,6 @@ final class VectorFormat {
     private static int padding(int size, int columns) {
         return columns == 0 ? size / ROWS_PER_PADDING_BYTE : 0;
     }
-
-
 
     static void write(WireWriter out, Vector vector, int size) {
         out.writeBoolean(vector.nulls() != null);
@@ -137,8 +134,6 @@ final class VectorFormat {
         out.writeBoolean(false);
         out.writeInts(codes, size);
     }
-
-
 
     private static TextVector readText(WireReader in, boolean[] nulls, int size) {
         Dictionary dictionary = in.readDictionary();

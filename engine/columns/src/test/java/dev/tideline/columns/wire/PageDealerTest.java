@@ -69,6 +69,7 @@ class PageDealerTest {
         char[] piles = new char[ROWS];
         IntStream.range(0, ROWS).forEach(row -> piles[row] = (char) (row % PILES));
         return new RadixPartitioner(
-                piles, IntStream.rangeClosed(0, PILES).map(pile -> pile * ROWS / PILES).toArray());
+                piles,
+                IntStream.rangeClosed(0, PILES).map(pile -> pile * ROWS / PILES).toArray());
     }
 }

@@ -15,7 +15,9 @@ public sealed interface Page {
 
     /** In the form that the reader's network thread can pass on without decoding it. */
     default Page encoded() {
-        return this instanceof Plain ? new Encoded(Spill.encode(rows()), rowBytes(), rows().size(), Selection.Hashes.ALL) : this;
+        return this instanceof Plain
+                ? new Encoded(Spill.encode(rows()), rowBytes(), rows().size(), Selection.Hashes.ALL)
+                : this;
     }
 
     record Plain(Batch rows) implements Page {

@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.shuffle;
 
-import dev.tideline.dataflow.protocol.Page;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RadixPartitioner;
+import dev.tideline.dataflow.protocol.Page;
 import dev.tideline.dataflow.protocol.Selection;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import java.util.List;

@@ -89,8 +89,10 @@ public final class Run {
                 1, indexed.batches().stream().mapToLong(Batches::rowBytes).sum());
         int[] starts = isWorthEncoding(indexed, looseBytes) ? pageStarts(pageRows(mostPageBytes, looseBytes)) : null;
         if (starts != null && starts.length <= HashIndex.MOST_BUCKETS) {
-            List<byte[]> pages =
-                    PageDealer.deal(indexed.batches(), ((HashIndex) index).keys(), indexed.order().cutAt(starts));
+            List<byte[]> pages = PageDealer.deal(
+                    indexed.batches(),
+                    ((HashIndex) index).keys(),
+                    indexed.order().cutAt(starts));
             this.bytes = looseBytes;
             this.retainedBytes = pages.stream()
                     .mapToLong(page -> page.length + BOOKKEEPING_BYTES_PER_PAGE)
@@ -280,7 +282,11 @@ public final class Run {
             int start = Math.max(from, starts[page]);
             int count = Math.min(span.to(), starts[page + 1]) - start;
             if (span.filter() == null && count == starts[page + 1] - starts[page]) {
-                out.accept(new Page.Encoded(encoded, Math.max(bytesOf(count), encoded.length), count, index.hashesOf(start, start + count)));
+                out.accept(new Page.Encoded(
+                        encoded,
+                        Math.max(bytesOf(count), encoded.length),
+                        count,
+                        index.hashesOf(start, start + count)));
             } else {
                 give(Batches.slice(Spill.decode(encoded), start - starts[page], count), span, out);
             }

@@ -1,17 +1,17 @@
 package dev.tideline.dataflow.shuffle;
 
-import dev.tideline.dataflow.protocol.Page;
-import java.util.function.Supplier;
-import java.util.List;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.spill.Spill;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.protocol.Page;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

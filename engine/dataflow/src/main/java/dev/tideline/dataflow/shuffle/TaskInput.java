@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.shuffle;
 
-import java.util.OptionalInt;
-import java.util.Comparator;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.MemoryBudget;
@@ -12,9 +10,11 @@ import dev.tideline.dataflow.protocol.Selection;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;

@@ -121,7 +121,8 @@ final class Groups {
             found += ~group >>> 31;
         }
         hits.note(groups, found, count);
-        try (Scratchpad scratchpad = Scratchpad.open()) { if (found > 0 && accumulators.length > 0) {
+        try (Scratchpad scratchpad = Scratchpad.open()) {
+            if (found > 0 && accumulators.length > 0) {
                 accumulate(groups, scratchpad.gather(rows, known, found));
             }
             if (found < count) {
@@ -157,7 +158,8 @@ final class Groups {
         rows.columns(plan.keys()).forEach(key -> columns.add(Batches.slice(key, 0, rows.size())));
         for (int call = 0; call < accumulators.length; call++) {
             Cancellation.check();
-            columns.addAll(accumulators[call].lift(each, rows.size(), rows.columns(plan.calls().get(call).arguments())));
+            columns.addAll(accumulators[call].lift(
+                    each, rows.size(), rows.columns(plan.calls().get(call).arguments())));
         }
         return new Batch(rows.size(), columns);
     }

@@ -45,7 +45,9 @@ public final class JoinTable implements AutoCloseable {
         rows = new BuildSide(shape, shape.right());
         sightings = new Sightings(shape.right());
         memory = new Reservation(budget);
-        List<Batch> batches = Witness.best(join).map(sort -> BestSoFar.best(sort.keys(), right)).orElse(right);
+        List<Batch> batches = Witness.best(join)
+                .map(sort -> BestSoFar.best(sort.keys(), right))
+                .orElse(right);
         long allRows = batches.stream().mapToLong(Batch::size).sum();
         long added = 0;
         for (Batch batch : batches) {

@@ -1,6 +1,5 @@
 package dev.tideline.operators.key;
 
-
 /**
  * Hashing for key tables. It has nothing in common with RowHash, because the keys that reach one
  * reducer or lie in one partition were chosen for having similar RowHashes.

@@ -1,7 +1,7 @@
 package dev.tideline.operators.key;
 
-import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Dictionary;
+import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Vector;
@@ -16,9 +16,6 @@ public final class TextKeys implements GroupHashTable {
 
     private static final int CACHED_STRINGS = 4096;
     private static final int SIFTED_STRINGS = 1 << 15;
-    
-
-    
 
     private static final int UNKNOWN = -2;
 

@@ -18,8 +18,6 @@ final class Word {
         }
     }
 
-
-
     /** Stores the listed rows as the groups from {@code at} on. */
     void append(int at, LongVector source, int[] rows, int count) {
         ensure(at + count, source);

@@ -303,10 +303,6 @@ final class WordTable {
         return true;
     }
 
-
-
-
-
     /** Indexes the stored keys afresh, with enough slack around them and the new ones that this is rare. */
     private void chooseIndex(LongVector[] keys, int count, boolean onlyIfDirect) {
         LongVector[] stored = new LongVector[words.length];

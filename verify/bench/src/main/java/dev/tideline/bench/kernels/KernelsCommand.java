@@ -62,7 +62,8 @@ public final class KernelsCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         Workload workload = Kernels.workload(rows, seed)
-                .only((Template query) -> query.name().matches(only) || query.kind().matches(only));
+                .only((Template query) ->
+                        query.name().matches(only) || query.kind().matches(only));
         try (var _ = venue.open();
                 Reference reference = new Reference(
                         workload, venue.directory().resolve("reference-kernels-%d-%d.duckdb".formatted(rows, seed)))) {
@@ -99,8 +100,11 @@ public final class KernelsCommand implements Callable<Integer> {
         try (var _ = venue.nodeCpus().occupy();
                 Connection connection = reference.connect()) {
             // Checking the answers has warmed it up.
-            return medians(queries, 0, List.of(ProcessHandle.current()), query -> Peer.over(connection)
-                    .countRows(query.sql()));
+            return medians(
+                    queries,
+                    0,
+                    List.of(ProcessHandle.current()),
+                    query -> Peer.over(connection).countRows(query.sql()));
         }
     }
 

@@ -12,8 +12,28 @@ import java.util.List;
 public final class Kernels {
     private static final long FIRST_DAY = LocalDate.of(2026, 1, 1).toEpochDay();
     private static final List<String> WORDS = List.of(
-            "cargo", "Freight", "harbour", "rail", "pallet", "Zürich", "customs", "rates", "tracking", "груз", "depot",
-            "express", "container", "quote", "cold", "chain", "air", "sea", "road", "insurance", "parcel", "returns");
+            "cargo",
+            "Freight",
+            "harbour",
+            "rail",
+            "pallet",
+            "Zürich",
+            "customs",
+            "rates",
+            "tracking",
+            "груз",
+            "depot",
+            "express",
+            "container",
+            "quote",
+            "cold",
+            "chain",
+            "air",
+            "sea",
+            "road",
+            "insurance",
+            "parcel",
+            "returns");
 
     private final long rows;
     private final Draws draws;
