@@ -99,7 +99,6 @@ SELECT 'a b' ~ 'a\b', 'ab' ~ 'a\Bb'
 SELECT 'a b' ~ 'a\y'
 SELECT 'aa' ~ '(a)\1'
 WITH RECURSIVE r(n) AS (SELECT 1 UNION SELECT n FROM r WHERE false) SEARCH DEPTH FIRST BY n SET o SELECT n FROM r
-WITH q AS (SELECT 1) DELETE FROM nothing
 WITH q AS (SELECT 1) INSERT INTO nothing SELECT * FROM nothing
 CREATE TEMP TABLE z1 (a int)
 CREATE UNLOGGED TABLE z2 (a int)
@@ -115,8 +114,6 @@ CREATE TABLE z11 (a int) INHERITS (nothing)
 CREATE TABLE z12 (a int) PARTITION BY HASH (a)
 CREATE INDEX ON nothing (i)
 ALTER TABLE nothing ALTER i DROP NOT NULL
-UPDATE nothing SET i = 1
-DELETE FROM nothing
 INSERT INTO nothing (id, k, i) VALUES (1, 1, DEFAULT)
 INSERT INTO nothing AS n SELECT * FROM nothing
 ANALYSE nothing

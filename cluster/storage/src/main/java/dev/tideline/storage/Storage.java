@@ -1,5 +1,8 @@
 package dev.tideline.storage;
 
+import dev.tideline.storage.deletes.Rewrites;
+import dev.tideline.storage.deletes.FingerprintCalls;
+import dev.tideline.storage.deletes.PendingDeletes;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.segment.ChunkCache;
@@ -57,6 +60,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private static final String SEGMENTS = "segments";
     private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
+private static final int FINGERPRINT_THREADS = 2;
     private static final int BORROWING_THREADS = 8;
     private static final int SHIPPING_THREADS = 8 + 2 * Runtime.getRuntime().availableProcessors();
 
@@ -70,6 +74,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final Uploads uploads;
     private final Replicas replicas;
     private final Replicator replicator;
+private final FingerprintCalls fingerprints;
     private final BorrowedSegments borrowed;
     private final WorkerUploads workerUploads;
     private final TilingPolicy tiling;
@@ -90,6 +95,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
         replicas = new Replicas(
                 transport, store, intake, () -> catalog.isUp(catalog.self()), background.pool("disk", DISK_THREADS));
         replicator = new Replicator(catalog, replicas, peers);
+fingerprints = new FingerprintCalls(catalog::self, transport, peers, store, background.pool("fingerprint", FINGERPRINT_THREADS));
+Rewrites rewrites = new Rewrites(catalog, fingerprints);
         workerUploads =
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
         borrowed = new BorrowedSegments(
@@ -97,7 +104,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         SpareCapacity spare = SpareCapacity.ofThisNode();
         scrubber = new Scrubber(store, spare, peers);
         tiling = new TilingPolicy(options.fewestStretches(), options.segmentBytes());
-        Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch);
+        Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch, rewrites);
         reconciler = new Reconciler(catalog, peers, uploads, store);
         Withdrawals withdrawals = new Withdrawals(catalog, peers, store);
         Sweeper sweeper = new Sweeper(
@@ -106,17 +113,17 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 catalog,
                 peers,
                 new Mover(catalog, peers, uploads, store, replicator, spare),
-                new Compactor(catalog, peers, uploads, store, replicator, memory),
+                new Compactor(catalog, peers, uploads, store, replicator, memory, rewrites),
                 options.segmentBytes());
 
-        FreshRewrites rewrites = new FreshRewrites(
+        FreshRewrites fresh = new FreshRewrites(rewrites,
                 catalog,
                 peers,
                 store,
                 replicas,
                 memory,
                 () -> new Staging(catalog, uploads, replicator, replicas, memory));
-        background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, rewrites, memory)::tend));
+        background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
         background.everyBeat("watch", peers::beat, spare::sample);
         background.everyBeat("scrub", scrubber::scrub);
         background.everyBeat("preload", new Preloader(store, cache)::preload);
@@ -181,7 +188,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     /** Begins a transaction's changes. That costs nothing until it makes one. */
     public WriteSet begin() {
         Staging staging = new Staging(catalog, uploads, replicator, replicas, memory);
-        return new WriteSet(catalog, staging, memory, scratch);
+        return new WriteSet(catalog, staging, memory, scratch, new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict));
     }
 
     /** For the segments that this node makes as a worker of any node's statement. */

@@ -1,5 +1,7 @@
 package dev.tideline.storage;
 
+import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.storage.deletes.PendingDeletes;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
@@ -54,6 +56,8 @@ public final class WriteSet implements AutoCloseable {
     /** Each further attempt takes another holder's restart, within the time of one commit. */
     private static final int MOST_COMMIT_ATTEMPTS = 8;
 
+/** Likewise another rewrite of rows that it deletes. A row is rewritten only a few times. */
+private static final int MOST_RELOCATIONS = 1000;
     private static final long PAUSE_POLL_NANOS = 10_000_000;
 
     /** A moment to roll back to. */
@@ -66,6 +70,7 @@ public final class WriteSet implements AutoCloseable {
     private final Staging staging;
     private final LoadMemory memory;
     private final Path scratch;
+private final PendingDeletes deletes;
     private final List<TransactionStep> steps = new ArrayList<>();
     private final Map<Long, Write> open = new LinkedHashMap<>();
 
@@ -84,8 +89,9 @@ public final class WriteSet implements AutoCloseable {
     /** Of the rows in the steps' segments, by table, unless a later step has dropped it. */
     private PMap<String, RowChecksum> staged = HashTreePMap.empty();
 
-    WriteSet(Catalog catalog, Staging staging, LoadMemory memory, Path scratch) {
-        this.catalog = catalog;
+    WriteSet(Catalog catalog, Staging staging, LoadMemory memory, Path scratch, PendingDeletes deletes) {
+this.catalog = catalog;
+this.deletes = deletes;
         this.staging = staging;
         this.memory = memory;
         this.scratch = scratch;
@@ -111,11 +117,13 @@ public final class WriteSet implements AutoCloseable {
      * 40001 if another transaction has made its commit impossible.
      */
     public CatalogState over(CatalogState committed) {
-        Preview last = preview.get();
+        deletes.follow(steps, committed);
+Preview last = preview.get();
         Preview from = last != null && last.base() == committed ? last : new Preview(committed, 0, committed);
         try {
             CatalogState state = from.state().preview(steps.subList(from.steps(), steps.size()));
             preview = new WeakReference<>(new Preview(committed, steps.size(), state));
+deletes.soundIn(committed);
             return state;
         } catch (Refusal refusal) {
             throw conflict(refusal.getMessage());
@@ -168,7 +176,18 @@ public final class WriteSet implements AutoCloseable {
         staged = plus(staged, table, rows);
     }
 
-    /** Of the rows that a commit would save, by the name of each table that would get any. */
+    /** Call before taking the snapshot of a statement that may {@link #delete}. */
+public void prepareToDelete() {
+deletes.keepFiles();
+}
+
+/** Takes rows that a statement found {@link #over} this state. Even with none, a load id counts the table as changed. */
+public void delete(Table table, List<DeletedRows> rows, CatalogState committed) {
+steps.add(deletes.add(table, rows, committed));
+staged = staged.plus(table.name(), staged.getOrDefault(table.name(), RowChecksum.EMPTY).plus(PendingDeletes.checksum(rows)));
+}
+
+/** Of the rows that a commit would save, by the name of each table that would get any. */
     public Map<String, RowChecksum> checksums() {
         PMap<String, RowChecksum> all = staged;
         for (Write write : open.values()) {
@@ -243,12 +262,17 @@ public final class WriteSet implements AutoCloseable {
             }
             letUpkeepCatchUp();
             Set<Long> justShipped = stage(List.copyOf(open.values()));
-            for (int attempt = 1; ; attempt++) {
+            followDeletedRows();
+for (int attempt = 1, relocations = 0; ; attempt++) {
                 Command commit = vouchedCommit(justShipped, load);
                 Outcome outcome = submit(commit);
+if (outcome instanceof Outcome.Refused refused && refused.state() == SqlState.CONCURRENT_CHANGE
+&& relocations++ < MOST_RELOCATIONS && followDeletedRows()) {
+continue;
+}
                 if (!(outcome instanceof Outcome.Refused)
                         || Vouching.doubtedHolder(commit, catalog.local()).isEmpty()
-                        || attempt == MOST_COMMIT_ATTEMPTS) {
+                        || attempt - relocations >= MOST_COMMIT_ATTEMPTS) {
                     return outcome;
                 }
             }
@@ -262,6 +286,7 @@ public final class WriteSet implements AutoCloseable {
     public void close() {
         rollBackTo(new Mark(0, HashTreePMap.empty()));
         written.clear();
+deletes.close();
         staging.close();
     }
 
@@ -271,6 +296,16 @@ public final class WriteSet implements AutoCloseable {
                 "This transaction conflicts with another, which committed first: %s. Nothing was saved. Repeat it."
                         .formatted(why));
     }
+
+    /** Returns whether any had moved. */
+private boolean followDeletedRows() {
+CatalogState latest = catalog.local();
+boolean moved = deletes.haveMoved(steps, latest);
+if (moved) {
+over(latest);
+}
+return moved;
+}
 
     /** More fresh segments would slow every query of their table, so it is their writers that wait. */
     private void letUpkeepCatchUp() {

@@ -1,5 +1,6 @@
 package dev.tideline.storage;
 
+import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.state.CatalogState;
@@ -25,7 +26,8 @@ final class SharedCatalog {
     /** Given a node and its command, an outcome to report in place of applying it, or null. */
     volatile BiFunction<Integer, Command, Outcome> interceptor = (_, _) -> null;
 
-    private volatile CatalogState state = CatalogState.EMPTY;
+    private final RecentDeletions deletions = new RecentDeletions();
+private volatile CatalogState state = CatalogState.EMPTY;
 
     /** The first version that each leadership logged. */
     private volatile PSortedMap<Long, Long> leaders = TreePMap.singleton(0L, 1L);
@@ -43,7 +45,8 @@ final class SharedCatalog {
 
     synchronized Outcome apply(Command command) {
         CatalogState.Step step = state.apply(command, 0);
-        state = step.state();
+        deletions.add(step.state().version(), step.deletions());
+state = step.state();
         return step.outcome();
     }
 
@@ -75,7 +78,12 @@ final class SharedCatalog {
             }
 
             @Override
-            public Outcome submit(Command command) {
+public RecentDeletions recentDeletions() {
+return deletions;
+}
+
+@Override
+public Outcome submit(Command command) {
                 Outcome intercepted = interceptor.apply(node, command);
                 if (intercepted != null) {
                     return intercepted;

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow;
 
+import dev.tideline.columns.table.RowChanges;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,7 +27,7 @@ class FailedDecisionTest {
                 ? Outbox.MESSAGES.encode(new Message.Delivered(
                         job,
                         new TaskOutput(
-                                piece.splits(), new TaskOutput.Written(List.of(), RowChecksum.EMPTY), piece.readings()),
+                                piece.splits(), new TaskOutput.Written(List.of(), RowChecksum.EMPTY, RowChanges.Totals.NONE), piece.readings()),
                         nanos))
                 : bytes);
 

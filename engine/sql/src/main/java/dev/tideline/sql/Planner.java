@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.sql.bind.CorrectionBinder;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
@@ -113,7 +114,12 @@ public final class Planner {
         return DeepStack.call(() -> plan(insert, context, new Parameters(insert.source(), context.parameters())));
     }
 
-    /** Ignores the parameters' values. Their list may be short. */
+    /** Gives a row for each change: see {@link CorrectionBinder}. */
+public Plan plan(Statement.Correct statement, Context context) {
+return DeepStack.call(() -> plan(statement, context, new Parameters(statement.parts(), context.parameters())));
+}
+
+/** Ignores the parameters' values. Their list may be short. */
     public Description describe(Statement.Query query, Context context) {
         return DeepStack.call(() -> {
             Parameters parameters = Parameters.withoutValues(query, context.parameters());
@@ -122,7 +128,15 @@ public final class Planner {
         });
     }
 
-    public Description describe(Statement.Insert insert, Context context) {
+    public Description describe(Statement.Correct statement, Context context) {
+return DeepStack.call(() -> {
+Parameters parameters = Parameters.withoutValues(statement.parts(), context.parameters());
+plan(statement, context, parameters);
+return new Description(parameters.types(), List.of());
+});
+}
+
+public Description describe(Statement.Insert insert, Context context) {
         return DeepStack.call(() -> {
             Parameters parameters = Parameters.withoutValues(insert.source(), context.parameters());
             plan(insert, context, parameters);
@@ -208,7 +222,17 @@ public final class Planner {
         });
     }
 
-    /** If a rehearsal's error is a true one, binding the statement raises it again. */
+    private Plan plan(Statement.Correct statement, Context context, Parameters parameters) {
+Table table = binding(context, parameters, NaturalOrders.ignored()).lookups().table(statement.table());
+java.util.function.Function<Binding, Plan> bind =
+binding -> CorrectionBinder.plan(binding, statement.correction(), statement.parts().tree(), table);
+return guarded(statement.parts(), context, () -> {
+settleTypes(parameters, context, bind::apply);
+return NaturalOrders.bind(natural -> bind.apply(binding(context, parameters, natural)));
+});
+}
+
+/** If a rehearsal's error is a true one, binding the statement raises it again. */
     private void settleTypes(Parameters parameters, Context context, Consumer<Binding> bind) {
         parameters.settleTypes(terms -> rehearse(terms, context, bind));
     }

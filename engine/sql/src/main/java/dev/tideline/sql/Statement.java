@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.sql.tree.Correction;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -91,7 +92,15 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
     /** An empty list of columns means all of them. */
     record Insert(String table, List<String> columns, Query source) implements WritesRows {}
 
-    /** COPY FROM STDIN. An empty list of columns means all of them. */
+    /** It may delete rows. */
+sealed interface DeletesRows extends WritesRows {}
+
+/** DELETE, UPDATE or MERGE. The query is never run: it holds the statement's parameters, its other parts and any WITH. */
+record Correct(String table, Correction correction, Query parts) implements DeletesRows {}
+
+record Truncate(List<String> tables) implements DeletesRows {}
+
+/** COPY FROM STDIN. An empty list of columns means all of them. */
     record CopyFrom(String table, List<String> columns, CopyFormat format) implements WritesRows {}
 
     /** COPY FROM STDIN (FORMAT batches): whole rows in Tideline's own columnar form, as its loader sends them. */

@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.sql.parse.CorrectionGrammar;
 import dev.tideline.columns.SqlException;
 import dev.tideline.sql.parse.QueryGrammar;
 import dev.tideline.sql.syntax.Token;
@@ -37,17 +38,21 @@ final class StatementGrammar {
             new Form("insert", TableStatements::insert),
             new Form("reset", SessionStatements::reset),
             new Form("set", SessionStatements::set),
-            new Form("show", SessionStatements::show));
+            new Form("show", SessionStatements::show),
+new Form("truncate", CorrectionStatements::truncate));
 
     /** PostgreSQL has these, and we do not. */
     private static final Set<String> OTHER_COMMANDS = Set.of("""
-            alter analyse analyze call checkpoint cluster comment create delete do drop execute import listen load lock \
-            merge move notify prepare reassign refresh reindex security truncate unlisten update vacuum""".split(" "));
+            alter analyse analyze call checkpoint cluster comment create do drop execute import listen load lock \
+            move notify prepare reassign refresh reindex security unlisten vacuum""".split(" "));
 
     private StatementGrammar() {}
 
     static Statement read(Tokens tokens) {
-        if (QueryGrammar.startsQuery(tokens.peek())) {
+        if (CorrectionGrammar.isNext(tokens)) {
+return CorrectionStatements.correct(tokens);
+}
+if (QueryGrammar.startsQuery(tokens.peek())) {
             return Statement.Query.read(tokens);
         }
         return TransactionStatements.read(tokens)
@@ -104,9 +109,9 @@ final class StatementGrammar {
             throw tokens.peek().syntaxError();
         }
         Statement subject = read(tokens);
-        boolean stores = subject instanceof Statement.Insert || subject instanceof Statement.CreateTableAs;
+        boolean stores = subject instanceof Statement.Insert || subject instanceof Statement.Correct || subject instanceof Statement.CreateTableAs;
         if (!(subject instanceof Statement.Query) && !stores) {
-            throw SqlException.notSupported("EXPLAIN of anything but a query, INSERT or CREATE TABLE AS");
+            throw SqlException.notSupported("EXPLAIN of anything but a query, INSERT, UPDATE, DELETE, MERGE or CREATE TABLE AS");
         }
         if (stores && analyze) {
             throw SqlException.notSupported("EXPLAIN ANALYZE of a statement that writes");

@@ -40,6 +40,7 @@ class StatementsTest {
                 SELECT 1; EXPLAIN SELECT 1; SHOW x; FETCH c; COPY t TO STDOUT; SET x = 1; RESET x; SET TRANSACTION READ ONLY;
                 DECLARE c CURSOR FOR SELECT 1; CLOSE c; DEALLOCATE p; DISCARD ALL;
                 BEGIN; COMMIT; ROLLBACK; SAVEPOINT s; RELEASE s; ROLLBACK TO s;
+                DELETE FROM t; TRUNCATE t;
                 INSERT INTO t VALUES (1); CREATE TABLE t AS SELECT 1; COPY t FROM STDIN; COPY t FROM STDIN (FORMAT batches);
                 CREATE TABLE t (a int); ALTER TABLE t ALTER a TYPE decimal(9, 2); DROP TABLE t;
                 CREATE VIEW v AS SELECT 1; DROP VIEW v; DROP AGGREGATE f;
@@ -102,7 +103,7 @@ class StatementsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
-            0A000; UPDATE t SET a = 1
+            0A000; UPDATE t SET a = 1 WHERE CURRENT OF c
             0A000; CREATE MATERIALIZED VIEW v AS SELECT 1
             0A000; CREATE TABLE t (a INT PRIMARY KEY)
             0A000; CREATE TABLE t (a CHAR(3))

@@ -95,7 +95,10 @@ public final class Gateway implements Database {
                     return new Signature(
                             planner.describe(insert, view.context(request)).parameterTypes(), Optional.empty());
                 }
-                Planner.Description query =
+                if (request.statement() instanceof Statement.Correct correct) {
+return new Signature(planner.describe(correct, view.context(request)).parameterTypes(), Optional.empty());
+}
+Planner.Description query =
                         planner.describe((Statement.Query) request.statement(), view.context(request));
                 return new Signature(query.parameterTypes(), Optional.of(query.columns()));
             }
@@ -164,7 +167,8 @@ public final class Gateway implements Database {
     private Rows explain(Statement.Explain explain, Request request, StatementSnapshot view, Caller caller) {
         Plan planned = switch (explain.subject()) {
             case Statement.Insert insert -> planner.plan(insert, view.context(request));
-            case Statement.CreateTableAs create -> planner.plan(create.query(), view.context(request));
+            case Statement.Correct correct -> planner.plan(correct, view.context(request));
+case Statement.CreateTableAs create -> planner.plan(create.query(), view.context(request));
             default -> planner.plan((Statement.Query) explain.subject(), view.context(request));
         };
         Optional<Table> target = writes.tables().targetOf(explain.subject(), planned, view);

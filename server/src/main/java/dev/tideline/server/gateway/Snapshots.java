@@ -27,7 +27,11 @@ final class Snapshots implements AutoCloseable {
         this.changes = changes;
     }
 
-    /** @param rights what the statement needs. Whatever snapshot is taken for it must grant them. */
+    WriteSet changes() {
+return changes;
+}
+
+/** @param rights what the statement needs. Whatever snapshot is taken for it must grant them. */
     StatementSnapshot next(Caller caller, Rights rights) {
         // As in PostgreSQL, even SELECT 1 fixes it.
         if (repeated == null && caller.settings().repeatableRead()) {

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.columns.table.Table;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
@@ -82,20 +83,29 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
         if (added > 0) {
             caller.wroteRows();
         }
-        if (!alone.getAsBoolean()) {
-            changes.spillIfMemoryIsFull();
-            return added;
-        }
+        return end(table.table()) ? 0 : added;
+}
+
+/** Commits, if the statement is the whole transaction. Returns whether it then proved to be a repeat. */
+boolean end(Table table) {
+WriteSet changes = view.changes();
+if (!alone.getAsBoolean()) {
+changes.spillIfMemoryIsFull();
+return false;
+}
         // From here on it stops only while it waits, and only until the commit may be in the log.
         caller.interruption().check();
         Outcome outcome = caller.commit(changes);
-        String name = table.table().name();
+        String name = table.name();
         if (outcome instanceof Outcome.Refused(SqlState state, String _)
                 && state == SqlState.UNDEFINED_TABLE
                 && catalog.local().table(name).isPresent()) {
             // Had it run later, it would have found the new table.
             throw WriteSet.conflict("\"" + name + "\" was dropped and made again");
         }
-        return outcome.orThrow().repeat() ? 0 : added;
+        if (outcome instanceof Outcome.Refused(SqlState state, String why) && state == SqlState.CONCURRENT_CHANGE) {
+throw WriteSet.conflict(why);
+}
+return outcome.orThrow().repeat();
     }
 }

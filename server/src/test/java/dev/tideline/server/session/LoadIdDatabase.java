@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
@@ -174,7 +175,12 @@ final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
     }
 
     @Override
-    public Lineage lineage() {
+public RecentDeletions recentDeletions() {
+return new RecentDeletions();
+}
+
+@Override
+public Lineage lineage() {
         throw new UnsupportedOperationException();
     }
 

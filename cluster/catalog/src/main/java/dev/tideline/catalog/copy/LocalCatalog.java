@@ -1,5 +1,6 @@
 package dev.tideline.catalog.copy;
 
+import dev.tideline.catalog.state.Deletion;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.state.CatalogState;
@@ -36,7 +37,8 @@ public final class LocalCatalog {
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Set<Integer> strays = ConcurrentHashMap.newKeySet();
-    private final Object moved = new Object();
+    private final RecentDeletions recentDeletions = new RecentDeletions();
+private final Object moved = new Object();
     private final CompletableFuture<Fork> forked = new CompletableFuture<>();
     private final Bookmark bookmarkAtStart;
     private volatile History history = History.EMPTY;
@@ -59,7 +61,11 @@ public final class LocalCatalog {
         return history.version();
     }
 
-    public void onChange(Runnable listener) {
+    public RecentDeletions recentDeletions() {
+return recentDeletions;
+}
+
+public void onChange(Runnable listener) {
         listeners.add(listener);
     }
 
@@ -175,17 +181,21 @@ public final class LocalCatalog {
                 return agreesWith(deltas.tip());
             }
             List<Link> links = new ArrayList<>();
+List<List<Deletion>> deleted = new ArrayList<>();
             History next = history;
             for (byte[] entry : deltas.entries()
                     .subList(
                             (int) (version() - deltas.after()), deltas.entries().size())) {
                 next = next.apply(Entry.CODEC.decode(entry));
                 links.add(new Link(entry, next.tip()));
+deleted.add(next.deletions());
             }
             if (!agree(next.tip().equals(deltas.tip()), history.tip(), deltas.tip())) {
                 return false;
             }
-            links.forEach(this::remember);
+            for (int index = 0; index < links.size(); index++) {
+remember(links.get(index), deleted.get(index));
+}
             history = next;
         }
         announce();
@@ -212,7 +222,7 @@ public final class LocalCatalog {
                 return false;
             }
             History next = history.apply(entry);
-            remember(new Link(bytes, next.tip()));
+            remember(new Link(bytes, next.tip()), next.deletions());
             history = next;
         }
         announce();
@@ -230,6 +240,7 @@ public final class LocalCatalog {
             }
             tail.clear();
             tailBytes = 0;
+recentDeletions.skipTo(other.version());
             history = other;
         }
         announce();
@@ -273,8 +284,9 @@ public final class LocalCatalog {
         return version() >= version;
     }
 
-    private void remember(Link link) {
-        long version = link.tip().version();
+    private void remember(Link link, List<Deletion> deleted) {
+long version = link.tip().version();
+recentDeletions.add(version, deleted);
         tail.put(version, link);
         tailBytes += link.entry().length;
         while (tailBytes > TAIL_BYTES || version - tail.firstKey() >= TAIL_ENTRIES) {

@@ -26,8 +26,8 @@ public final class CatalogState {
             Views.EMPTY,
             Users.NONE);
 
-    /** A state, and the outcome of the command that led to it. */
-    public record Step(CatalogState state, Outcome outcome) {}
+    /** A state, the outcome of the command that led to it, and what that deleted. */
+public record Step(CatalogState state, Outcome outcome, List<Deletion> deletions) {}
 
     private final long identity;
     private final long version;
@@ -127,7 +127,16 @@ public final class CatalogState {
         return Optional.ofNullable(tables.segment(id));
     }
 
-    /** What CREATE AGGREGATE has saved, by name. */
+    /** Those of them that the table has, by id. */
+public Map<Long, Segment> segments(long table, List<Long> ids) {
+return tables.byId().get(table) instanceof StoredTable stored ? stored.segments(ids) : Map.of();
+}
+
+public boolean lists(long table, long segment) {
+return tables.byId().get(table) instanceof StoredTable stored && stored.has(segment);
+}
+
+/** What CREATE AGGREGATE has saved, by name. */
     public PSortedMap<String, byte[]> aggregates() {
         return aggregates;
     }

@@ -38,7 +38,8 @@ final class CommandRules {
     private final long version;
 
     private final long clockMillis;
-    private long identity;
+    private final List<Deletion> deletions = new ArrayList<>();
+private long identity;
     private List<Member> members;
     private Tables tables;
     private Views views;
@@ -98,7 +99,7 @@ final class CommandRules {
     }
 
     private CatalogState.Step finish(Outcome outcome) {
-        return new CatalogState.Step(state(), outcome);
+        return new CatalogState.Step(state(), outcome, deletions);
     }
 
     private CatalogState state() {
@@ -197,7 +198,11 @@ final class CommandRules {
                 requireTable(table);
                 tables = tables.append(table, segments);
             }
-            case Define(Command command, long id, List<Premise> premises) -> {
+            case TransactionStep.Delete delete -> {
+requireTable(delete.table());
+tables = DeleteRules.apply(delete, tables, clockMillis, deletions::add);
+}
+case Define(Command command, long id, List<Premise> premises) -> {
                 premises.forEach(this::requireStillTrue);
                 define(command, id);
             }

@@ -29,6 +29,7 @@ public final class History {
     final Recent<String, Outcome> outcomes;
     final PSortedMap<String, Unfinished> unfinished;
     private final Lineage lineage;
+private List<Deletion> deletions = List.of();
 
     History(
             CatalogState state,
@@ -58,7 +59,12 @@ public final class History {
         return state.version();
     }
 
-    public Lineage lineage() {
+    /** What the entry that made it deleted. No image has these. */
+public List<Deletion> deletions() {
+return deletions;
+}
+
+public Lineage lineage() {
         return lineage;
     }
 
@@ -106,11 +112,13 @@ public final class History {
                     tick(entry), remembered, open.plus(entry.id(), new Unfinished(entry.since(), parts)), chained);
         }
         CatalogState.Step step = state.apply(command(parts), entry.clockMillis());
-        return new History(
-                step.state(),
+        History next = new History(
+step.state(),
                 remembered.plus(entry.id(), step.outcome(), version() + 1),
                 open.minus(entry.id()),
                 step.outcome() instanceof Outcome.Refused && chainsRefusals(entry) ? chained.refused() : chained);
+next.deletions = step.deletions();
+return next;
     }
 
     /** Earlier builds hashed the entries alone, and what they logged must keep its hash. */

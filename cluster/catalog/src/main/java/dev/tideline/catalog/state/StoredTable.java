@@ -1,5 +1,7 @@
 package dev.tideline.catalog.state;
 
+import java.util.stream.Collectors;
+import java.util.HashMap;
 import dev.tideline.catalog.state.SegmentIndex.Listing;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
@@ -31,7 +33,17 @@ record StoredTable(TableSnapshot snapshot, SegmentIndex index) {
         return has(id) ? snapshot.segment(index.partition(id), id) : Optional.empty();
     }
 
-    StoredTable append(List<Segment> added) {
+    /** Those of them that it has, by id. Each page is unpacked at most once. */
+Map<Long, Segment> segments(List<Long> ids) {
+Map<Long, Segment> found = new HashMap<>();
+ids.stream()
+.filter(this::has)
+.collect(Collectors.groupingBy(index::partition, Collectors.toSet()))
+.forEach((partition, own) -> snapshot.segments(partition, own).forEach(segment -> found.put(segment.id(), segment)));
+return found;
+}
+
+StoredTable append(List<Segment> added) {
         return new StoredTable(snapshot.append(added), index.with(added.stream().map(Listing::of)));
     }
 

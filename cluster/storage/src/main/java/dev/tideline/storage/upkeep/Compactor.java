@@ -1,5 +1,6 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.storage.deletes.Rewrites;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
@@ -48,6 +49,7 @@ public final class Compactor {
     private final Uploads uploads;
     private final SegmentStore store;
     private final Replicator replicator;
+private final Rewrites rewrites;
     private final LoadMemory memory;
 
     public Compactor(
@@ -56,7 +58,8 @@ public final class Compactor {
             Uploads uploads,
             SegmentStore store,
             Replicator replicator,
-            LoadMemory memory) {
+            LoadMemory memory, Rewrites rewrites) {
+this.rewrites = rewrites;
         this.peers = peers;
         this.catalog = catalog;
         this.uploads = uploads;
@@ -84,17 +87,13 @@ public final class Compactor {
                 });
             }
             List<Segment> shipped = replicator.ship(ticket.upload(), cargo);
-            List<Command.Merge> swaps = new ArrayList<>();
+            List<Rewrites.Rewrite> swaps = new ArrayList<>();
             for (int i = 0; i < shipped.size(); i++) {
                 if (shipped.get(i).replicas().size() >= COPIES) {
-                    List<Long> parts =
-                            started.get(i).segments().stream().map(Segment::id).toList();
-                    swaps.add(new Command.Merge(parts, shipped.get(i)));
+                    swaps.add(new Rewrites.Rewrite(started.get(i).segments(), List.of(shipped.get(i))));
                 }
             }
-            catalog.submit(new Command.MergeSegments(ticket.upload(), table.id(), swaps))
-                    .orThrow();
-            return !swaps.isEmpty();
+            return rewrites.merge(ticket.upload(), table.id(), swaps);
         }
     }
 

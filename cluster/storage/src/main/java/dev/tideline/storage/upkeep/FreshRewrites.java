@@ -1,5 +1,6 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.storage.deletes.Rewrites;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.columns.Batch;
@@ -41,6 +42,7 @@ public final class FreshRewrites {
     private static final int UNREADABLE_BEATS = 20;
 
     private final Catalog catalog;
+private final Rewrites rewrites;
     private final PeerHealth peers;
     private final SegmentStore store;
     private final Replicas replicas;
@@ -48,7 +50,7 @@ public final class FreshRewrites {
     private final Supplier<Staging> stagings;
     private final Map<Long, Long> unreadableUntilBeat = new HashMap<>();
 
-    public FreshRewrites(
+    public FreshRewrites(Rewrites rewrites,
             Catalog catalog,
             PeerHealth peers,
             SegmentStore store,
@@ -56,6 +58,7 @@ public final class FreshRewrites {
             LoadMemory memory,
             Supplier<Staging> stagings) {
         this.catalog = catalog;
+this.rewrites = rewrites;
         this.peers = peers;
         this.store = store;
         this.replicas = replicas;
@@ -79,8 +82,8 @@ public final class FreshRewrites {
                 return staging.addMerged(table, encode(table, List.of(sorted)));
             });
             staging.ship();
-            Command.Merge merge = new Command.Merge(ids(parts), staging.take(id));
-            return swap(parts, new Command.MergeSegments(staging.upload(), table.id(), List.of(merge)));
+            var merge = new Rewrites.Rewrite(parts, List.of(staging.take(id)));
+return rewrites.merge(staging.upload(), table.id(), List.of(merge)) && areGone(merge);
         }
     }
 
@@ -100,7 +103,8 @@ public final class FreshRewrites {
             });
             staging.ship();
             List<Segment> children = ids.stream().map(staging::take).toList();
-            boolean dealt = swap(parts, new Command.DealSegments(staging.upload(), table.id(), ids(parts), children));
+            var deal = new Rewrites.Rewrite(parts, children);
+boolean dealt = rewrites.commit(table.id(), List.of(deal), _ -> new Command.DealSegments(staging.upload(), table.id(), deal.parts(), deal.successors())) && areGone(deal);
             LOG.debug(
                     "Dealt {} fresh segments of {} into {} in {} ms",
                     parts.size(),
@@ -111,9 +115,8 @@ public final class FreshRewrites {
         }
     }
 
-    private boolean swap(List<Segment> parts, Command command) {
-        catalog.submit(command).orThrow();
-        return catalog.local().segment(parts.getFirst().id()).isEmpty();
+    private boolean areGone(Rewrites.Rewrite swap) {
+return catalog.local().segment(swap.parts().getFirst()).isEmpty();
     }
 
     /** From this node's disk, or else from another's. */
@@ -146,7 +149,5 @@ public final class FreshRewrites {
         return SegmentWriter.encode(table.columns().stream().map(Column::type).toList(), rows);
     }
 
-    private static List<Long> ids(List<Segment> segments) {
-        return segments.stream().map(Segment::id).toList();
-    }
+    
 }

@@ -1,5 +1,6 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.storage.deletes.Rewrites;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
@@ -42,6 +43,7 @@ public final class Tiler {
     private final Uploads uploads;
     private final SegmentStore store;
     private final Replicator replicator;
+private final Rewrites rewrites;
     private final LoadMemory memory;
     private final TilingPolicy policy;
     private final Path scratch;
@@ -56,7 +58,8 @@ public final class Tiler {
             Replicator replicator,
             LoadMemory memory,
             TilingPolicy policy,
-            Path scratch) {
+            Path scratch, Rewrites rewrites) {
+this.rewrites = rewrites;
         this.catalog = catalog;
         this.peers = peers;
         this.uploads = uploads;
@@ -119,10 +122,7 @@ public final class Tiler {
                 if (shipped.replicas().size() < COPIES) {
                     return false;
                 }
-                var swap = new Command.Merge(parts.stream().map(Segment::id).toList(), shipped);
-                catalog.submit(new Command.MergeSegments(ticket.upload(), table.id(), List.of(swap)))
-                        .orThrow();
-                return true;
+                return rewrites.merge(ticket.upload(), table.id(), List.of(new Rewrites.Rewrite(parts, List.of(shipped))));
             }
         }
     }

@@ -1,5 +1,7 @@
 package dev.tideline.columns.table;
 
+import java.util.Comparator;
+import java.util.Collections;
 import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.columns.wire.WireReader;
 import dev.tideline.columns.wire.WireWriter;
@@ -40,9 +42,17 @@ public record RowSet(byte[] encoded) {
     }
 
     public static RowSet of(IntStream rows) {
-        BitSet bits = new BitSet();
-        rows.forEach(bits::set);
-        return of(bits);
+        int[] sorted = rows.sorted().toArray();
+WireWriter out = new WireWriter();
+for (int index = 0; index < sorted.length; ) {
+int number = sorted[index] / BLOCK_ROWS;
+BitSet block = new BitSet();
+for (; index < sorted.length && sorted[index] / BLOCK_ROWS == number; index++) {
+block.set(sorted[index] % BLOCK_ROWS);
+}
+write(number, block, out);
+}
+return new RowSet(out.toBytes());
     }
 
     /** The rows before this one. */
@@ -153,12 +163,9 @@ public record RowSet(byte[] encoded) {
     }
 
     private static Block find(int number, List<Block> blocks) {
-        for (Block block : blocks) {
-            if (block.number() == number) {
-                return block;
-            }
-        }
-        return new Block(number, 0, 0, 0, 0);
+        Block absent = new Block(number, 0, 0, 0, 0);
+int index = Collections.binarySearch(blocks, absent, Comparator.comparingInt(Block::number));
+return index < 0 ? absent : blocks.get(index);
     }
 
     private List<Block> blocks() {

@@ -266,7 +266,11 @@ public final class SegmentPage {
         return isSmall() ? 0 : columns;
     }
 
-    boolean mayHave(long id) {
+    public long highestId() {
+return highestId;
+}
+
+boolean mayHave(long id) {
         return lowestId <= id && id <= highestId;
     }
 

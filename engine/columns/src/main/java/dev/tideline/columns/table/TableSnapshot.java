@@ -1,5 +1,6 @@
 package dev.tideline.columns.table;
 
+import java.util.Set;
 import dev.tideline.columns.Droppable;
 import dev.tideline.columns.table.SegmentPage.Placed;
 import java.util.ArrayList;
@@ -116,7 +117,15 @@ public final class TableSnapshot implements TableStatistics {
                 .findFirst();
     }
 
-    public int segmentCount() {
+    /** Those of a partition that have one of these ids. */
+public Stream<Segment> segments(int partition, Set<Long> ids) {
+return pagesIfAny(partition)
+.filter(page -> ids.stream().anyMatch(page::mayHave))
+.flatMap(page -> page.segments().stream())
+.filter(segment -> ids.contains(segment.id()));
+}
+
+public int segmentCount() {
         return totals().segments();
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
@@ -50,6 +51,7 @@ public final class RunningQuery implements AutoCloseable {
     private volatile Analysis analysis = Analysis.OFF;
     private volatile List<Segment> written = List.of();
     private volatile RowChecksum writtenChecksum = RowChecksum.EMPTY;
+private volatile RowChanges.Totals changes = RowChanges.Totals.NONE;
     private PhysicalPlan plan;
     private volatile Certificate certificate;
     private Runnable stopWork;
@@ -178,7 +180,13 @@ public final class RunningQuery implements AutoCloseable {
         return writtenChecksum;
     }
 
-    void wrote(List<Segment> segments, RowChecksum checksum) {
+    /** The stored rows that those replace. */
+public RowChanges.Totals changes() {
+return changes;
+}
+
+void wrote(List<Segment> segments, RowChecksum checksum, RowChanges.Totals replaced) {
+changes = replaced;
         writtenChecksum = checksum;
         written = segments;
     }

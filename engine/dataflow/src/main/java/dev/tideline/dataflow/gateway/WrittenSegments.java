@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.protocol.TaskOutput;
@@ -17,7 +18,8 @@ public final class WrittenSegments implements OutputConsumer {
 
     private final Query query;
     private final List<Placed> segments = new ArrayList<>();
-    private RowChecksum checksum = RowChecksum.EMPTY;
+    private final RowChanges changes = new RowChanges();
+private RowChecksum checksum = RowChecksum.EMPTY;
     private int openStages;
 
     public WrittenSegments(Query query, int stages) {
@@ -29,6 +31,7 @@ public final class WrittenSegments implements OutputConsumer {
     public void accept(Pass pass, TaskOutput piece, int[] counted) {
         TaskOutput.Written written = (TaskOutput.Written) piece.content();
         checksum = checksum.plus(written.checksum());
+changes.add(written.changes());
         for (TaskOutput.Written.Stored stored : written.segments()) {
             segments.add(new Placed(stored.stretch(), counted[0], stored.segment()));
         }
@@ -45,8 +48,7 @@ public final class WrittenSegments implements OutputConsumer {
                                         .sorted(Comparator.comparingInt(Placed::stretch)
                                                 .thenComparingInt(Placed::split))
                                         .map(Placed::segment)
-                                        .toList(),
-                                checksum);
+                                        .toList(), checksum, changes.totals());
                 query.client().finish();
             });
         }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.protocol;
 
+import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.table.RowChecksum;
@@ -28,7 +29,7 @@ public record TaskOutput(int[] splits, Content content, Readings readings) {
     }
 
     /** Segments that are on three nodes each. Another attempt would give the same rows in other files. */
-    public record Written(List<Stored> segments, RowChecksum checksum) implements Content {
+    public record Written(List<Stored> segments, RowChecksum checksum, RowChanges.Totals changes) implements Content {
 
         /** @param stretch that of its tile, or zero if there were none */
         public record Stored(int stretch, Segment segment) {}

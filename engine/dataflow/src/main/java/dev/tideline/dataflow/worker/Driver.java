@@ -134,7 +134,7 @@ final class Driver {
         UnsentSegments segments = new UnsentSegments(taskQueue.budget(), mostBytes / 4);
         try {
             int turn = (int) (host.random() >>> 48);
-            Sink maker = new SegmentMaker(route.write(), turn, mostBytes, scratch, segments);
+            Sink maker = SegmentMaker.of(route.write(), turn, mostBytes, scratch, segments);
             attempt(
                     task,
                     injectedFailure,

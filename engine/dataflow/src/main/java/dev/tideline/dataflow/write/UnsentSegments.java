@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.write;
 
+import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.segment.EncodedSegment;
@@ -28,6 +29,7 @@ public final class UnsentSegments implements AutoCloseable {
     private final RevocableMemory memory;
     private final Spill spill;
     private final long mostBytes;
+private final RowChanges changes = new RowChanges();
     private RowChecksum checksum = RowChecksum.EMPTY;
 
     /** @param mostBytes what may wait in memory */
@@ -61,7 +63,12 @@ public final class UnsentSegments implements AutoCloseable {
         return checksum;
     }
 
-    boolean isEmpty() {
+    /** The stored rows that the attempt's replace. */
+RowChanges changes() {
+return changes;
+}
+
+boolean isEmpty() {
         return unsent.isEmpty();
     }
 

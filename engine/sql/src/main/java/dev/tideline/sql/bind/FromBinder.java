@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import java.util.IdentityHashMap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Table;
@@ -37,8 +38,16 @@ final class FromBinder {
 
     private final Scope outer;
 
-    FromBinder(Scope outer) {
-        this.outer = outer;
+    /** Items that the caller has bound already, by identity. */
+private final Map<FromNode, Source> bound;
+
+FromBinder(Scope outer) {
+this(outer, new IdentityHashMap<>(0));
+}
+
+FromBinder(Scope outer, Map<FromNode, Source> bound) {
+this.bound = bound;
+this.outer = outer;
     }
 
     Source list(List<FromNode> from) {
@@ -59,6 +68,9 @@ final class FromBinder {
 
     /** @param lateral the scope for LATERAL subqueries, which also see the items to their left */
     private Source item(FromNode node, Scope lateral) {
+if (bound.get(node) instanceof Source source) {
+return source;
+}
         return switch (node) {
             case TableName name -> named(table(name), name.path().getLast());
             case TableFunction function -> named(Series.bind(lateral, function), Series.NAME);

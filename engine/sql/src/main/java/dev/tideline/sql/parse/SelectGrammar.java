@@ -59,7 +59,7 @@ final class SelectGrammar {
         return !tokens.accept("all") && tokens.accept("distinct");
     }
 
-    private static SelectItem item(Tokens tokens) {
+    static SelectItem item(Tokens tokens) {
         Token first = tokens.peek();
         if (tokens.accept("*")) {
             Span span = Spans.from(first, tokens);

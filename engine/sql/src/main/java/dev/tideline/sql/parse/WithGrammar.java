@@ -1,5 +1,6 @@
 package dev.tideline.sql.parse;
 
+import java.util.function.UnaryOperator;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.tree.CommonTable;
@@ -16,12 +17,18 @@ final class WithGrammar {
     private WithGrammar() {}
 
     static QueryNode with(Tokens tokens) {
-        Token first = tokens.next();
+UnaryOperator<QueryNode> with = clause(tokens);
+refuseWrite(tokens.peek(), "after");
+return with.apply(QueryGrammar.body(tokens));
+}
+
+/** Reads up to the body. What it returns is to be given that, as soon as it has been read. */
+static UnaryOperator<QueryNode> clause(Tokens tokens) {
+Token first = tokens.next();
         // The word is not reserved, so it may be the first table's name.
         boolean recursive = !tokens.peek(1).is("as") && !tokens.peek(1).is("(") && tokens.accept("recursive");
         List<CommonTable> tables = tokens.separated(() -> table(tokens));
-        refuseWrite(tokens.peek(), "after");
-        return new With(recursive, tables, QueryGrammar.body(tokens), Spans.from(first, tokens));
+        return body -> new With(recursive, tables, body, Spans.from(first, tokens));
     }
 
     private static CommonTable table(Tokens tokens) {

@@ -32,7 +32,6 @@ import java.util.stream.Stream;
  */
 final class LogicScripts {
     private static final Pattern CREATED = Pattern.compile("CREATE (TABLE|VIEW) (\\w+)");
-    private static final Pattern DELETE = Pattern.compile("(?s)DELETE FROM (\\w+)(?: WHERE (.*))?");
 
     /** Other rows, or other column names. */
     final List<String> wrong = Collections.synchronizedList(new ArrayList<>());
@@ -77,7 +76,7 @@ final class LogicScripts {
                         .split("\\R----")[0]
                         .strip())
                 .filter(sql -> sql.matches("(?s)(SELECT|INSERT|DELETE|UPDATE|REPLACE|(CREATE|DROP) (TABLE|VIEW))\\b.*"))
-                .takeWhile(sql -> !sql.matches("(?s)(UPDATE|REPLACE|INSERT OR).*"))
+                .takeWhile(sql -> !sql.matches("(?s)(REPLACE|INSERT OR).*"))
                 .toList();
     }
 
@@ -120,22 +119,14 @@ final class LogicScripts {
         }
     }
 
-    /** Skips what PostgreSQL refuses. Our tables are append-only, so a DELETE becomes a copy of the other rows. */
+    /** Skips what PostgreSQL refuses. */
     private boolean change(String sql) throws SQLException {
         try {
             twins.postgres().createStatement().execute(sql);
         } catch (SQLException _) {
             return false;
         }
-        Matcher delete = DELETE.matcher(sql);
-        twins.tideline()
-                .createStatement()
-                .execute(
-                        !delete.matches()
-                                ? sql
-                                : """
-                CREATE TABLE kept AS SELECT * FROM %1$s WHERE (%2$s) IS NOT TRUE; DROP TABLE %1$s;
-                CREATE TABLE %1$s AS SELECT * FROM kept; DROP TABLE kept""".formatted(delete.group(1), Objects.requireNonNullElse(delete.group(2), "true")));
+        twins.tideline().createStatement().execute(sql);
         return true;
     }
 

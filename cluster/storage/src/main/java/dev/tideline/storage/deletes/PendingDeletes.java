@@ -1,0 +1,187 @@
+package dev.tideline.storage.deletes;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Deletion;
+import dev.tideline.catalog.state.TransactionStep;
+import dev.tideline.catalog.state.TransactionStep.Delete;
+import dev.tideline.catalog.state.Upload;
+import dev.tideline.columns.RowHash;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.columns.table.RowChecksum;
+import dev.tideline.columns.table.RowSet;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.cluster.Pins;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a transaction's deletes pointing at their rows while upkeep rewrites the segments that had them. For one thread
+ * at a time.
+ */
+public final class PendingDeletes implements AutoCloseable {
+    private final Catalog catalog;
+    private final Pins pins;
+    private final FingerprintCalls calls;
+    private final Function<String, SqlException> conflict;
+
+    /** The committed segments that its steps name, or have named. Its own are never rewritten. */
+    private final Map<Long, Segment> named = new HashMap<>();
+
+    private Pins.@Nullable Pin pin;
+
+    /** At this version all its rows were where the steps say, and nobody else had deleted any. */
+    private long soundAt;
+
+    /** With the uploads that began later, these made every segment that has been listed since. */
+    private Set<Long> uploadsThen = Set.of();
+
+    public PendingDeletes(Catalog catalog, Pins pins, FingerprintCalls calls, Function<String, SqlException> conflict) {
+        this.catalog = catalog;
+        this.pins = pins;
+        this.calls = calls;
+        this.conflict = conflict;
+    }
+
+    /** Keeps the files of all snapshots that are taken from now on, until it is closed. */
+    public void keepFiles() {
+        pin = pin == null ? pins.pin() : pin;
+    }
+
+    /** The step for rows that a statement found in this state, to which all earlier steps have been {@link #follow moved}. */
+    public Delete add(Table table, List<DeletedRows> rows, CatalogState committed) {
+        named.putAll(committed.segments(
+                table.id(), rows.stream().map(DeletedRows::segment).toList()));
+        soundIn(committed);
+        return new Delete(table.id(), rows);
+    }
+
+    /** For a load id. Rows are deleted only once, so only statements that found none have the same. */
+    public static RowChecksum checksum(List<DeletedRows> rows) {
+        RowChecksum sum = RowChecksum.EMPTY;
+        for (DeletedRows some : rows) {
+            long hash = RowHash.mix(some.segment());
+            for (byte next : some.rows().encoded()) {
+                hash = RowHash.mix(hash + next);
+            }
+            sum = sum.plus(new RowChecksum(some.rows().count(), hash, some.segment()));
+        }
+        return sum;
+    }
+
+    /** Call when the catalog's rules have taken all the steps on top of this state. */
+    public void soundIn(CatalogState committed) {
+        if (!named.isEmpty() && committed.version() > soundAt) {
+            soundAt = committed.version();
+            uploadsThen = committed.uploads().keySet();
+        }
+    }
+
+    public boolean haveMoved(List<TransactionStep> steps, CatalogState committed) {
+        return !named.isEmpty()
+                && committed.version() > soundAt
+                && deletes(steps).anyMatch(step -> !moved(step, committed).isEmpty());
+    }
+
+    /** Rewrites the steps whose rows are in other segments now. Fails with 40001 if another has deleted any of those rows. */
+    public void follow(List<TransactionStep> steps, CatalogState committed) {
+        if (haveMoved(steps, committed)) {
+            for (long table : deletes(steps).map(Delete::table).distinct().toList()) {
+                committed.table(table).ifPresent(content -> follow(steps, content, committed));
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        named.clear();
+        soundAt = 0;
+        if (pin != null) {
+            pin.release();
+            pin = null;
+        }
+    }
+
+    private void follow(List<TransactionStep> steps, TableSnapshot content, CatalogState committed) {
+        Table table = content.table();
+        List<Delete> own = deletes(steps).filter(step -> step.table() == table.id()).toList();
+        List<Relocation.Rows> wanted =
+                own.stream().flatMap(step -> moved(step, committed).stream()).toList();
+        if (wanted.isEmpty()) {
+            return;
+        }
+        Map<Long, RowSet> taken = united(own.stream().flatMap(step -> step.rows().stream()));
+        Map<Long, Segment> candidates = new TreeMap<>();
+        content.pages()
+                .filter(page -> Upload.of(page.highestId()) > soundAt
+                        || uploadsThen.stream().anyMatch(upload -> upload <= Upload.of(page.highestId())))
+                .flatMap(page -> page.segments().stream())
+                .filter(segment -> Upload.of(segment.id()) > soundAt || uploadsThen.contains(Upload.of(segment.id())))
+                .forEach(segment -> candidates.put(
+                        segment.id(), segment.without(taken.getOrDefault(segment.id(), RowSet.EMPTY), 0)));
+        Iterator<List<DeletedRows>> found = new Relocation(calls, table, List.copyOf(candidates.values()))
+                .find(wanted, rivals(table, committed))
+                .orElseThrow(() -> conflict.apply(Deletion.conflictIn(table)))
+                .iterator();
+        steps.replaceAll(step -> {
+            if (!(step instanceof Delete delete) || delete.table() != table.id()) {
+                return step;
+            }
+            List<DeletedRows> rows = new ArrayList<>();
+            united(delete.rows().stream()
+                            .flatMap(some -> hasMoved(table.id(), some, committed) ? found.next().stream() : Stream.of(some)))
+                    .forEach((segment, set) -> rows.add(new DeletedRows(segment, set)));
+            rows.stream()
+                    .flatMap(some -> Stream.ofNullable(candidates.get(some.segment())))
+                    .forEach(segment -> named.put(segment.id(), segment));
+            return new Delete(table.id(), rows);
+        });
+    }
+
+    /** What others have deleted from the table since its steps were last sound. */
+    private List<Relocation.Rows> rivals(Table table, CatalogState committed) {
+        Map<Long, Relocation.Rows> bySegment = new TreeMap<>();
+        catalog.recentDeletions()
+                .between(soundAt, committed.version(), table.id())
+                .orElseThrow(() -> conflict.apply(
+                        "too much has been deleted from \"%s\" since to tell whose rows those were".formatted(table.name())))
+                .forEach(deletion -> bySegment.merge(
+                        deletion.segment().id(),
+                        new Relocation.Rows(deletion.segment(), deletion.rows()),
+                        (one, other) -> new Relocation.Rows(one.segment(), one.rows().plus(other.rows()))));
+        return List.copyOf(bySegment.values());
+    }
+
+    private List<Relocation.Rows> moved(Delete step, CatalogState committed) {
+        return step.rows().stream()
+                .filter(some -> hasMoved(step.table(), some, committed))
+                .flatMap(some -> Stream.ofNullable(named.get(some.segment()))
+                        .map(segment -> new Relocation.Rows(segment, some.rows())))
+                .toList();
+    }
+
+    private boolean hasMoved(long table, DeletedRows some, CatalogState committed) {
+        return named.containsKey(some.segment()) && !committed.lists(table, some.segment());
+    }
+
+    private static Map<Long, RowSet> united(Stream<DeletedRows> rows) {
+        Map<Long, RowSet> bySegment = new TreeMap<>();
+        rows.forEachOrdered(some -> bySegment.merge(some.segment(), some.rows(), RowSet::plus));
+        return bySegment;
+    }
+
+    private static Stream<Delete> deletes(List<TransactionStep> steps) {
+        return steps.stream().filter(Delete.class::isInstance).map(Delete.class::cast);
+    }
+}

@@ -1,0 +1,154 @@
+package dev.tideline.storage.deletes;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Outcome;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.columns.table.Mask;
+import dev.tideline.columns.table.RowSet;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Swaps new segments in for the ones that they were made from. Whatever has been deleted from those, before the rewrite
+ * or during it, is first masked in the new ones. The catalog refuses a swap that is behind, and it is then tried again.
+ */
+public final class Rewrites {
+    private static final Logger LOG = LoggerFactory.getLogger(Rewrites.class);
+
+    /** Each takes another delete from the same segments, within the time of one commit. */
+    private static final int MOST_ATTEMPTS = 200;
+
+    /** New segments, on three nodes each, that have the rows of some listed ones. */
+    public static final class Rewrite {
+        private final List<Segment> made;
+        private final Map<Long, Segment> successors = new LinkedHashMap<>();
+
+        /** By part, the rows that the successors lack or have masked. */
+        private final Map<Long, RowSet> carried = new HashMap<>();
+
+        private List<Segment> listed;
+        private long purgedAtMillis;
+
+        /** The successors have every row of the parts, deleted or not, in any order. */
+        public Rewrite(List<Segment> parts, List<Segment> successors) {
+            this.made = parts;
+            this.listed = parts;
+            successors.forEach(segment -> this.successors.put(segment.id(), segment));
+        }
+
+        /** The successor lacks the rows that were masked when the part was read, at that time by the catalog's clock. */
+        public static Rewrite purging(Segment part, Segment successor, long atMillis) {
+            Rewrite purge = new Rewrite(List.of(part), List.of(successor));
+            purge.carried.put(part.id(), part.deleted());
+            purge.purgedAtMillis = atMillis;
+            return purge;
+        }
+
+        /** Those that are still listed. */
+        public List<Long> parts() {
+            return listed.stream().map(Segment::id).toList();
+        }
+
+        /** Those that have rows left. */
+        public List<Segment> successors() {
+            return successors.values().stream()
+                    .filter(segment -> segment.liveRows() > 0)
+                    .toList();
+        }
+    }
+
+    private final Catalog catalog;
+    private final FingerprintCalls calls;
+
+    public Rewrites(Catalog catalog, FingerprintCalls calls) {
+        this.catalog = catalog;
+        this.calls = calls;
+    }
+
+    /** For rewrites that have one successor each. Returns whether any was submitted, and throws if they are refused. */
+    public boolean merge(long upload, long table, List<Rewrite> merges) {
+        return commit(
+                table,
+                merges,
+                ready -> new Command.MergeSegments(
+                        upload,
+                        table,
+                        ready.stream()
+                                .map(merge -> new Command.Merge(
+                                        merge.parts(), merge.successors().getFirst()))
+                                .toList()));
+    }
+
+    /** @param command is given those that can still be made, if there are any */
+    public boolean commit(long table, List<Rewrite> rewrites, Function<List<Rewrite>, Command> command) {
+        List<Rewrite> ready = new ArrayList<>(rewrites);
+        for (int attempt = 1; ; attempt++) {
+            CatalogState state = catalog.local();
+            Optional<Table> definition = state.table(table).map(TableSnapshot::table);
+            ready.removeIf(rewrite -> definition.isEmpty() || !catchUp(rewrite, definition.get(), state));
+            if (ready.isEmpty()) {
+                return false;
+            }
+            Outcome outcome = catalog.submit(command.apply(ready));
+            if (attempt == MOST_ATTEMPTS
+                    || !(outcome instanceof Outcome.Refused refused && refused.state() == SqlState.CONCURRENT_CHANGE)) {
+                outcome.orThrow();
+                return true;
+            }
+        }
+    }
+
+    /** A part that is gone has been emptied, or rewritten by another node. Either way its rows must not count here. */
+    private boolean catchUp(Rewrite rewrite, Table table, CatalogState state) {
+        Map<Long, Segment> now =
+                state.segments(table.id(), rewrite.made.stream().map(Segment::id).toList());
+        rewrite.listed =
+                rewrite.made.stream().filter(part -> now.containsKey(part.id())).toList();
+        List<Relocation.Rows> late = new ArrayList<>();
+        long since = Long.MAX_VALUE;
+        for (Segment part : rewrite.made) {
+            Segment current = now.getOrDefault(part.id(), part);
+            RowSet deleted = now.containsKey(part.id()) ? current.deleted() : RowSet.first(part.rows());
+            RowSet missed = deleted.minus(rewrite.carried.getOrDefault(part.id(), RowSet.EMPTY));
+            if (!missed.isEmpty()) {
+                late.add(new Relocation.Rows(current, missed));
+                rewrite.carried.put(part.id(), deleted);
+                since = Math.min(since, current.mask().map(Mask::sinceMillis).orElse(0L));
+            }
+        }
+        return !now.isEmpty() && (late.isEmpty() || mask(rewrite, table, late, Math.max(since, rewrite.purgedAtMillis)));
+    }
+
+    private boolean mask(Rewrite rewrite, Table table, List<Relocation.Rows> late, long sinceMillis) {
+        try {
+            Optional<List<List<DeletedRows>>> found =
+                    new Relocation(calls, table, List.copyOf(rewrite.successors.values())).find(late, List.of());
+            if (found.isEmpty()) {
+                LOG.error("A rewrite of {} lacks rows of its parts, and is given up", table.name());
+            }
+            found.stream()
+                    .flatMap(List::stream)
+                    .flatMap(List::stream)
+                    .forEach(some -> rewrite.successors.computeIfPresent(
+                            some.segment(), (_, segment) -> segment.without(some.rows(), sinceMillis)));
+            return found.isPresent();
+        } catch (SqlException unreadable) {
+            LOG.debug("Postponed a rewrite of {}: {}", table.name(), unreadable.getMessage());
+            return false;
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package dev.tideline.server.gateway;
+
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.columns.table.RowChanges;
+import dev.tideline.columns.table.RowSet;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.dataflow.gateway.RunningQuery;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.estimate.WholeSegments;
+import dev.tideline.server.session.Request;
+import dev.tideline.server.session.Rows;
+import dev.tideline.sql.Planner;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.tree.Correction;
+import dev.tideline.storage.Write;
+import dev.tideline.storage.WriteSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Runs DELETE, UPDATE, MERGE and TRUNCATE. Each method returns the command tag. */
+record RowCorrections(Planner planner, Queries queries) {
+    String truncate(Statement.Truncate truncate, WriteStatement write) {
+        StatementSnapshot view = write.view();
+        List<Table> tables = truncate.tables().stream()
+                .map(name -> RowWrites.target(name, view.state()).table())
+                .toList();
+        for (Table table : tables) {
+            view.stageRowsOf(Set.of(table.name()));
+            strikeOff(table, contentOf(table, view).pages().flatMap(page -> page.segments().stream()), view);
+        }
+        write.caller().wroteRows();
+        write.end(tables.getFirst());
+        return "TRUNCATE TABLE";
+    }
+
+    String correct(Statement.Correct statement, Request request, WriteStatement write) {
+        StatementSnapshot view = write.view();
+        Correction correction = statement.correction();
+        if (!correction.returning().isEmpty()) {
+            throw SqlException.notSupported("RETURNING");
+        }
+        Table table = RowWrites.target(statement.table(), view.state()).table();
+        Plan plan = planner.plan(statement, view.context(request));
+        // The query gives the view up as it ends.
+        CatalogState committed = view.committed();
+        long count = 0;
+        RowChanges changes = new RowChanges();
+        if (correction.addsRows()) {
+            replace(table, plan, changes, request, write);
+        } else {
+            view.stageRowsOf(Set.of(table.name()));
+            count += strikeOff(table, WholeSegments.passing(plan, contentOf(table, view)), view);
+            try (Rows rows =
+                    queries.start(request.text(), () -> plan, view, write.caller()).rows()) {
+                for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
+                    changes.delete(batch, 0);
+                }
+            }
+        }
+        RowChanges.Totals totals = changes.totals();
+        requireEachOnce(correction.verb(), totals);
+        view.changes().delete(table, totals.deleted(), committed);
+        write.caller().wroteRows();
+        count += totals.deletedRows() + totals.inserted();
+        return correction.verb() + " " + (write.end(table) ? 0 : count);
+    }
+
+    /** The workers store the new rows and name the old ones, unless they are few and come here. */
+    private void replace(Table table, Plan plan, RowChanges changes, Request request, WriteStatement write) {
+        WriteSet transaction = write.view().changes();
+        Write added = transaction.write(contentOf(table, write.view()));
+        try (Rows rows = queries.startInto(RowChanges.of(table), request.text(), plan, write.view(), write.caller())
+                .rows()) {
+            for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
+                Batch kept = changes.split(batch, table);
+                if (kept.size() > 0) {
+                    added.add(kept);
+                }
+            }
+            RunningQuery query = rows.running().orElseThrow().query();
+            changes.add(query.changes());
+            if (!query.written().isEmpty()) {
+                transaction.append(table, query.written(), query.writtenChecksum());
+            }
+        }
+    }
+
+    /** Deletes whole segments, unread. Returns how many rows they had. */
+    private static long strikeOff(Table table, Stream<Segment> segments, StatementSnapshot view) {
+        List<DeletedRows> rows = segments.map(segment ->
+                        new DeletedRows(segment.id(), RowSet.first(segment.rows()).minus(segment.deleted())))
+                .toList();
+        view.changes().delete(table, rows, view.committed());
+        return rows.stream().mapToLong(some -> some.rows().count()).sum();
+    }
+
+    private static TableSnapshot contentOf(Table table, StatementSnapshot view) {
+        return view.state().table(table.id()).orElseThrow();
+    }
+
+    private static void requireEachOnce(Correction.Verb verb, RowChanges.Totals totals) {
+        if (verb != Correction.Verb.DELETE && totals.named() > totals.deletedRows()) {
+            throw new SqlException(
+                    SqlState.CARDINALITY_VIOLATION,
+                    verb == Correction.Verb.MERGE
+                            ? "MERGE command cannot affect row a second time. Ensure that not more than one source row matches any one target row."
+                            : "more than one row returned by a subquery used as an expression");
+        }
+    }
+}
