@@ -39,8 +39,8 @@ public interface Catalog {
     /** The history of this node's copy, which is at least as far on as any earlier {@link #local}. */
     Lineage lineage();
 
-/** What the commits up to {@link #local} have deleted, as far back as this node remembers. */
-RecentDeletions recentDeletions();
+    /** What the commits up to {@link #local} have deleted, as far back as this node remembers. */
+    RecentDeletions recentDeletions();
 
     /**
      * Applies a command at most once, retrying inside. Blocks. Once it is saved, {@link #local} holds it. If this throws,

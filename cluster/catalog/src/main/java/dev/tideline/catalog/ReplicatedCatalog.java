@@ -1,9 +1,9 @@
 package dev.tideline.catalog;
 
-import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.copy.CatchUp;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
+import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.copy.SharedReads;
 import dev.tideline.catalog.copy.Spread;
 import dev.tideline.catalog.copy.Tree;
@@ -300,12 +300,12 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     @Override
     public Lineage lineage() {
         return copy.history().lineage();
-}
+    }
 
-@Override
-public RecentDeletions recentDeletions() {
-return copy.recentDeletions();
-}
+    @Override
+    public RecentDeletions recentDeletions() {
+        return copy.recentDeletions();
+    }
 
     @Override
     public boolean isUp(int node) {

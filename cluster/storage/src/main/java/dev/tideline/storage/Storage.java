@@ -1,8 +1,5 @@
 package dev.tideline.storage;
 
-import dev.tideline.storage.deletes.Rewrites;
-import dev.tideline.storage.deletes.FingerprintCalls;
-import dev.tideline.storage.deletes.PendingDeletes;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.segment.ChunkCache;
@@ -17,6 +14,9 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
 import dev.tideline.storage.cluster.Uploads;
+import dev.tideline.storage.deletes.FingerprintCalls;
+import dev.tideline.storage.deletes.PendingDeletes;
+import dev.tideline.storage.deletes.Rewrites;
 import dev.tideline.storage.disk.Intake;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.LoadMemory;
@@ -60,7 +60,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private static final String SEGMENTS = "segments";
     private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
-private static final int FINGERPRINT_THREADS = 2;
+    private static final int FINGERPRINT_THREADS = 2;
     private static final int BORROWING_THREADS = 8;
     private static final int SHIPPING_THREADS = 8 + 2 * Runtime.getRuntime().availableProcessors();
 
@@ -74,7 +74,7 @@ private static final int FINGERPRINT_THREADS = 2;
     private final Uploads uploads;
     private final Replicas replicas;
     private final Replicator replicator;
-private final FingerprintCalls fingerprints;
+    private final FingerprintCalls fingerprints;
     private final BorrowedSegments borrowed;
     private final WorkerUploads workerUploads;
     private final TilingPolicy tiling;
@@ -95,8 +95,9 @@ private final FingerprintCalls fingerprints;
         replicas = new Replicas(
                 transport, store, intake, () -> catalog.isUp(catalog.self()), background.pool("disk", DISK_THREADS));
         replicator = new Replicator(catalog, replicas, peers);
-fingerprints = new FingerprintCalls(catalog::self, transport, peers, store, background.pool("fingerprint", FINGERPRINT_THREADS));
-Rewrites rewrites = new Rewrites(catalog, fingerprints);
+        fingerprints = new FingerprintCalls(
+                catalog::self, transport, peers, store, background.pool("fingerprint", FINGERPRINT_THREADS));
+        Rewrites rewrites = new Rewrites(catalog, fingerprints);
         workerUploads =
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
         borrowed = new BorrowedSegments(
@@ -116,7 +117,8 @@ Rewrites rewrites = new Rewrites(catalog, fingerprints);
                 new Compactor(catalog, peers, uploads, store, replicator, memory, rewrites),
                 options.segmentBytes());
 
-        FreshRewrites fresh = new FreshRewrites(rewrites,
+        FreshRewrites fresh = new FreshRewrites(
+                rewrites,
                 catalog,
                 peers,
                 store,
@@ -188,7 +190,8 @@ Rewrites rewrites = new Rewrites(catalog, fingerprints);
     /** Begins a transaction's changes. That costs nothing until it makes one. */
     public WriteSet begin() {
         Staging staging = new Staging(catalog, uploads, replicator, replicas, memory);
-        return new WriteSet(catalog, staging, memory, scratch, new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict));
+        return new WriteSet(
+                catalog, staging, memory, scratch, new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict));
     }
 
     /** For the segments that this node makes as a worker of any node's statement. */

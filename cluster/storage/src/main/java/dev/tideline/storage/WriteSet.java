@@ -1,7 +1,5 @@
 package dev.tideline.storage;
 
-import dev.tideline.columns.table.DeletedRows;
-import dev.tideline.storage.deletes.PendingDeletes;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
@@ -20,10 +18,12 @@ import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.deletes.PendingDeletes;
 import dev.tideline.storage.ingest.FreshPolicy;
 import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.ingest.Staging;
@@ -56,8 +56,9 @@ public final class WriteSet implements AutoCloseable {
     /** Each further attempt takes another holder's restart, within the time of one commit. */
     private static final int MOST_COMMIT_ATTEMPTS = 8;
 
-/** Likewise another rewrite of rows that it deletes. A row is rewritten only a few times. */
-private static final int MOST_RELOCATIONS = 1000;
+    /** Likewise another rewrite of rows that it deletes. A row is rewritten only a few times. */
+    private static final int MOST_RELOCATIONS = 1000;
+
     private static final long PAUSE_POLL_NANOS = 10_000_000;
 
     /** A moment to roll back to. */
@@ -70,7 +71,7 @@ private static final int MOST_RELOCATIONS = 1000;
     private final Staging staging;
     private final LoadMemory memory;
     private final Path scratch;
-private final PendingDeletes deletes;
+    private final PendingDeletes deletes;
     private final List<TransactionStep> steps = new ArrayList<>();
     private final Map<Long, Write> open = new LinkedHashMap<>();
 
@@ -90,8 +91,8 @@ private final PendingDeletes deletes;
     private PMap<String, RowChecksum> staged = HashTreePMap.empty();
 
     WriteSet(Catalog catalog, Staging staging, LoadMemory memory, Path scratch, PendingDeletes deletes) {
-this.catalog = catalog;
-this.deletes = deletes;
+        this.catalog = catalog;
+        this.deletes = deletes;
         this.staging = staging;
         this.memory = memory;
         this.scratch = scratch;
@@ -118,12 +119,12 @@ this.deletes = deletes;
      */
     public CatalogState over(CatalogState committed) {
         deletes.follow(steps, committed);
-Preview last = preview.get();
+        Preview last = preview.get();
         Preview from = last != null && last.base() == committed ? last : new Preview(committed, 0, committed);
         try {
             CatalogState state = from.state().preview(steps.subList(from.steps(), steps.size()));
             preview = new WeakReference<>(new Preview(committed, steps.size(), state));
-deletes.soundIn(committed);
+            deletes.soundIn(committed);
             return state;
         } catch (Refusal refusal) {
             throw conflict(refusal.getMessage());
@@ -177,17 +178,19 @@ deletes.soundIn(committed);
     }
 
     /** Call before taking the snapshot of a statement that may {@link #delete}. */
-public void prepareToDelete() {
-deletes.keepFiles();
-}
+    public void prepareToDelete() {
+        deletes.keepFiles();
+    }
 
-/** Takes rows that a statement found {@link #over} this state. Even with none, a load id counts the table as changed. */
-public void delete(Table table, List<DeletedRows> rows, CatalogState committed) {
-steps.add(deletes.add(table, rows, committed));
-staged = staged.plus(table.name(), staged.getOrDefault(table.name(), RowChecksum.EMPTY).plus(PendingDeletes.checksum(rows)));
-}
+    /** Takes rows that a statement found {@link #over} this state. Even with none, a load id counts the table as changed. */
+    public void delete(Table table, List<DeletedRows> rows, CatalogState committed) {
+        steps.add(deletes.add(table, rows, committed));
+        staged = staged.plus(
+                table.name(),
+                staged.getOrDefault(table.name(), RowChecksum.EMPTY).plus(PendingDeletes.checksum(rows)));
+    }
 
-/** Of the rows that a commit would save, by the name of each table that would get any. */
+    /** Of the rows that a commit would save, by the name of each table that would get any. */
     public Map<String, RowChecksum> checksums() {
         PMap<String, RowChecksum> all = staged;
         for (Write write : open.values()) {
@@ -263,13 +266,15 @@ staged = staged.plus(table.name(), staged.getOrDefault(table.name(), RowChecksum
             letUpkeepCatchUp();
             Set<Long> justShipped = stage(List.copyOf(open.values()));
             followDeletedRows();
-for (int attempt = 1, relocations = 0; ; attempt++) {
+            for (int attempt = 1, relocations = 0; ; attempt++) {
                 Command commit = vouchedCommit(justShipped, load);
                 Outcome outcome = submit(commit);
-if (outcome instanceof Outcome.Refused refused && refused.state() == SqlState.CONCURRENT_CHANGE
-&& relocations++ < MOST_RELOCATIONS && followDeletedRows()) {
-continue;
-}
+                if (outcome instanceof Outcome.Refused refused
+                        && refused.state() == SqlState.CONCURRENT_CHANGE
+                        && relocations++ < MOST_RELOCATIONS
+                        && followDeletedRows()) {
+                    continue;
+                }
                 if (!(outcome instanceof Outcome.Refused)
                         || Vouching.doubtedHolder(commit, catalog.local()).isEmpty()
                         || attempt - relocations >= MOST_COMMIT_ATTEMPTS) {
@@ -286,7 +291,7 @@ continue;
     public void close() {
         rollBackTo(new Mark(0, HashTreePMap.empty()));
         written.clear();
-deletes.close();
+        deletes.close();
         staging.close();
     }
 
@@ -298,14 +303,14 @@ deletes.close();
     }
 
     /** Returns whether any had moved. */
-private boolean followDeletedRows() {
-CatalogState latest = catalog.local();
-boolean moved = deletes.haveMoved(steps, latest);
-if (moved) {
-over(latest);
-}
-return moved;
-}
+    private boolean followDeletedRows() {
+        CatalogState latest = catalog.local();
+        boolean moved = deletes.haveMoved(steps, latest);
+        if (moved) {
+            over(latest);
+        }
+        return moved;
+    }
 
     /** More fresh segments would slow every query of their table, so it is their writers that wait. */
     private void letUpkeepCatchUp() {

@@ -1,7 +1,7 @@
 package dev.tideline.storage;
 
-import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
@@ -27,7 +27,7 @@ final class SharedCatalog {
     volatile BiFunction<Integer, Command, Outcome> interceptor = (_, _) -> null;
 
     private final RecentDeletions deletions = new RecentDeletions();
-private volatile CatalogState state = CatalogState.EMPTY;
+    private volatile CatalogState state = CatalogState.EMPTY;
 
     /** The first version that each leadership logged. */
     private volatile PSortedMap<Long, Long> leaders = TreePMap.singleton(0L, 1L);
@@ -46,7 +46,7 @@ private volatile CatalogState state = CatalogState.EMPTY;
     synchronized Outcome apply(Command command) {
         CatalogState.Step step = state.apply(command, 0);
         deletions.add(step.state().version(), step.deletions());
-state = step.state();
+        state = step.state();
         return step.outcome();
     }
 
@@ -78,12 +78,12 @@ state = step.state();
             }
 
             @Override
-public RecentDeletions recentDeletions() {
-return deletions;
-}
+            public RecentDeletions recentDeletions() {
+                return deletions;
+            }
 
-@Override
-public Outcome submit(Command command) {
+            @Override
+            public Outcome submit(Command command) {
                 Outcome intercepted = interceptor.apply(node, command);
                 if (intercepted != null) {
                     return intercepted;

@@ -1,10 +1,10 @@
 package dev.tideline.dataflow;
 
-import dev.tideline.columns.table.RowChanges;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
@@ -21,15 +21,17 @@ class FailedDecisionTest {
     void aPieceThatIsCountedAndThenLostIsNeverLeftOutOfAFinalAnswer() {
         Trial trial = new Trial().table("t", 1000, 10).on(Trial.BROADCAST);
         AtomicBoolean spoilt = new AtomicBoolean();
-        trial.cluster.rewriteMessages(bytes -> Outbox.MESSAGES.decode(bytes)
-                                instanceof Message.Delivered(var job, var piece, long nanos)
-                        && !spoilt.getAndSet(true)
-                ? Outbox.MESSAGES.encode(new Message.Delivered(
-                        job,
-                        new TaskOutput(
-                                piece.splits(), new TaskOutput.Written(List.of(), RowChecksum.EMPTY, RowChanges.Totals.NONE), piece.readings()),
-                        nanos))
-                : bytes);
+        trial.cluster.rewriteMessages(bytes ->
+                Outbox.MESSAGES.decode(bytes) instanceof Message.Delivered(var job, var piece, long nanos)
+                                && !spoilt.getAndSet(true)
+                        ? Outbox.MESSAGES.encode(new Message.Delivered(
+                                job,
+                                new TaskOutput(
+                                        piece.splits(),
+                                        new TaskOutput.Written(List.of(), RowChecksum.EMPTY, RowChanges.Totals.NONE),
+                                        piece.readings()),
+                                nanos))
+                        : bytes);
 
         assertInternalError(trial, trial.run("SELECT sum(x) FROM t"));
     }

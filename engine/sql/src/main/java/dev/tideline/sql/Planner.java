@@ -1,6 +1,5 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.bind.CorrectionBinder;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
@@ -14,6 +13,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.PlanSize;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.bind.Binding;
+import dev.tideline.sql.bind.CorrectionBinder;
 import dev.tideline.sql.bind.LocatedError;
 import dev.tideline.sql.bind.Lookups;
 import dev.tideline.sql.bind.NaturalOrders;
@@ -115,11 +115,11 @@ public final class Planner {
     }
 
     /** Gives a row for each change: see {@link CorrectionBinder}. */
-public Plan plan(Statement.Correct statement, Context context) {
-return DeepStack.call(() -> plan(statement, context, new Parameters(statement.parts(), context.parameters())));
-}
+    public Plan plan(Statement.Correct statement, Context context) {
+        return DeepStack.call(() -> plan(statement, context, new Parameters(statement.parts(), context.parameters())));
+    }
 
-/** Ignores the parameters' values. Their list may be short. */
+    /** Ignores the parameters' values. Their list may be short. */
     public Description describe(Statement.Query query, Context context) {
         return DeepStack.call(() -> {
             Parameters parameters = Parameters.withoutValues(query, context.parameters());
@@ -129,14 +129,14 @@ return DeepStack.call(() -> plan(statement, context, new Parameters(statement.pa
     }
 
     public Description describe(Statement.Correct statement, Context context) {
-return DeepStack.call(() -> {
-Parameters parameters = Parameters.withoutValues(statement.parts(), context.parameters());
-plan(statement, context, parameters);
-return new Description(parameters.types(), List.of());
-});
-}
+        return DeepStack.call(() -> {
+            Parameters parameters = Parameters.withoutValues(statement.parts(), context.parameters());
+            plan(statement, context, parameters);
+            return new Description(parameters.types(), List.of());
+        });
+    }
 
-public Description describe(Statement.Insert insert, Context context) {
+    public Description describe(Statement.Insert insert, Context context) {
         return DeepStack.call(() -> {
             Parameters parameters = Parameters.withoutValues(insert.source(), context.parameters());
             plan(insert, context, parameters);
@@ -223,16 +223,17 @@ public Description describe(Statement.Insert insert, Context context) {
     }
 
     private Plan plan(Statement.Correct statement, Context context, Parameters parameters) {
-Table table = binding(context, parameters, NaturalOrders.ignored()).lookups().table(statement.table());
-java.util.function.Function<Binding, Plan> bind =
-binding -> CorrectionBinder.plan(binding, statement.correction(), statement.parts().tree(), table);
-return guarded(statement.parts(), context, () -> {
-settleTypes(parameters, context, bind::apply);
-return NaturalOrders.bind(natural -> bind.apply(binding(context, parameters, natural)));
-});
-}
+        Table table =
+                binding(context, parameters, NaturalOrders.ignored()).lookups().table(statement.table());
+        java.util.function.Function<Binding, Plan> bind = binding -> CorrectionBinder.plan(
+                binding, statement.correction(), statement.parts().tree(), table);
+        return guarded(statement.parts(), context, () -> {
+            settleTypes(parameters, context, bind::apply);
+            return NaturalOrders.bind(natural -> bind.apply(binding(context, parameters, natural)));
+        });
+    }
 
-/** If a rehearsal's error is a true one, binding the statement raises it again. */
+    /** If a rehearsal's error is a true one, binding the statement raises it again. */
     private void settleTypes(Parameters parameters, Context context, Consumer<Binding> bind) {
         parameters.settleTypes(terms -> rehearse(terms, context, bind));
     }

@@ -1,11 +1,11 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.tree.Correction;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.sql.parse.QueryGrammar;
 import dev.tideline.sql.syntax.Tokens;
+import dev.tideline.sql.tree.Correction;
 import dev.tideline.sql.tree.QueryNode;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -93,14 +93,14 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
     record Insert(String table, List<String> columns, Query source) implements WritesRows {}
 
     /** It may delete rows. */
-sealed interface DeletesRows extends WritesRows {}
+    sealed interface DeletesRows extends WritesRows {}
 
-/** DELETE, UPDATE or MERGE. The query is never run: it holds the statement's parameters, its other parts and any WITH. */
-record Correct(String table, Correction correction, Query parts) implements DeletesRows {}
+    /** DELETE, UPDATE or MERGE. The query is never run: it holds the statement's parameters, its other parts and any WITH. */
+    record Correct(String table, Correction correction, Query parts) implements DeletesRows {}
 
-record Truncate(List<String> tables) implements DeletesRows {}
+    record Truncate(List<String> tables) implements DeletesRows {}
 
-/** COPY FROM STDIN. An empty list of columns means all of them. */
+    /** COPY FROM STDIN. An empty list of columns means all of them. */
     record CopyFrom(String table, List<String> columns, CopyFormat format) implements WritesRows {}
 
     /** COPY FROM STDIN (FORMAT batches): whole rows in Tideline's own columnar form, as its loader sends them. */

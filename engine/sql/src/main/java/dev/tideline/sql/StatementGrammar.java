@@ -1,7 +1,7 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.parse.CorrectionGrammar;
 import dev.tideline.columns.SqlException;
+import dev.tideline.sql.parse.CorrectionGrammar;
 import dev.tideline.sql.parse.QueryGrammar;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
@@ -39,7 +39,7 @@ final class StatementGrammar {
             new Form("reset", SessionStatements::reset),
             new Form("set", SessionStatements::set),
             new Form("show", SessionStatements::show),
-new Form("truncate", CorrectionStatements::truncate));
+            new Form("truncate", CorrectionStatements::truncate));
 
     /** PostgreSQL has these, and we do not. */
     private static final Set<String> OTHER_COMMANDS = Set.of("""
@@ -50,9 +50,9 @@ new Form("truncate", CorrectionStatements::truncate));
 
     static Statement read(Tokens tokens) {
         if (CorrectionGrammar.isNext(tokens)) {
-return CorrectionStatements.correct(tokens);
-}
-if (QueryGrammar.startsQuery(tokens.peek())) {
+            return CorrectionStatements.correct(tokens);
+        }
+        if (QueryGrammar.startsQuery(tokens.peek())) {
             return Statement.Query.read(tokens);
         }
         return TransactionStatements.read(tokens)
@@ -109,9 +109,12 @@ if (QueryGrammar.startsQuery(tokens.peek())) {
             throw tokens.peek().syntaxError();
         }
         Statement subject = read(tokens);
-        boolean stores = subject instanceof Statement.Insert || subject instanceof Statement.Correct || subject instanceof Statement.CreateTableAs;
+        boolean stores = subject instanceof Statement.Insert
+                || subject instanceof Statement.Correct
+                || subject instanceof Statement.CreateTableAs;
         if (!(subject instanceof Statement.Query) && !stores) {
-            throw SqlException.notSupported("EXPLAIN of anything but a query, INSERT, UPDATE, DELETE, MERGE or CREATE TABLE AS");
+            throw SqlException.notSupported(
+                    "EXPLAIN of anything but a query, INSERT, UPDATE, DELETE, MERGE or CREATE TABLE AS");
         }
         if (stores && analyze) {
             throw SqlException.notSupported("EXPLAIN ANALYZE of a statement that writes");

@@ -96,9 +96,10 @@ public final class Gateway implements Database {
                             planner.describe(insert, view.context(request)).parameterTypes(), Optional.empty());
                 }
                 if (request.statement() instanceof Statement.Correct correct) {
-return new Signature(planner.describe(correct, view.context(request)).parameterTypes(), Optional.empty());
-}
-Planner.Description query =
+                    return new Signature(
+                            planner.describe(correct, view.context(request)).parameterTypes(), Optional.empty());
+                }
+                Planner.Description query =
                         planner.describe((Statement.Query) request.statement(), view.context(request));
                 return new Signature(query.parameterTypes(), Optional.of(query.columns()));
             }
@@ -168,7 +169,7 @@ Planner.Description query =
         Plan planned = switch (explain.subject()) {
             case Statement.Insert insert -> planner.plan(insert, view.context(request));
             case Statement.Correct correct -> planner.plan(correct, view.context(request));
-case Statement.CreateTableAs create -> planner.plan(create.query(), view.context(request));
+            case Statement.CreateTableAs create -> planner.plan(create.query(), view.context(request));
             default -> planner.plan((Statement.Query) explain.subject(), view.context(request));
         };
         Optional<Table> target = writes.tables().targetOf(explain.subject(), planned, view);

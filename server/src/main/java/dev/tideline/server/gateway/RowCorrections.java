@@ -57,8 +57,8 @@ record RowCorrections(Planner planner, Queries queries) {
         } else {
             view.stageRowsOf(Set.of(table.name()));
             count += strikeOff(table, WholeSegments.passing(plan, contentOf(table, view)), view);
-            try (Rows rows =
-                    queries.start(request.text(), () -> plan, view, write.caller()).rows()) {
+            try (Rows rows = queries.start(request.text(), () -> plan, view, write.caller())
+                    .rows()) {
                 for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
                     changes.delete(batch, 0);
                 }
@@ -94,8 +94,8 @@ record RowCorrections(Planner planner, Queries queries) {
 
     /** Deletes whole segments, unread. Returns how many rows they had. */
     private static long strikeOff(Table table, Stream<Segment> segments, StatementSnapshot view) {
-        List<DeletedRows> rows = segments.map(segment ->
-                        new DeletedRows(segment.id(), RowSet.first(segment.rows()).minus(segment.deleted())))
+        List<DeletedRows> rows = segments.map(segment -> new DeletedRows(
+                        segment.id(), RowSet.first(segment.rows()).minus(segment.deleted())))
                 .toList();
         view.changes().delete(table, rows, view.committed());
         return rows.stream().mapToLong(some -> some.rows().count()).sum();

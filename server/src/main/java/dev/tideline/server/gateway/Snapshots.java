@@ -28,10 +28,10 @@ final class Snapshots implements AutoCloseable {
     }
 
     WriteSet changes() {
-return changes;
-}
+        return changes;
+    }
 
-/** @param rights what the statement needs. Whatever snapshot is taken for it must grant them. */
+    /** @param rights what the statement needs. Whatever snapshot is taken for it must grant them. */
     StatementSnapshot next(Caller caller, Rights rights) {
         // As in PostgreSQL, even SELECT 1 fixes it.
         if (repeated == null && caller.settings().repeatableRead()) {

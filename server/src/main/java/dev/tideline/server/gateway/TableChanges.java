@@ -1,12 +1,12 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.columns.table.RowChanges;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Plan;
@@ -73,10 +73,13 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows) {
                     create, plan.columns().stream().map(Column::orNull).toList());
             return Optional.of(new Table(0, made.name(), made.columns(), made.partitionKey(), made.partitions()));
         }
-        if (statement instanceof Statement.Correct correct && correct.correction().addsRows() && correct.correction().returning().isEmpty()) {
-return Optional.of(RowChanges.of(RowWrites.target(correct.table(), view.state()).table()));
-}
-return statement instanceof Statement.Insert insert
+        if (statement instanceof Statement.Correct correct
+                && correct.correction().addsRows()
+                && correct.correction().returning().isEmpty()) {
+            return Optional.of(RowChanges.of(
+                    RowWrites.target(correct.table(), view.state()).table()));
+        }
+        return statement instanceof Statement.Insert insert
                 ? Optional.of(RowWrites.target(insert.table(), view.state()).table())
                 : Optional.empty();
     }

@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.columns.table.Table;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
@@ -11,6 +10,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Transaction;
@@ -84,15 +84,15 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
             caller.wroteRows();
         }
         return end(table.table()) ? 0 : added;
-}
+    }
 
-/** Commits, if the statement is the whole transaction. Returns whether it then proved to be a repeat. */
-boolean end(Table table) {
-WriteSet changes = view.changes();
-if (!alone.getAsBoolean()) {
-changes.spillIfMemoryIsFull();
-return false;
-}
+    /** Commits, if the statement is the whole transaction. Returns whether it then proved to be a repeat. */
+    boolean end(Table table) {
+        WriteSet changes = view.changes();
+        if (!alone.getAsBoolean()) {
+            changes.spillIfMemoryIsFull();
+            return false;
+        }
         // From here on it stops only while it waits, and only until the commit may be in the log.
         caller.interruption().check();
         Outcome outcome = caller.commit(changes);
@@ -104,8 +104,8 @@ return false;
             throw WriteSet.conflict("\"" + name + "\" was dropped and made again");
         }
         if (outcome instanceof Outcome.Refused(SqlState state, String why) && state == SqlState.CONCURRENT_CHANGE) {
-throw WriteSet.conflict(why);
-}
-return outcome.orThrow().repeat();
+            throw WriteSet.conflict(why);
+        }
+        return outcome.orThrow().repeat();
     }
 }

@@ -1,8 +1,5 @@
 package dev.tideline.server.gateway;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.locks.LockSupport;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SpillSpace;
@@ -17,17 +14,20 @@ import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statement.AboutUsers;
 import java.io.IOException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Hands each statement that changes something to its handler, which adds to the transaction. */
 final class Writes {
-private static final int MOST_ATTEMPTS = 200;
-private static final long LONGEST_PAUSE_MILLIS = 250;
+    private static final int MOST_ATTEMPTS = 200;
+    private static final long LONGEST_PAUSE_MILLIS = 250;
 
     private final Catalog catalog;
     private final QueryLog log;
     private final RowWrites rows;
-private final RowCorrections corrections;
+    private final RowCorrections corrections;
     private final TableChanges tables;
     private final ViewChanges views;
 
@@ -36,7 +36,7 @@ private final RowCorrections corrections;
         this.log = log;
         this.rows = new RowWrites(planner, queries, disk);
         this.corrections = new RowCorrections(planner, queries);
-this.tables = new TableChanges(catalog, planner, rows);
+        this.tables = new TableChanges(catalog, planner, rows);
         this.views = new ViewChanges(planner);
     }
 
@@ -44,38 +44,40 @@ this.tables = new TableChanges(catalog, planner, rows);
     String run(Request request, Snapshots snapshots, BooleanSupplier alone, Caller caller) throws IOException {
         Rights rights = AccessControl.toWrite(request.statement(), caller);
         boolean deletes = request.statement() instanceof Statement.DeletesRows;
-for (int attempt = 1; ; attempt++) {
-if (deletes) {
-snapshots.changes().prepareToDelete();
-}
+        for (int attempt = 1; ; attempt++) {
+            if (deletes) {
+                snapshots.changes().prepareToDelete();
+            }
             try (StatementSnapshot view = snapshots.next(caller, rights)) {
                 return run(request, new WriteStatement(catalog, view, alone, caller, rights));
             } catch (SqlException e) {
                 // If what a lone view names has changed between its check and its commit, it is checked again.
-// A lone delete that lost its rows to another runs again after that one, as it would have waited in PostgreSQL.
-boolean again = (request.statement() instanceof Statement.CreateView || (deletes && attempt < MOST_ATTEMPTS))
-                        && e.state() == SqlState.CONCURRENT_CHANGE
-                        && !caller.settings().repeatableRead()
-                        && alone.getAsBoolean();
+                // A lone delete that lost its rows to another runs again after that one, as it would have waited in
+                // PostgreSQL.
+                boolean again =
+                        (request.statement() instanceof Statement.CreateView || (deletes && attempt < MOST_ATTEMPTS))
+                                && e.state() == SqlState.CONCURRENT_CHANGE
+                                && !caller.settings().repeatableRead()
+                                && alone.getAsBoolean();
                 if (!again) {
-throw e;
-}
-if (deletes) {
-snapshots.changes().close();
-pauseAtRandom(attempt, caller);
-}
+                    throw e;
+                }
+                if (deletes) {
+                    snapshots.changes().close();
+                    pauseAtRandom(attempt, caller);
+                }
             }
         }
     }
 
     /** So that statements which want the same rows stop meeting. */
-private static void pauseAtRandom(int attempt, Caller caller) {
-long mostMillis = Math.min(1L << Math.min(attempt, Integer.SIZE), LONGEST_PAUSE_MILLIS);
-LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(TimeUnit.MILLISECONDS.toNanos(mostMillis)));
-caller.interruption().check();
-}
+    private static void pauseAtRandom(int attempt, Caller caller) {
+        long mostMillis = Math.min(1L << Math.min(attempt, Integer.SIZE), LONGEST_PAUSE_MILLIS);
+        LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(TimeUnit.MILLISECONDS.toNanos(mostMillis)));
+        caller.interruption().check();
+    }
 
-TableChanges tables() {
+    TableChanges tables() {
         return tables;
     }
 
@@ -92,8 +94,8 @@ TableChanges tables() {
             case Statement.DropAggregate drop -> AggregateChanges.drop(drop, write);
             case Statement.Insert insert -> "INSERT 0 " + rows.insert(insert, request, write);
             case Statement.Correct correct -> corrections.correct(correct, request, write);
-case Statement.Truncate truncate -> corrections.truncate(truncate, write);
-case Statement.CopyFrom copy -> "COPY " + rows.copyText(copy, write);
+            case Statement.Truncate truncate -> corrections.truncate(truncate, write);
+            case Statement.CopyFrom copy -> "COPY " + rows.copyText(copy, write);
             case Statement.CopyBatches copy -> "COPY " + rows.copyBatches(copy.table(), write);
             case Statement.AlterNode alter -> new NodeChanges(catalog).run(alter, write);
             case AboutUsers statement ->

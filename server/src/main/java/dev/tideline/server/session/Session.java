@@ -86,7 +86,8 @@ public final class Session implements AutoCloseable {
     public Signature describe(Request request) {
         beginStatement(request.statement());
         return switch (request.statement()) {
-            case Statement.Query _, Statement.Explain _, Statement.Insert _, Statement.Correct _ -> block.describe(request);
+            case Statement.Query _, Statement.Explain _, Statement.Insert _, Statement.Correct _ ->
+                block.describe(request);
             case Statement.Declare declare ->
                 describe(request.part(declare.query())).returning(Optional.empty());
             case Statement.CreateTableAs create ->
@@ -95,7 +96,7 @@ public final class Session implements AutoCloseable {
                 new Signature(List.of(), open(request).map(Rows::columns));
             case Statement.CopyFrom _,
                     Statement.CopyBatches _,
-Statement.Truncate _,
+                    Statement.Truncate _,
                     Statement.Defines _,
                     Statement.Administers _,
                     Statement.SessionCommand _ -> new Signature(List.of(), Optional.empty());

@@ -1,7 +1,7 @@
 package dev.tideline.server.session;
 
-import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Lineage;
@@ -175,12 +175,12 @@ final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
     }
 
     @Override
-public RecentDeletions recentDeletions() {
-return new RecentDeletions();
-}
+    public RecentDeletions recentDeletions() {
+        return new RecentDeletions();
+    }
 
-@Override
-public Lineage lineage() {
+    @Override
+    public Lineage lineage() {
         throw new UnsupportedOperationException();
     }
 

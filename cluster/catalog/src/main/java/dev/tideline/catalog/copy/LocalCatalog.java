@@ -1,9 +1,9 @@
 package dev.tideline.catalog.copy;
 
-import dev.tideline.catalog.state.Deletion;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Deletion;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Tip;
@@ -38,7 +38,7 @@ public final class LocalCatalog {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final Set<Integer> strays = ConcurrentHashMap.newKeySet();
     private final RecentDeletions recentDeletions = new RecentDeletions();
-private final Object moved = new Object();
+    private final Object moved = new Object();
     private final CompletableFuture<Fork> forked = new CompletableFuture<>();
     private final Bookmark bookmarkAtStart;
     private volatile History history = History.EMPTY;
@@ -62,10 +62,10 @@ private final Object moved = new Object();
     }
 
     public RecentDeletions recentDeletions() {
-return recentDeletions;
-}
+        return recentDeletions;
+    }
 
-public void onChange(Runnable listener) {
+    public void onChange(Runnable listener) {
         listeners.add(listener);
     }
 
@@ -181,21 +181,21 @@ public void onChange(Runnable listener) {
                 return agreesWith(deltas.tip());
             }
             List<Link> links = new ArrayList<>();
-List<List<Deletion>> deleted = new ArrayList<>();
+            List<List<Deletion>> deleted = new ArrayList<>();
             History next = history;
             for (byte[] entry : deltas.entries()
                     .subList(
                             (int) (version() - deltas.after()), deltas.entries().size())) {
                 next = next.apply(Entry.CODEC.decode(entry));
                 links.add(new Link(entry, next.tip()));
-deleted.add(next.deletions());
+                deleted.add(next.deletions());
             }
             if (!agree(next.tip().equals(deltas.tip()), history.tip(), deltas.tip())) {
                 return false;
             }
             for (int index = 0; index < links.size(); index++) {
-remember(links.get(index), deleted.get(index));
-}
+                remember(links.get(index), deleted.get(index));
+            }
             history = next;
         }
         announce();
@@ -240,7 +240,7 @@ remember(links.get(index), deleted.get(index));
             }
             tail.clear();
             tailBytes = 0;
-recentDeletions.skipTo(other.version());
+            recentDeletions.skipTo(other.version());
             history = other;
         }
         announce();
@@ -285,8 +285,8 @@ recentDeletions.skipTo(other.version());
     }
 
     private void remember(Link link, List<Deletion> deleted) {
-long version = link.tip().version();
-recentDeletions.add(version, deleted);
+        long version = link.tip().version();
+        recentDeletions.add(version, deleted);
         tail.put(version, link);
         tailBytes += link.entry().length;
         while (tailBytes > TAIL_BYTES || version - tail.firstKey() >= TAIL_ENTRIES) {

@@ -27,7 +27,7 @@ public final class CatalogState {
             Users.NONE);
 
     /** A state, the outcome of the command that led to it, and what that deleted. */
-public record Step(CatalogState state, Outcome outcome, List<Deletion> deletions) {}
+    public record Step(CatalogState state, Outcome outcome, List<Deletion> deletions) {}
 
     private final long identity;
     private final long version;
@@ -128,15 +128,15 @@ public record Step(CatalogState state, Outcome outcome, List<Deletion> deletions
     }
 
     /** Those of them that the table has, by id. */
-public Map<Long, Segment> segments(long table, List<Long> ids) {
-return tables.byId().get(table) instanceof StoredTable stored ? stored.segments(ids) : Map.of();
-}
+    public Map<Long, Segment> segments(long table, List<Long> ids) {
+        return tables.byId().get(table) instanceof StoredTable stored ? stored.segments(ids) : Map.of();
+    }
 
-public boolean lists(long table, long segment) {
-return tables.byId().get(table) instanceof StoredTable stored && stored.has(segment);
-}
+    public boolean lists(long table, long segment) {
+        return tables.byId().get(table) instanceof StoredTable stored && stored.has(segment);
+    }
 
-/** What CREATE AGGREGATE has saved, by name. */
+    /** What CREATE AGGREGATE has saved, by name. */
     public PSortedMap<String, byte[]> aggregates() {
         return aggregates;
     }

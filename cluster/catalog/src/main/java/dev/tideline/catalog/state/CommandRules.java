@@ -39,7 +39,7 @@ final class CommandRules {
 
     private final long clockMillis;
     private final List<Deletion> deletions = new ArrayList<>();
-private long identity;
+    private long identity;
     private List<Member> members;
     private Tables tables;
     private Views views;
@@ -199,10 +199,10 @@ private long identity;
                 tables = tables.append(table, segments);
             }
             case TransactionStep.Delete delete -> {
-requireTable(delete.table());
-tables = DeleteRules.apply(delete, tables, clockMillis, deletions::add);
-}
-case Define(Command command, long id, List<Premise> premises) -> {
+                requireTable(delete.table());
+                tables = DeleteRules.apply(delete, tables, clockMillis, deletions::add);
+            }
+            case Define(Command command, long id, List<Premise> premises) -> {
                 premises.forEach(this::requireStillTrue);
                 define(command, id);
             }

@@ -29,7 +29,7 @@ public final class History {
     final Recent<String, Outcome> outcomes;
     final PSortedMap<String, Unfinished> unfinished;
     private final Lineage lineage;
-private List<Deletion> deletions = List.of();
+    private List<Deletion> deletions = List.of();
 
     History(
             CatalogState state,
@@ -60,11 +60,11 @@ private List<Deletion> deletions = List.of();
     }
 
     /** What the entry that made it deleted. No image has these. */
-public List<Deletion> deletions() {
-return deletions;
-}
+    public List<Deletion> deletions() {
+        return deletions;
+    }
 
-public Lineage lineage() {
+    public Lineage lineage() {
         return lineage;
     }
 
@@ -113,12 +113,12 @@ public Lineage lineage() {
         }
         CatalogState.Step step = state.apply(command(parts), entry.clockMillis());
         History next = new History(
-step.state(),
+                step.state(),
                 remembered.plus(entry.id(), step.outcome(), version() + 1),
                 open.minus(entry.id()),
                 step.outcome() instanceof Outcome.Refused && chainsRefusals(entry) ? chained.refused() : chained);
-next.deletions = step.deletions();
-return next;
+        next.deletions = step.deletions();
+        return next;
     }
 
     /** Earlier builds hashed the entries alone, and what they logged must keep its hash. */

@@ -1,15 +1,15 @@
 package dev.tideline.catalog.state;
 
-import java.util.stream.Collectors;
-import java.util.HashMap;
 import dev.tideline.catalog.state.SegmentIndex.Listing;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** A table's content, and an index by which to find a segment in it. Immutable. */
 record StoredTable(TableSnapshot snapshot, SegmentIndex index) {
@@ -34,16 +34,17 @@ record StoredTable(TableSnapshot snapshot, SegmentIndex index) {
     }
 
     /** Those of them that it has, by id. Each page is unpacked at most once. */
-Map<Long, Segment> segments(List<Long> ids) {
-Map<Long, Segment> found = new HashMap<>();
-ids.stream()
-.filter(this::has)
-.collect(Collectors.groupingBy(index::partition, Collectors.toSet()))
-.forEach((partition, own) -> snapshot.segments(partition, own).forEach(segment -> found.put(segment.id(), segment)));
-return found;
-}
+    Map<Long, Segment> segments(List<Long> ids) {
+        Map<Long, Segment> found = new HashMap<>();
+        ids.stream()
+                .filter(this::has)
+                .collect(Collectors.groupingBy(index::partition, Collectors.toSet()))
+                .forEach((partition, own) ->
+                        snapshot.segments(partition, own).forEach(segment -> found.put(segment.id(), segment)));
+        return found;
+    }
 
-StoredTable append(List<Segment> added) {
+    StoredTable append(List<Segment> added) {
         return new StoredTable(snapshot.append(added), index.with(added.stream().map(Listing::of)));
     }
 

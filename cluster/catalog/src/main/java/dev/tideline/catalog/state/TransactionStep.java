@@ -1,7 +1,7 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.Since;
+import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.table.Segment;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -10,9 +10,9 @@ import java.util.function.LongSupplier;
 public sealed interface TransactionStep {
     record Append(long table, List<Segment> segments) implements TransactionStep {}
 
-/** See {@link DeleteRules}. It names each segment at most once. */
-@Since(6)
-record Delete(long table, List<DeletedRows> rows) implements TransactionStep {}
+    /** See {@link DeleteRules}. It names each segment at most once. */
+    @Since(6)
+    record Delete(long table, List<DeletedRows> rows) implements TransactionStep {}
 
     /**
      * A CREATE, an ALTER, a DROP, or a change of users.

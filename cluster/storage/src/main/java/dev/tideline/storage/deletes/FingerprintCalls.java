@@ -1,6 +1,5 @@
 package dev.tideline.storage.deletes;
 
-import java.util.function.IntSupplier;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 
 /** Has {@link Fingerprints} taken where the file is: both ends. */
 public final class FingerprintCalls {
@@ -37,7 +37,8 @@ public final class FingerprintCalls {
     private final PeerHealth peers;
     private final Calls calls;
 
-    public FingerprintCalls(IntSupplier self, Transport transport, PeerHealth peers, SegmentSource files, Executor threads) {
+    public FingerprintCalls(
+            IntSupplier self, Transport transport, PeerHealth peers, SegmentSource files, Executor threads) {
         this.self = self;
         this.peers = peers;
         this.calls = new Calls(
@@ -62,7 +63,8 @@ public final class FingerprintCalls {
         for (int failures = 0; failures < segment.replicas().size(); ) {
             Cancellation.checkBeforeWaiting();
             if (holders.poll() instanceof Integer node) {
-                var _ = calls.call(node, encoded, TIMEOUT).handle((reply, _) -> replies.add(reply == null ? FAILED : reply));
+                var _ = calls.call(node, encoded, TIMEOUT)
+                        .handle((reply, _) -> replies.add(reply == null ? FAILED : reply));
             }
             try {
                 byte[] reply = replies.poll(PATIENCE_MILLIS, TimeUnit.MILLISECONDS);

@@ -50,7 +50,10 @@ record Fingerprints(int[] positions, long[] hashes, long[] probes, int[] partiti
                     Arrays.stream(RowChecksum.ofEach(table, rows)).forEach(hashes);
                     for (int row = 0; row < some.length; row++) {
                         positions.add(stripe * RowSet.BLOCK_ROWS + from + some[row]);
-                        probes.add(request.probeColumn() == NO_COLUMN ? 0 : probe(rows.column(request.probeColumn()), row));
+                        probes.add(
+                                request.probeColumn() == NO_COLUMN
+                                        ? 0
+                                        : probe(rows.column(request.probeColumn()), row));
                     }
                     if (!table.partitionKey().isEmpty()) {
                         Arrays.stream(table.partitionsOf(rows)).forEach(partitions::set);

@@ -115,7 +115,8 @@ public final class PendingDeletes implements AutoCloseable {
 
     private void follow(List<TransactionStep> steps, TableSnapshot content, CatalogState committed) {
         Table table = content.table();
-        List<Delete> own = deletes(steps).filter(step -> step.table() == table.id()).toList();
+        List<Delete> own =
+                deletes(steps).filter(step -> step.table() == table.id()).toList();
         List<Relocation.Rows> wanted =
                 own.stream().flatMap(step -> moved(step, committed).stream()).toList();
         if (wanted.isEmpty()) {
@@ -140,7 +141,8 @@ public final class PendingDeletes implements AutoCloseable {
             }
             List<DeletedRows> rows = new ArrayList<>();
             united(delete.rows().stream()
-                            .flatMap(some -> hasMoved(table.id(), some, committed) ? found.next().stream() : Stream.of(some)))
+                            .flatMap(some ->
+                                    hasMoved(table.id(), some, committed) ? found.next().stream() : Stream.of(some)))
                     .forEach((segment, set) -> rows.add(new DeletedRows(segment, set)));
             rows.stream()
                     .flatMap(some -> Stream.ofNullable(candidates.get(some.segment())))
@@ -154,12 +156,14 @@ public final class PendingDeletes implements AutoCloseable {
         Map<Long, Relocation.Rows> bySegment = new TreeMap<>();
         catalog.recentDeletions()
                 .between(soundAt, committed.version(), table.id())
-                .orElseThrow(() -> conflict.apply(
-                        "too much has been deleted from \"%s\" since to tell whose rows those were".formatted(table.name())))
+                .orElseThrow(
+                        () -> conflict.apply("too much has been deleted from \"%s\" since to tell whose rows those were"
+                                .formatted(table.name())))
                 .forEach(deletion -> bySegment.merge(
                         deletion.segment().id(),
                         new Relocation.Rows(deletion.segment(), deletion.rows()),
-                        (one, other) -> new Relocation.Rows(one.segment(), one.rows().plus(other.rows()))));
+                        (one, other) ->
+                                new Relocation.Rows(one.segment(), one.rows().plus(other.rows()))));
         return List.copyOf(bySegment.values());
     }
 

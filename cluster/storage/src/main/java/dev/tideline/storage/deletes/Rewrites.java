@@ -114,8 +114,8 @@ public final class Rewrites {
 
     /** A part that is gone has been emptied, or rewritten by another node. Either way its rows must not count here. */
     private boolean catchUp(Rewrite rewrite, Table table, CatalogState state) {
-        Map<Long, Segment> now =
-                state.segments(table.id(), rewrite.made.stream().map(Segment::id).toList());
+        Map<Long, Segment> now = state.segments(
+                table.id(), rewrite.made.stream().map(Segment::id).toList());
         rewrite.listed =
                 rewrite.made.stream().filter(part -> now.containsKey(part.id())).toList();
         List<Relocation.Rows> late = new ArrayList<>();
@@ -130,7 +130,8 @@ public final class Rewrites {
                 since = Math.min(since, current.mask().map(Mask::sinceMillis).orElse(0L));
             }
         }
-        return !now.isEmpty() && (late.isEmpty() || mask(rewrite, table, late, Math.max(since, rewrite.purgedAtMillis)));
+        return !now.isEmpty()
+                && (late.isEmpty() || mask(rewrite, table, late, Math.max(since, rewrite.purgedAtMillis)));
     }
 
     private boolean mask(Rewrite rewrite, Table table, List<Relocation.Rows> late, long sinceMillis) {

@@ -1,6 +1,5 @@
 package dev.tideline.storage.deletes;
 
-import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
 import java.util.Arrays;
@@ -30,7 +29,8 @@ final class SoughtRows {
 
     /** Rows are numbered in the order in which they are given. */
     SoughtRows(List<Fingerprints> all) {
-        hashes = all.stream().flatMapToLong(some -> Arrays.stream(some.hashes())).toArray();
+        hashes =
+                all.stream().flatMapToLong(some -> Arrays.stream(some.hashes())).toArray();
         probes = all.stream()
                 .flatMapToLong(some -> Arrays.stream(some.probes()))
                 .sorted()

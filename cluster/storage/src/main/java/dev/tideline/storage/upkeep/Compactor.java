@@ -1,10 +1,8 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.storage.deletes.Rewrites;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
-import dev.tideline.catalog.state.Command;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Heap;
@@ -16,6 +14,7 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Uploads;
+import dev.tideline.storage.deletes.Rewrites;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.shipping.ReplicationFile;
@@ -49,7 +48,7 @@ public final class Compactor {
     private final Uploads uploads;
     private final SegmentStore store;
     private final Replicator replicator;
-private final Rewrites rewrites;
+    private final Rewrites rewrites;
     private final LoadMemory memory;
 
     public Compactor(
@@ -58,8 +57,9 @@ private final Rewrites rewrites;
             Uploads uploads,
             SegmentStore store,
             Replicator replicator,
-            LoadMemory memory, Rewrites rewrites) {
-this.rewrites = rewrites;
+            LoadMemory memory,
+            Rewrites rewrites) {
+        this.rewrites = rewrites;
         this.peers = peers;
         this.catalog = catalog;
         this.uploads = uploads;

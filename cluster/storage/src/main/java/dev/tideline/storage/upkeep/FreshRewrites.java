@@ -1,6 +1,5 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.storage.deletes.Rewrites;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.columns.Batch;
@@ -16,6 +15,7 @@ import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
+import dev.tideline.storage.deletes.Rewrites;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.FreshPolicy;
 import dev.tideline.storage.ingest.LoadMemory;
@@ -42,7 +42,7 @@ public final class FreshRewrites {
     private static final int UNREADABLE_BEATS = 20;
 
     private final Catalog catalog;
-private final Rewrites rewrites;
+    private final Rewrites rewrites;
     private final PeerHealth peers;
     private final SegmentStore store;
     private final Replicas replicas;
@@ -50,7 +50,8 @@ private final Rewrites rewrites;
     private final Supplier<Staging> stagings;
     private final Map<Long, Long> unreadableUntilBeat = new HashMap<>();
 
-    public FreshRewrites(Rewrites rewrites,
+    public FreshRewrites(
+            Rewrites rewrites,
             Catalog catalog,
             PeerHealth peers,
             SegmentStore store,
@@ -58,7 +59,7 @@ private final Rewrites rewrites;
             LoadMemory memory,
             Supplier<Staging> stagings) {
         this.catalog = catalog;
-this.rewrites = rewrites;
+        this.rewrites = rewrites;
         this.peers = peers;
         this.store = store;
         this.replicas = replicas;
@@ -83,7 +84,7 @@ this.rewrites = rewrites;
             });
             staging.ship();
             var merge = new Rewrites.Rewrite(parts, List.of(staging.take(id)));
-return rewrites.merge(staging.upload(), table.id(), List.of(merge)) && areGone(merge);
+            return rewrites.merge(staging.upload(), table.id(), List.of(merge)) && areGone(merge);
         }
     }
 
@@ -104,7 +105,12 @@ return rewrites.merge(staging.upload(), table.id(), List.of(merge)) && areGone(m
             staging.ship();
             List<Segment> children = ids.stream().map(staging::take).toList();
             var deal = new Rewrites.Rewrite(parts, children);
-boolean dealt = rewrites.commit(table.id(), List.of(deal), _ -> new Command.DealSegments(staging.upload(), table.id(), deal.parts(), deal.successors())) && areGone(deal);
+            boolean dealt = rewrites.commit(
+                            table.id(),
+                            List.of(deal),
+                            _ -> new Command.DealSegments(
+                                    staging.upload(), table.id(), deal.parts(), deal.successors()))
+                    && areGone(deal);
             LOG.debug(
                     "Dealt {} fresh segments of {} into {} in {} ms",
                     parts.size(),
@@ -116,7 +122,7 @@ boolean dealt = rewrites.commit(table.id(), List.of(deal), _ -> new Command.Deal
     }
 
     private boolean areGone(Rewrites.Rewrite swap) {
-return catalog.local().segment(swap.parts().getFirst()).isEmpty();
+        return catalog.local().segment(swap.parts().getFirst()).isEmpty();
     }
 
     /** From this node's disk, or else from another's. */
@@ -148,6 +154,4 @@ return catalog.local().segment(swap.parts().getFirst()).isEmpty();
     private static EncodedSegment encode(Table table, List<Batch> rows) {
         return SegmentWriter.encode(table.columns().stream().map(Column::type).toList(), rows);
     }
-
-    
 }

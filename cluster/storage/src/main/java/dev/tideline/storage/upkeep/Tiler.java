@@ -1,17 +1,16 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.storage.deletes.Rewrites;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
-import dev.tideline.catalog.state.Command;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Uploads;
+import dev.tideline.storage.deletes.Rewrites;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.placement.Placement;
@@ -43,7 +42,7 @@ public final class Tiler {
     private final Uploads uploads;
     private final SegmentStore store;
     private final Replicator replicator;
-private final Rewrites rewrites;
+    private final Rewrites rewrites;
     private final LoadMemory memory;
     private final TilingPolicy policy;
     private final Path scratch;
@@ -58,8 +57,9 @@ private final Rewrites rewrites;
             Replicator replicator,
             LoadMemory memory,
             TilingPolicy policy,
-            Path scratch, Rewrites rewrites) {
-this.rewrites = rewrites;
+            Path scratch,
+            Rewrites rewrites) {
+        this.rewrites = rewrites;
         this.catalog = catalog;
         this.peers = peers;
         this.uploads = uploads;
@@ -122,7 +122,8 @@ this.rewrites = rewrites;
                 if (shipped.replicas().size() < COPIES) {
                     return false;
                 }
-                return rewrites.merge(ticket.upload(), table.id(), List.of(new Rewrites.Rewrite(parts, List.of(shipped))));
+                return rewrites.merge(
+                        ticket.upload(), table.id(), List.of(new Rewrites.Rewrite(parts, List.of(shipped))));
             }
         }
     }

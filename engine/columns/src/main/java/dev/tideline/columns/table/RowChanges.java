@@ -85,7 +85,8 @@ public final class RowChanges {
         columns.subList(width, width + EXTRA.size()).clear();
         Batch rows = new Batch(changes.size(), columns);
         long[] flags = ((LongVector) changes.column(width + 2)).values();
-        int[] kept = IntStream.range(0, rows.size()).filter(row -> flags[row] != 0).toArray();
+        int[] kept =
+                IntStream.range(0, rows.size()).filter(row -> flags[row] != 0).toArray();
         return kept.length == rows.size() ? rows : rows.gather(kept, kept.length);
     }
 

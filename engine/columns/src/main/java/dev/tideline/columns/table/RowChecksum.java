@@ -1,8 +1,8 @@
 package dev.tideline.columns.table;
 
-import java.util.List;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
+import java.util.List;
 
 /**
  * Stands for a bag of rows: the sums of two 64-bit hashes of each. Neither their order nor their division into batches,
@@ -23,12 +23,13 @@ public record RowChecksum(long rows, long first, long second) {
     }
 
     /** The two hashes of each row in turn, of the columns that users see. */
-public static long[] ofEach(Table table, Batch batch) {
-Table visible = new Table(table.id(), table.name(), table.visibleColumns(), List.of(), 1);
-return new RowHasher(visible, batch.size()).each(new Batch(batch.size(), batch.columns(table.visibleOrdinals())));
-}
+    public static long[] ofEach(Table table, Batch batch) {
+        Table visible = new Table(table.id(), table.name(), table.visibleColumns(), List.of(), 1);
+        return new RowHasher(visible, batch.size())
+                .each(new Batch(batch.size(), batch.columns(table.visibleOrdinals())));
+    }
 
-public RowChecksum plus(RowChecksum more) {
+    public RowChecksum plus(RowChecksum more) {
         return new RowChecksum(rows + more.rows, first + more.first, second + more.second);
     }
 }

@@ -1,13 +1,13 @@
 package dev.tideline.columns.table;
 
-import java.util.Comparator;
-import java.util.Collections;
 import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.columns.wire.WireReader;
 import dev.tideline.columns.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -43,16 +43,16 @@ public record RowSet(byte[] encoded) {
 
     public static RowSet of(IntStream rows) {
         int[] sorted = rows.sorted().toArray();
-WireWriter out = new WireWriter();
-for (int index = 0; index < sorted.length; ) {
-int number = sorted[index] / BLOCK_ROWS;
-BitSet block = new BitSet();
-for (; index < sorted.length && sorted[index] / BLOCK_ROWS == number; index++) {
-block.set(sorted[index] % BLOCK_ROWS);
-}
-write(number, block, out);
-}
-return new RowSet(out.toBytes());
+        WireWriter out = new WireWriter();
+        for (int index = 0; index < sorted.length; ) {
+            int number = sorted[index] / BLOCK_ROWS;
+            BitSet block = new BitSet();
+            for (; index < sorted.length && sorted[index] / BLOCK_ROWS == number; index++) {
+                block.set(sorted[index] % BLOCK_ROWS);
+            }
+            write(number, block, out);
+        }
+        return new RowSet(out.toBytes());
     }
 
     /** The rows before this one. */
@@ -164,8 +164,8 @@ return new RowSet(out.toBytes());
 
     private static Block find(int number, List<Block> blocks) {
         Block absent = new Block(number, 0, 0, 0, 0);
-int index = Collections.binarySearch(blocks, absent, Comparator.comparingInt(Block::number));
-return index < 0 ? absent : blocks.get(index);
+        int index = Collections.binarySearch(blocks, absent, Comparator.comparingInt(Block::number));
+        return index < 0 ? absent : blocks.get(index);
     }
 
     private List<Block> blocks() {

@@ -267,10 +267,10 @@ public final class SegmentPage {
     }
 
     public long highestId() {
-return highestId;
-}
+        return highestId;
+    }
 
-boolean mayHave(long id) {
+    boolean mayHave(long id) {
         return lowestId <= id && id <= highestId;
     }
 

@@ -1,6 +1,5 @@
 package dev.tideline.columns.table;
 
-import java.util.Set;
 import dev.tideline.columns.Droppable;
 import dev.tideline.columns.table.SegmentPage.Placed;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -118,14 +118,14 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     /** Those of a partition that have one of these ids. */
-public Stream<Segment> segments(int partition, Set<Long> ids) {
-return pagesIfAny(partition)
-.filter(page -> ids.stream().anyMatch(page::mayHave))
-.flatMap(page -> page.segments().stream())
-.filter(segment -> ids.contains(segment.id()));
-}
+    public Stream<Segment> segments(int partition, Set<Long> ids) {
+        return pagesIfAny(partition)
+                .filter(page -> ids.stream().anyMatch(page::mayHave))
+                .flatMap(page -> page.segments().stream())
+                .filter(segment -> ids.contains(segment.id()));
+    }
 
-public int segmentCount() {
+    public int segmentCount() {
         return totals().segments();
     }
 

@@ -1,10 +1,10 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.host.Host;
@@ -51,7 +51,7 @@ public final class RunningQuery implements AutoCloseable {
     private volatile Analysis analysis = Analysis.OFF;
     private volatile List<Segment> written = List.of();
     private volatile RowChecksum writtenChecksum = RowChecksum.EMPTY;
-private volatile RowChanges.Totals changes = RowChanges.Totals.NONE;
+    private volatile RowChanges.Totals changes = RowChanges.Totals.NONE;
     private PhysicalPlan plan;
     private volatile Certificate certificate;
     private Runnable stopWork;
@@ -181,12 +181,12 @@ private volatile RowChanges.Totals changes = RowChanges.Totals.NONE;
     }
 
     /** The stored rows that those replace. */
-public RowChanges.Totals changes() {
-return changes;
-}
+    public RowChanges.Totals changes() {
+        return changes;
+    }
 
-void wrote(List<Segment> segments, RowChecksum checksum, RowChanges.Totals replaced) {
-changes = replaced;
+    void wrote(List<Segment> segments, RowChecksum checksum, RowChanges.Totals replaced) {
+        changes = replaced;
         writtenChecksum = checksum;
         written = segments;
     }

@@ -19,7 +19,7 @@ public final class WrittenSegments implements OutputConsumer {
     private final Query query;
     private final List<Placed> segments = new ArrayList<>();
     private final RowChanges changes = new RowChanges();
-private RowChecksum checksum = RowChecksum.EMPTY;
+    private RowChecksum checksum = RowChecksum.EMPTY;
     private int openStages;
 
     public WrittenSegments(Query query, int stages) {
@@ -31,7 +31,7 @@ private RowChecksum checksum = RowChecksum.EMPTY;
     public void accept(Pass pass, TaskOutput piece, int[] counted) {
         TaskOutput.Written written = (TaskOutput.Written) piece.content();
         checksum = checksum.plus(written.checksum());
-changes.add(written.changes());
+        changes.add(written.changes());
         for (TaskOutput.Written.Stored stored : written.segments()) {
             segments.add(new Placed(stored.stretch(), counted[0], stored.segment()));
         }
@@ -48,7 +48,9 @@ changes.add(written.changes());
                                         .sorted(Comparator.comparingInt(Placed::stretch)
                                                 .thenComparingInt(Placed::split))
                                         .map(Placed::segment)
-                                        .toList(), checksum, changes.totals());
+                                        .toList(),
+                                checksum,
+                                changes.totals());
                 query.client().finish();
             });
         }

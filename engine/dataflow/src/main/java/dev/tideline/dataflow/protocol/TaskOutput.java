@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.protocol;
 
-import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.write;
 
-import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
@@ -14,6 +13,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecks;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Table;
@@ -67,24 +67,24 @@ public final class SegmentMaker implements Sink {
     }
 
     /** Likewise, but also for a write of {@link RowChanges}. */
-public static Sink of(Operation.Write write, int turn, long mostBytes, MemoryBudget budget, UnsentSegments out) {
-if (!RowChanges.areOf(write.table())) {
-return new SegmentMaker(write, turn, mostBytes, budget, out);
-}
-Table stored = RowChanges.storedTable(write.table());
-Sink maker = new SegmentMaker(write.into(stored), turn, mostBytes, budget, out);
-return Sink.of(
-changes -> {
-Batch rows = out.changes().split(changes, stored);
-if (rows.size() > 0) {
-maker.accept(rows);
-}
-},
-maker::finish);
-}
+    public static Sink of(Operation.Write write, int turn, long mostBytes, MemoryBudget budget, UnsentSegments out) {
+        if (!RowChanges.areOf(write.table())) {
+            return new SegmentMaker(write, turn, mostBytes, budget, out);
+        }
+        Table stored = RowChanges.storedTable(write.table());
+        Sink maker = new SegmentMaker(write.into(stored), turn, mostBytes, budget, out);
+        return Sink.of(
+                changes -> {
+                    Batch rows = out.changes().split(changes, stored);
+                    if (rows.size() > 0) {
+                        maker.accept(rows);
+                    }
+                },
+                maker::finish);
+    }
 
-@Override
-public void accept(Batch batch) {
+    @Override
+    public void accept(Batch batch) {
         if (write.tiles().isEmpty()) {
             Batch admitted = RowChecks.admit(table, batch);
             out.count(RowChecksum.of(table, admitted));

@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.write;
 
-import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentSink.NewSegment;
 import dev.tideline.columns.spill.Spill;
+import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -29,7 +29,7 @@ public final class UnsentSegments implements AutoCloseable {
     private final RevocableMemory memory;
     private final Spill spill;
     private final long mostBytes;
-private final RowChanges changes = new RowChanges();
+    private final RowChanges changes = new RowChanges();
     private RowChecksum checksum = RowChecksum.EMPTY;
 
     /** @param mostBytes what may wait in memory */
@@ -64,11 +64,11 @@ private final RowChanges changes = new RowChanges();
     }
 
     /** The stored rows that the attempt's replace. */
-RowChanges changes() {
-return changes;
-}
+    RowChanges changes() {
+        return changes;
+    }
 
-boolean isEmpty() {
+    boolean isEmpty() {
         return unsent.isEmpty();
     }
 

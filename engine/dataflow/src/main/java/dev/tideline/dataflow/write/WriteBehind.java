@@ -79,7 +79,8 @@ public final class WriteBehind {
     private CompletableFuture<TaskOutput.Written> sendRest(
             OutputSpec.Route.Store route, UnsentSegments segments, List<TaskOutput.Written.Stored> stored) {
         if (segments.isEmpty()) {
-            return CompletableFuture.completedFuture(new TaskOutput.Written(stored, segments.checksum(), segments.changes().totals()));
+            return CompletableFuture.completedFuture(new TaskOutput.Written(
+                    stored, segments.checksum(), segments.changes().totals()));
         }
         Operation.Write write = route.write();
         var destination = new SegmentSink.Destination(route.upload(), write.table(), write.expectedRows());

@@ -269,11 +269,21 @@ public sealed interface Operation {
      * @param tiles how the input is tiled, if it is. Otherwise each split's rows are written in the order they come.
      */
     record Write(Table table, long expectedRows, int mostSegmentRows, Optional<Tile> tiles) implements Operation {
-/** The same write, to a table that has only the first of these columns. */
-public Write into(Table narrower) {
-return new Write(narrower, expectedRows, mostSegmentRows, tiles.map(tile -> new Tile(narrower, tile.stretches(), tile.orderedBy().filter(column -> column < narrower.columns().size()), tile.bounds(), tile.isMarked())));
-}
-
+        /** The same write, to a table that has only the first of these columns. */
+        public Write into(Table narrower) {
+            return new Write(
+                    narrower,
+                    expectedRows,
+                    mostSegmentRows,
+                    tiles.map(tile -> new Tile(
+                            narrower,
+                            tile.stretches(),
+                            tile.orderedBy()
+                                    .filter(column ->
+                                            column < narrower.columns().size()),
+                            tile.bounds(),
+                            tile.isMarked())));
+        }
 
         @Override
         public List<Column> columns() {

@@ -3,7 +3,6 @@ package dev.tideline.sql.bind;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
@@ -208,7 +207,8 @@ public final class CorrectionBinder {
     private List<Integer> ordinalsOf(Assignment assignment) {
         List<Integer> visible = table.visibleOrdinals();
         if (assignment.columns().isEmpty()) {
-            return visible.subList(0, Math.min(visible.size(), assignment.values().size()));
+            return visible.subList(
+                    0, Math.min(visible.size(), assignment.values().size()));
         }
         return assignment.columns().stream()
                 .map(name -> visible.stream()

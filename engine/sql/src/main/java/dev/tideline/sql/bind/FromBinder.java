@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import java.util.IdentityHashMap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Table;
@@ -26,6 +25,7 @@ import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,15 +39,15 @@ final class FromBinder {
     private final Scope outer;
 
     /** Items that the caller has bound already, by identity. */
-private final Map<FromNode, Source> bound;
+    private final Map<FromNode, Source> bound;
 
-FromBinder(Scope outer) {
-this(outer, new IdentityHashMap<>(0));
-}
+    FromBinder(Scope outer) {
+        this(outer, new IdentityHashMap<>(0));
+    }
 
-FromBinder(Scope outer, Map<FromNode, Source> bound) {
-this.bound = bound;
-this.outer = outer;
+    FromBinder(Scope outer, Map<FromNode, Source> bound) {
+        this.bound = bound;
+        this.outer = outer;
     }
 
     Source list(List<FromNode> from) {
@@ -68,9 +68,9 @@ this.outer = outer;
 
     /** @param lateral the scope for LATERAL subqueries, which also see the items to their left */
     private Source item(FromNode node, Scope lateral) {
-if (bound.get(node) instanceof Source source) {
-return source;
-}
+        if (bound.get(node) instanceof Source source) {
+            return source;
+        }
         return switch (node) {
             case TableName name -> named(table(name), name.path().getLast());
             case TableFunction function -> named(Series.bind(lateral, function), Series.NAME);

@@ -50,9 +50,8 @@ public final class CorrectionGrammar {
 
     public static Parsed read(Tokens tokens) {
         UnaryOperator<QueryNode> with = tokens.sees("with") ? WithGrammar.clause(tokens) : UnaryOperator.identity();
-        Correction correction = tokens.accept("delete")
-                ? delete(tokens)
-                : tokens.accept("update") ? update(tokens) : merge(tokens);
+        Correction correction =
+                tokens.accept("delete") ? delete(tokens) : tokens.accept("update") ? update(tokens) : merge(tokens);
         return new Parsed(correction, with.apply(partsOf(correction)));
     }
 
@@ -90,7 +89,8 @@ public final class CorrectionGrammar {
         do {
             Token when = tokens.peek();
             Action action = action(tokens);
-            if (actions.stream().anyMatch(earlier -> earlier.sides() == action.sides() && earlier.condition() == null)) {
+            if (actions.stream()
+                    .anyMatch(earlier -> earlier.sides() == action.sides() && earlier.condition() == null)) {
                 throw when.place(new SqlException(
                         SqlState.SYNTAX_ERROR, "unreachable WHEN clause specified after unconditional WHEN clause"));
             }
@@ -98,7 +98,13 @@ public final class CorrectionGrammar {
         } while (tokens.sees("when"));
         Join join = new Join(kindOfJoin(actions), target.item(), source, on, Spans.from(first, tokens));
         return new Correction(
-                Verb.MERGE, target.table(), target.alias(), List.of(join), null, List.copyOf(actions), returning(tokens));
+                Verb.MERGE,
+                target.table(),
+                target.alias(),
+                List.of(join),
+                null,
+                List.copyOf(actions),
+                returning(tokens));
     }
 
     private static Join.Kind kindOfJoin(List<Action> actions) {
@@ -187,7 +193,8 @@ public final class CorrectionGrammar {
 
     /** The WHERE comes first, since PostgreSQL gives parameters their types in that order. */
     private static QueryNode partsOf(Correction correction) {
-        List<ExpressionNode> values = new ArrayList<>(Stream.ofNullable(correction.where()).toList());
+        List<ExpressionNode> values =
+                new ArrayList<>(Stream.ofNullable(correction.where()).toList());
         for (Action action : correction.actions()) {
             Stream.ofNullable(action.condition()).forEach(values::add);
             for (Assignment assignment : action.assignments()) {

@@ -1,6 +1,5 @@
 package dev.tideline.sql.parse;
 
-import java.util.function.UnaryOperator;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.tree.CommonTable;
@@ -9,6 +8,7 @@ import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.tree.QueryNode.With;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** WITH, and the clauses of a recursion: USING KEY, SEARCH and CYCLE. */
 final class WithGrammar {
@@ -17,14 +17,14 @@ final class WithGrammar {
     private WithGrammar() {}
 
     static QueryNode with(Tokens tokens) {
-UnaryOperator<QueryNode> with = clause(tokens);
-refuseWrite(tokens.peek(), "after");
-return with.apply(QueryGrammar.body(tokens));
-}
+        UnaryOperator<QueryNode> with = clause(tokens);
+        refuseWrite(tokens.peek(), "after");
+        return with.apply(QueryGrammar.body(tokens));
+    }
 
-/** Reads up to the body. What it returns is to be given that, as soon as it has been read. */
-static UnaryOperator<QueryNode> clause(Tokens tokens) {
-Token first = tokens.next();
+    /** Reads up to the body. What it returns is to be given that, as soon as it has been read. */
+    static UnaryOperator<QueryNode> clause(Tokens tokens) {
+        Token first = tokens.next();
         // The word is not reserved, so it may be the first table's name.
         boolean recursive = !tokens.peek(1).is("as") && !tokens.peek(1).is("(") && tokens.accept("recursive");
         List<CommonTable> tables = tokens.separated(() -> table(tokens));

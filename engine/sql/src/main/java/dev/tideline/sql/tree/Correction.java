@@ -39,7 +39,8 @@ public record Correction(
         NOTHING
     }
 
-    public record Action(Sides sides, @Nullable ExpressionNode condition, Effect effect, List<Assignment> assignments) {}
+    public record Action(
+            Sides sides, @Nullable ExpressionNode condition, Effect effect, List<Assignment> assignments) {}
 
     /**
      * Values for some columns.

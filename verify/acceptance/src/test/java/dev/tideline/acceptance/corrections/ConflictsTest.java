@@ -22,7 +22,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What PostgreSQL cannot judge: conflicts, where it would lock; rows that upkeep moves; and load ids. */
 class ConflictsTest extends SharedCluster {
-    private static final String ROWS = "SELECT string_agg(id || ':' || n, ' ' ORDER BY id, n) FROM stock WHERE id < 100";
+    private static final String ROWS =
+            "SELECT string_agg(id || ':' || n, ' ' ORDER BY id, n) FROM stock WHERE id < 100";
 
     private WireSession first;
     private WireSession second;
@@ -98,7 +99,8 @@ class ConflictsTest extends SharedCluster {
                 Connection connection = CLUSTER.connect(node);
                 clients.add(threads.submit(() -> {
                     try (connection;
-                            PreparedStatement add = connection.prepareStatement("UPDATE stock SET n = n + ? WHERE id = ?")) {
+                            PreparedStatement add =
+                                    connection.prepareStatement("UPDATE stock SET n = n + ? WHERE id = ?")) {
                         add.setInt(1, 1);
                         for (int round = 0; round < 30; round++) {
                             add.setInt(2, 1 + round % 2);

@@ -1,6 +1,5 @@
 package dev.tideline.acceptance.sql;
 
-import java.util.regex.Pattern;
 import java.math.BigDecimal;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -23,14 +23,20 @@ import java.util.stream.IntStream;
 record Answer(List<String> names, List<List<Object>> rows, String error, String message) {
     private static final Set<String> EXACT_TYPES = Set.of("int2", "int4", "int8", "numeric");
     private static final int QUOTIENT_DIGITS = 15;
-private static final Pattern CORRECTION = Pattern.compile("DELETE FROM|UPDATE |MERGE INTO");
+    private static final Pattern CORRECTION = Pattern.compile("DELETE FROM|UPDATE |MERGE INTO");
 
     static Answer of(Connection connection, String query) {
         try (java.sql.Statement statement = connection.createStatement()) {
             statement.setEscapeProcessing(false);
             return statement.execute(query)
                     ? of(statement.getResultSet())
-                    : new Answer(CORRECTION.matcher(query).find() ? List.of(statement.getUpdateCount() + " changed") : List.of(), List.of(), null, null);
+                    : new Answer(
+                            CORRECTION.matcher(query).find()
+                                    ? List.of(statement.getUpdateCount() + " changed")
+                                    : List.of(),
+                            List.of(),
+                            null,
+                            null);
         } catch (SQLException failure) {
             return new Answer(List.of(), List.of(), failure.getSQLState(), failure.getMessage());
         }

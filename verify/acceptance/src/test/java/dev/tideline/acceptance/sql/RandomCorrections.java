@@ -13,8 +13,8 @@ final class RandomCorrections {
     private int nextId;
 
     /** @param round differs for each that is used on the same tables */
-RandomCorrections(long seed, int round) {
-nextId = 1000 + 100 * round;
+    RandomCorrections(long seed, int round) {
+        nextId = 1000 + 100 * round;
         random = new Random(seed);
         expressions = new RandomExpressions(random, false);
     }
@@ -28,7 +28,8 @@ nextId = 1000 + 100 * round;
         String source = table();
         nextId += 10;
         return switch (random.nextInt(8)) {
-            case 0 -> "DELETE FROM %s t WHERE %s AND t.id %% 3 = %d".formatted(table, condition("t"), random.nextInt(3));
+            case 0 ->
+                "DELETE FROM %s t WHERE %s AND t.id %% 3 = %d".formatted(table, condition("t"), random.nextInt(3));
             case 1 ->
                 "DELETE FROM %s t USING %s s WHERE s.k = t.k AND s.id %% 11 = t.id %% 13 AND %s"
                         .formatted(table, source, condition("t", "s"));
@@ -45,14 +46,8 @@ nextId = 1000 + 100 * round;
                 MERGE INTO %s t USING %s s ON s.id = t.id WHEN MATCHED AND %s AND t.id %% 2 = 0 THEN DELETE
                 WHEN MATCHED AND %s THEN UPDATE SET %s WHEN NOT MATCHED AND s.id %% 3 = 0 AND %s
                 THEN INSERT VALUES (s.id, s.k, s.i, s.s, s.l, s.d, s.w, s.f, s.t, s.p, s.dt, s.ts)""".formatted(
-                                table,
-                                source,
-                                condition("t", "s"),
-                                condition("t", "s"),
-                                assignments("t", "s"),
-                                condition("s"));
-            default ->
-                """
+                        table, source, condition("t", "s"), condition("t", "s"), assignments("t", "s"), condition("s"));
+            default -> """
                 INSERT INTO %s SELECT %d + row_number() OVER (ORDER BY id), k, i, s, l, d, w, f, t, p, dt, ts
                 FROM %s ORDER BY id LIMIT 6""".formatted(table, nextId, source);
         };
