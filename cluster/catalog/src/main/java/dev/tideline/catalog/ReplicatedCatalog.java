@@ -1,5 +1,6 @@
 package dev.tideline.catalog;
 
+import dev.tideline.catalog.state.Screening;
 import dev.tideline.catalog.copy.CatchUp;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
@@ -74,6 +75,7 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private final Liveness liveness;
     private final Voter voter;
     private final Proposals proposals;
+    private final CommitGroups groups = new CommitGroups(this::log, command -> Screening.mayShareAnEntry(command, local()));
     private final Succession succession;
     private final Thread upkeep =
             Thread.ofPlatform().name("catalog-upkeep").daemon().unstarted(this::keepUp);
@@ -288,6 +290,10 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
 
     @Override
     public Outcome submit(Command command) {
+        return groups.submit(command);
+    }
+
+    private Outcome log(Command command) {
         return new Submission(copy, fresh, proposals, tree().hasFarNodes() ? WRITE_PATIENCE_AMONG_MANY : WRITE_PATIENCE)
                 .submit(command);
     }

@@ -1,5 +1,7 @@
 package dev.tideline.storage;
 
+import dev.tideline.storage.ingest.StagedFiles;
+import dev.tideline.storage.cluster.Leases;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.segment.ChunkCache;
@@ -72,6 +74,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final PeerHealth peers;
     private final Pins pins;
     private final Uploads uploads;
+    private final Leases leases;
+    private final StagedFiles stagedFiles;
     private final Replicas replicas;
     private final Replicator replicator;
     private final FingerprintCalls fingerprints;
@@ -91,7 +95,9 @@ public final class Storage implements SegmentSource, AutoCloseable {
         peers = new PeerHealth(catalog);
         pins = new Pins(transport, catalog, peers);
         uploads = new Uploads(catalog, peers, pins);
-        Intake intake = new Intake(store, scratch, background.pool("sync", SYNC_THREADS));
+        leases = new Leases(catalog, peers, uploads, background.pool("lease", 1));
+ stagedFiles = new StagedFiles(catalog);
+ Intake intake = new Intake(store, scratch, background.pool("sync", SYNC_THREADS));
         replicas = new Replicas(
                 transport, store, intake, () -> catalog.isUp(catalog.self()), background.pool("disk", DISK_THREADS));
         replicator = new Replicator(catalog, replicas, peers);
@@ -126,7 +132,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 memory,
                 () -> new Staging(catalog, uploads, replicator, replicas, memory));
         background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
-        background.everyBeat("watch", peers::beat, spare::sample);
+        background.everyBeat("staged", whenServing(stagedFiles::repair));
+ background.everyBeat("watch", peers::beat, leases::endIfOver, spare::sample);
         background.everyBeat("scrub", scrubber::scrub);
         background.everyBeat("preload", new Preloader(store, cache)::preload);
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
@@ -190,8 +197,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     /** Begins a transaction's changes. That costs nothing until it makes one. */
     public WriteSet begin() {
         Staging staging = new Staging(catalog, uploads, replicator, replicas, memory);
-        return new WriteSet(
-                catalog, staging, memory, scratch, new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict));
+        return new WriteSet(catalog, staging, leases, stagedFiles, memory, scratch, new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict));
     }
 
     /** For the segments that this node makes as a worker of any node's statement. */

@@ -1,5 +1,8 @@
 package dev.tideline.storage;
 
+import java.util.function.UnaryOperator;
+import dev.tideline.storage.ingest.StagedFiles;
+import dev.tideline.storage.cluster.Leases;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
@@ -69,6 +72,8 @@ public final class WriteSet implements AutoCloseable {
 
     private final Catalog catalog;
     private final Staging staging;
+    private final Leases leases;
+    private final StagedFiles stagedFiles;
     private final LoadMemory memory;
     private final Path scratch;
     private final PendingDeletes deletes;
@@ -78,6 +83,8 @@ public final class WriteSet implements AutoCloseable {
     /** Every table that has been given rows, by id. */
     private final Map<Long, Table> written = new HashMap<>();
 
+    /** Null until a segment has been staged. */
+    private StagedFiles.Watch watch;
     /** Null unless the transaction is a client's. */
     private Rights rights;
 
@@ -90,7 +97,8 @@ public final class WriteSet implements AutoCloseable {
     /** Of the rows in the steps' segments, by table, unless a later step has dropped it. */
     private PMap<String, RowChecksum> staged = HashTreePMap.empty();
 
-    WriteSet(Catalog catalog, Staging staging, LoadMemory memory, Path scratch, PendingDeletes deletes) {
+    WriteSet(Catalog catalog, Staging staging, Leases leases, StagedFiles stagedFiles, LoadMemory memory, Path scratch, PendingDeletes deletes) {
+ this.leases = leases; this.stagedFiles = stagedFiles;
         this.catalog = catalog;
         this.deletes = deletes;
         this.staging = staging;
@@ -118,6 +126,7 @@ public final class WriteSet implements AutoCloseable {
      * 40001 if another transaction has made its commit impossible.
      */
     public CatalogState over(CatalogState committed) {
+ followRepairs();
         deletes.follow(steps, committed);
         Preview last = preview.get();
         Preview from = last != null && last.base() == committed ? last : new Preview(committed, 0, committed);
@@ -152,6 +161,8 @@ public final class WriteSet implements AutoCloseable {
         }
     }
 
+    
+
     /** Where to put rows for a table. */
     public Write write(TableSnapshot content) {
         if (open.size() == MOST_OPEN_WRITES && !open.containsKey(content.table().id())) {
@@ -174,6 +185,10 @@ public final class WriteSet implements AutoCloseable {
     public void append(Table table, List<Segment> segments, RowChecksum rows) {
         written.put(table.id(), table);
         steps.add(new Append(table.id(), segments));
+        if (!segments.isEmpty()) {
+            watch = watch == null ? stagedFiles.watch(staging) : watch;
+            watch.add(table, segments);
+        }
         staged = plus(staged, table, rows);
     }
 
@@ -240,6 +255,11 @@ public final class WriteSet implements AutoCloseable {
         List<TransactionStep> undone = steps.subList(mark.steps(), steps.size());
         definitions -= (int) undone.stream().filter(Define.class::isInstance).count();
         definitionBytes -= undone.stream().mapToLong(Footprint::of).sum();
+        for (TransactionStep step : undone) {
+            if (watch != null && step instanceof Append append) {
+                watch.forget(append.segments());
+            }
+        }
         undone.clear();
         preview.clear();
         staged = mark.staged();
@@ -264,7 +284,9 @@ public final class WriteSet implements AutoCloseable {
                 return new Outcome.Saved(catalog.local().version(), 0, false);
             }
             letUpkeepCatchUp();
-            Set<Long> justShipped = stage(List.copyOf(open.values()));
+ followRepairs();
+ if (open.values().stream().anyMatch(write -> write.unstaged().rows() > 0)) { staging.useLeaseIfAny(leases); }
+ Set<Long> justShipped = stage(List.copyOf(open.values()));
             followDeletedRows();
             for (int attempt = 1, relocations = 0; ; attempt++) {
                 Command commit = vouchedCommit(justShipped, load);
@@ -291,6 +313,7 @@ public final class WriteSet implements AutoCloseable {
     public void close() {
         rollBackTo(new Mark(0, HashTreePMap.empty()));
         written.clear();
+ if (watch != null) { watch.close(); watch = null; }
         deletes.close();
         staging.close();
     }
@@ -372,7 +395,7 @@ public final class WriteSet implements AutoCloseable {
         return new Command.CommitTransaction(staging.upload(), List.copyOf(steps), null, vouchedAt, load);
     }
 
-    /** A transaction can be open for hours, and nothing repairs a segment before it is committed. */
+    /** A transaction can be open for hours, and {@link StagedFiles} may not have caught up with the latest loss. */
     private void restoreLostCopies(Set<Long> justShipped, IntPredicate counts) {
         List<Segment> older = new ArrayList<>();
         Map<Long, Table> owners = new HashMap<>();
@@ -387,12 +410,17 @@ public final class WriteSet implements AutoCloseable {
             }
         }
         Map<Long, Segment> restored = staging.restore(older, owners::get, counts);
-        steps.replaceAll(step -> step instanceof Append(long table, List<Segment> segments)
-                ? new Append(
-                        table,
-                        segments.stream()
-                                .map(segment -> restored.getOrDefault(segment.id(), segment))
-                                .toList())
-                : step);
+        replaceSegments(segment -> restored.getOrDefault(segment.id(), segment));
+    }
+
+    private void followRepairs() {
+        if (watch != null && watch.takeNews()) {
+            replaceSegments(watch::latest);
+            preview.clear();
+        }
+    }
+
+    private void replaceSegments(UnaryOperator<Segment> successor) {
+        steps.replaceAll(step -> step instanceof Append(long table, List<Segment> segments) ? new Append(table, segments.stream().map(successor).toList()) : step);
     }
 }

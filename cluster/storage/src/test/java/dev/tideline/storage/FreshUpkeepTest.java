@@ -1,5 +1,8 @@
 package dev.tideline.storage;
 
+import java.util.Set;
+import dev.tideline.storage.disk.SegmentStore;
+import java.util.concurrent.ConcurrentHashMap;
 import static dev.tideline.storage.StorageCluster.await;
 import static dev.tideline.storage.StorageCluster.ids;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -214,6 +217,61 @@ class FreshUpkeepTest {
                                 .list((_, name) -> name.startsWith("borrowed"))
                                 .length
                         == 0);
+    }
+
+    @Test
+    void aStreamOfCommitsSharesUploadsThatEndWithIt() {
+        Set<Long> used = ConcurrentHashMap.newKeySet();
+        AtomicBoolean shared = new AtomicBoolean();
+        cluster.catalog.interceptor = (_, command) -> {
+            if (command instanceof Command.CommitTransaction commit && !used.add(commit.upload())) {
+                shared.set(true);
+            }
+            return null;
+        };
+        await("two commits have shared an upload", () -> {
+            cluster.insert(0, table, rows, ++rows);
+            return shared.get();
+        });
+        assertSettlesWithEveryRowInItsPartition();
+        await("no upload is open", () -> cluster.catalog.state().uploads().isEmpty());
+    }
+
+    /** Without a stand-in of its own, such a commit would wait for a second. */
+    @Test
+    void aSmallCommitDoesNotWaitForASilentNode() {
+        holdBack(Command.DealSegments.class);
+        for (int commit = 0; commit < 10; commit++) {
+            cluster.insert(0, table, rows, ++rows);
+        }
+        int silent = fresh().getLast().replicas().stream().filter(node -> node != 0).findFirst().orElseThrow();
+        cluster.setDeaf(silent, true);
+        long startNanos = System.nanoTime();
+        cluster.insert(0, table, rows, ++rows);
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofMillis(950));
+        assertThat(fresh().getLast().replicas()).hasSize(3).doesNotContain(silent);
+    }
+
+    @Test
+    void theFilesOfAnOpenTransactionOutlastThreeDisksInTurn() {
+        try (WriteSet changes = cluster.node(0).begin()) {
+            Table fewer = cluster.create("fewer", 16);
+            changes.write(cluster.content("fewer")).add(StorageCluster.rows(0, 1000));
+            changes.stage(_ -> true);
+            for (int node : List.of(1, 2, 3, 4)) {
+                cluster.stop(node);
+                cluster.wipe(node);
+                cluster.start(node);
+                await("every file has three copies again", () -> changes.over(cluster.catalog.state()).table(fewer.id()).orElseThrow().segments().stream()
+                        .allMatch(segment -> segment.replicas().stream().filter(holder -> holds(holder, segment)).count() >= 3));
+            }
+            changes.commit().orThrow();
+        }
+        assertThat(cluster.read("fewer")).isEqualTo(ids(0, 1000));
+    }
+
+    private boolean holds(int node, Segment segment) {
+        return cluster.files(node).stream().anyMatch(file -> SegmentStore.named(file).orElseThrow().segment() == segment.id());
     }
 
     @Test

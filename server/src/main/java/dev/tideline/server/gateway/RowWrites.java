@@ -1,5 +1,8 @@
 package dev.tideline.server.gateway;
 
+import java.util.function.Supplier;
+import dev.tideline.sql.tree.QueryNode;
+import java.util.Optional;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
@@ -27,6 +30,9 @@ import java.util.List;
 
 /** Runs INSERT and COPY FROM. Each method returns how many rows it added. */
 final class RowWrites {
+    /** @param rows empty unless binding has worked them all out */
+    private record BoundInsert(TableSnapshot target, Plan plan, Optional<Batch> rows) {}
+
     private final Planner planner;
     private final Queries queries;
     private final CopyMemory copyMemory;
@@ -38,8 +44,20 @@ final class RowWrites {
     }
 
     long insert(Statement.Insert insert, Request request, WriteStatement write) throws IOException {
-        TableSnapshot target = target(insert.table(), write.view().state());
-        return addResult(target, request, planner.plan(insert, write.view().context(request)), write);
+        Supplier<BoundInsert> binding = () -> {
+            TableSnapshot target = target(insert.table(), write.view().state());
+            Plan plan = planner.plan(insert, write.view().context(request));
+            return new BoundInsert(target, plan, ListedRows.of(plan));
+        };
+        BoundInsert bound = (insert.source().tree() instanceof QueryNode.ValuesList ? write.view().tryWithLocalCopy(binding) : Optional.<BoundInsert>empty()).filter(quick -> quick.rows().isPresent())
+                .orElseGet(binding);
+        if (bound.rows().isEmpty()) {
+            return addResult(bound.target(), request, bound.plan(), write);
+        }
+        return write.addRows(bound.target(), out -> {
+            out.accept(bound.rows().get());
+            return WriteStatement.Stored.NONE;
+        });
     }
 
     long copyText(Statement.CopyFrom copy, WriteStatement write) throws IOException {

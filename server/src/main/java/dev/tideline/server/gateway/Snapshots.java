@@ -11,11 +11,14 @@ import java.time.Instant;
 
 /** A transaction's isolation: a new snapshot for each statement, or under REPEATABLE READ the first statement's for all. */
 final class Snapshots implements AutoCloseable {
+    private static final long A_MOMENT_NANOS = 5_000_000;
+
     private final Catalog catalog;
     private final Storage storage;
     private final WriteSet changes;
     private final Instant now;
     private final HeldCatalogs held;
+    private long takenAtNanos = System.nanoTime() - A_MOMENT_NANOS;
     private PinnedSnapshot repeated;
     private HeldCatalogs.Hold repeatedHold = HeldCatalogs.Hold.NONE;
 
@@ -52,7 +55,11 @@ final class Snapshots implements AutoCloseable {
                 now,
                 caller,
                 rights,
-                state -> held.hold(rights.id(), state));
+                System.nanoTime() - takenAtNanos < A_MOMENT_NANOS,
+                state -> {
+                    takenAtNanos = System.nanoTime();
+                    return held.hold(rights.id(), state);
+                });
     }
 
     @Override

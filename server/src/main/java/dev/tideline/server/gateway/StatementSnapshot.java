@@ -1,5 +1,7 @@
 package dev.tideline.server.gateway;
 
+import java.util.function.Supplier;
+import dev.tideline.columns.SqlException;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
@@ -43,6 +45,9 @@ final class StatementSnapshot implements AutoCloseable {
     private final WriteSet changes;
     private final Zone timeZone;
     private final Instant now;
+    /** Whether its transaction took one a moment ago. */
+    private final boolean followsASnapshot;
+
     private final Function<CatalogState, HeldCatalogs.Hold> holding;
     private HeldCatalogs.Hold hold = HeldCatalogs.Hold.NONE;
     private PinnedSnapshot pinned;
@@ -58,8 +63,8 @@ final class StatementSnapshot implements AutoCloseable {
             Instant now,
             Caller caller,
             Rights rights,
-            Function<CatalogState, HeldCatalogs.Hold> holding) {
-        this.rights = rights;
+            boolean followsASnapshot, Function<CatalogState, HeldCatalogs.Hold> holding) {
+ this.followsASnapshot = followsASnapshot; this.rights = rights;
         this.holding = holding;
         this.now = now;
         this.changes = changes;
@@ -114,6 +119,26 @@ final class StatementSnapshot implements AutoCloseable {
             rights.check(fresh.users());
             hold = holding.apply(fresh);
             committed = fresh;
+        }
+    }
+
+    /**
+     * For a statement that reads no rows, as each of a driver's batch: a round trip to the voters would take longer than all
+     * its work. Just after the transaction has taken a snapshot, this node's copy will do, since the commit checks the table
+     * and the rights again. Empty if it will not, or if the work fails, as it may for want of the latest change.
+     */
+    <T> Optional<T> tryWithLocalCopy(Supplier<T> work) {
+        if (committed != null || !followsASnapshot || changes.isEmpty()) {
+            return Optional.empty();
+        }
+        try {
+            committed = catalog.local();
+            rights.check(committed.users());
+            return Optional.of(work.get());
+        } catch (SqlException _) {
+            return Optional.empty();
+        } finally {
+            committed = null;
         }
     }
 

@@ -36,7 +36,11 @@ public sealed interface Command {
     record MarkOldDefinitions(long firstChained) implements Command {}
 
     /** Saved with the id of a new {@link Upload}. */
-    record BeginUpload(int owner) implements Command {}
+    record BeginUpload(int owner, @Since(6) boolean isLease) implements Command {
+        public BeginUpload(int owner) {
+            this(owner, false);
+        }
+    }
 
     /** After this the upload can never commit. Saved as a repeat if it had already ended, either way. */
     record AbortUpload(long upload) implements Command {}
@@ -118,12 +122,24 @@ public sealed interface Command {
 
     record ChangeUsers(Users.Change change) implements Command {}
 
+    /** Several commands in one entry of the log, and so under one version. Each stands or falls alone: see {@link Outcome.Each}. */
+    @Since(6)
+    record Together(List<Command> commands) implements Command {
+        /** Only commits that add rows. Others may take their version for an id. */
+        public static boolean admits(Command command) {
+            Command change = command instanceof OnBehalf asked ? asked.command() : command;
+            return change instanceof CommitTransaction commit
+                    && commit.steps() != null
+                    && commit.steps().stream().allMatch(TransactionStep.Append.class::isInstance);
+        }
+    }
+
     /** What a client asks for. Refused unless its user has the rights at that moment, and it keeps to the {@link Budget}. */
     @Since(2)
     record OnBehalf(Rights rights, Command command) implements Command {}
 
     /**
-     * Takes all the steps or none, and ends the upload, unless that is 0. A repeat of a load changes nothing.
+     * Takes all the steps or none, and ends the upload, unless that is 0 or a lease. A repeat of a load changes nothing.
      *
      * @param loadId null, but for an encoded {@link LoadScope} in the logs of earlier releases, and for {@link BareIds}
      * @param vouchedAt a version from before the holders were last {@linkplain Vouching asked} for every segment, or 0

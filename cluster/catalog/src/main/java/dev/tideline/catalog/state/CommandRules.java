@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import java.util.Map;
 import dev.tideline.catalog.state.Command.AbortUpload;
 import dev.tideline.catalog.state.Command.BeginUpload;
 import dev.tideline.catalog.state.Command.ChangeReplicas;
@@ -49,9 +50,7 @@ final class CommandRules {
     private LoadIds loads;
     private SavedLoads savedLoads;
 
-    private CommandRules(CatalogState before, long clockMillis) {
-        this(before, before.version() + 1, clockMillis);
-    }
+    
 
     private CommandRules(CatalogState before, long version, long clockMillis) {
         this.version = version;
@@ -68,12 +67,27 @@ final class CommandRules {
     }
 
     static CatalogState.Step apply(CatalogState before, Command command, long clockMillis) {
+        long version = before.version() + 1;
+        if (!(command instanceof Command.Together(List<Command> commands)) || commands == null) {
+            return apply(before, command, version, clockMillis);
+        }
+        CatalogState state = new CommandRules(before, version, clockMillis).state();
+        List<Outcome> outcomes = new ArrayList<>();
+        for (Command each : commands) {
+            CatalogState.Step step = apply(state, Command.Together.admits(each) ? each : command, version, clockMillis);
+            state = step.state();
+            outcomes.add(step.outcome());
+        }
+        return new CatalogState.Step(state, new Outcome.Each(outcomes), List.of());
+    }
+
+    private static CatalogState.Step apply(CatalogState before, Command command, long version, long clockMillis) {
         try {
             WellFormed.check(command);
-            CommandRules commandRules = new CommandRules(before, clockMillis);
+            CommandRules commandRules = new CommandRules(before, version, clockMillis);
             return commandRules.finish(commandRules.run(command));
         } catch (Refusal refusal) {
-            return new CommandRules(before, clockMillis).finish(refusal.outcome());
+            return new CommandRules(before, version, clockMillis).finish(refusal.outcome());
         } catch (RuntimeException bug) {
             if (isThisNodesTrouble(bug)) {
                 throw bug;
@@ -81,7 +95,7 @@ final class CommandRules {
             // A logged command is replayed for ever, so it must never stop a node. Should the bug be this node's alone,
             // its lineage will differ from the others'.
             String message = "a malformed command raised " + bug.getClass().getName();
-            return new CommandRules(before, clockMillis).finish(new Outcome.Refused(SqlState.INTERNAL, message));
+            return new CommandRules(before, version, clockMillis).finish(new Outcome.Refused(SqlState.INTERNAL, message));
         }
     }
 
@@ -122,7 +136,8 @@ final class CommandRules {
                 views = old.marked(views);
                 yield saved(0);
             }
-            case BeginUpload(int owner) -> begin(owner);
+            case BeginUpload(int owner, boolean isLease) -> begin(owner, isLease);
+ case Command.Together _ -> throw new Refusal(SqlState.INTERNAL, "only commits of rows can share an entry");
             case AbortUpload(long upload) -> abort(upload);
             case CommitLoad load when isKnown(load.loadId()) -> repeat(load.upload());
             case CommitLoad load -> load(load.upload(), load.table(), load.segments(), load.loadId());
@@ -187,7 +202,7 @@ final class CommandRules {
     private void keep(Load load) {
         new TreeMap<>(load.rows()).forEach((name, rows) -> {
             require(tables.ids().containsKey(name), "a load's table is missing");
-            savedLoads = savedLoads.plus(load.id(), tables.ids().get(name), rows, load.user(), clockMillis);
+            savedLoads = savedLoads.plus(load.id(), tables.ids().get(name), rows, load.user(), clockMillis, Member.commonRevision(members));
         });
         Budget.of(members).checkShare(state(), load.user());
     }
@@ -304,8 +319,8 @@ final class CommandRules {
         return saved(0);
     }
 
-    private Outcome begin(int owner) {
-        uploads = uploads.plus(version, new Upload(version, owner));
+    private Outcome begin(int owner, boolean isLease) {
+        uploads = uploads.plus(version, new Upload(version, owner, Map.of(), isLease));
         return saved(version);
     }
 
@@ -332,7 +347,7 @@ final class CommandRules {
     }
 
     private Outcome repeat(long upload) {
-        uploads = uploads.minus(upload);
+ useUp(upload);
         return new Outcome.Saved(version, 0, true);
     }
 
@@ -401,7 +416,13 @@ final class CommandRules {
         if (!uploads.containsKey(upload)) {
             throw new Refusal(SqlState.UNREACHABLE, "the write was abandoned before it could commit");
         }
-        uploads = uploads.minus(upload);
+        useUp(upload);
+    }
+
+    private void useUp(long upload) {
+        if (uploads.get(upload) instanceof Upload open && !open.isLease()) {
+            uploads = uploads.minus(upload);
+        }
     }
 
     private Outcome changeReplicas(ChangeReplicas command) {

@@ -31,6 +31,8 @@ public final class Footprint {
     private static final long LOAD_ID = 64;
     /** Likewise, with sixteen more for its checksum. */
     private static final long SAVED_LOAD = 128;
+    /** Sixteen bytes in a {@link LoadPack}, which a snapshot does not copy. */
+    private static final long SMALL_SAVED_LOAD = 24;
     /** Text is copied several times on its way to and from a snapshot. */
     private static final long CHARACTER = 8;
 
@@ -146,11 +148,11 @@ public final class Footprint {
     /** Those that are not yet packed are few. */
     static long loadIds(CatalogState state) {
         return LOAD_ID * LoadIds.IDS_PER_PACK * state.loads.packs().size()
-                + SAVED_LOAD * state.savedLoads.packedItems();
+                + SAVED_LOAD * state.savedLoads.packedItems() + SMALL_SAVED_LOAD * state.savedLoads.smallItems();
     }
 
     static long loadIds(CatalogState state, long user) {
-        return LOAD_ID * state.loads.packedKeysOf(user) + SAVED_LOAD * state.savedLoads.packedItemsOf(user);
+        return LOAD_ID * state.loads.packedKeysOf(user) + SAVED_LOAD * state.savedLoads.packedItemsOf(user) + SMALL_SAVED_LOAD * state.savedLoads.smallItemsOf(user);
     }
 
     /** A new view's premises repeat the views that it names, as often as it is made. What is dropped is repeated once. */

@@ -116,7 +116,7 @@ public final class History {
                 step.state(),
                 remembered.plus(entry.id(), step.outcome(), version() + 1),
                 open.minus(entry.id()),
-                step.outcome() instanceof Outcome.Refused && chainsRefusals(entry) ? chained.refused() : chained);
+                step.outcome().hasRefusal() && chainsRefusals(entry) ? chained.refused() : chained);
         next.deletions = step.deletions();
         return next;
     }

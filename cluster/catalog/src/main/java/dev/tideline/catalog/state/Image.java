@@ -16,7 +16,7 @@ import org.pcollections.TreePMap;
 
 /**
  * A whole {@link History}, for a snapshot file or a node that is far behind. It travels as parts: this record in slices,
- * an empty part, and then the tables' pages. Those are the arrays that are in use, so an image takes little memory.
+ * an empty part, and then the tables' pages and the packs of load ids. Those are the arrays that are in use, so an image takes little memory.
  */
 record Image(
         long identity,
@@ -51,7 +51,8 @@ record Image(
                 .byId()
                 .values()
                 .forEach(stored -> stored.snapshot().pages().forEach(page -> parts.add(page.encoded())));
-        return parts;
+ history.state().savedLoads.smallPacks().forEach(pack -> parts.add(pack.bytes()));
+ return parts;
     }
 
     static History decode(List<byte[]> parts) {
@@ -117,7 +118,7 @@ record Image(
                 TreePMap.from(aggregates),
                 TreePMap.from(uploads),
                 loads.restore(),
-                savedLoads.map(SavedLoads.Stored::restore).orElse(SavedLoads.EMPTY),
+                savedLoads.map(stored -> stored.restore(() -> next(parts))).orElse(SavedLoads.EMPTY),
                 views,
                 users);
         return new History(state, remembered, TreePMap.from(unfinished), Lineage.restore(lineage, version));

@@ -23,7 +23,7 @@ final class LoadRules {
     private final SortedSet<String> targets = new TreeSet<>();
 
     /** What those that have the id got under it. */
-    private final SortedMap<String, SavedLoads.Sums> saved = new TreeMap<>();
+    private final SortedMap<String, Long> saved = new TreeMap<>();
 
     LoadRules(Load load, List<TransactionStep> steps, CatalogState before) {
         this.load = load;
@@ -55,7 +55,7 @@ final class LoadRules {
         }
         for (String name : names) {
             Optional<RowChecksum> rows = Optional.ofNullable(load.rows().get(name));
-            if (!rows.map(SavedLoads.Sums::of).equals(Optional.ofNullable(saved.get(name)))) {
+            if (!rows.map(SavedLoads.Sums::of).map(LoadPack::brief).equals(Optional.ofNullable(saved.get(name)))) {
                 throw alreadySaved(
                         saved.containsKey(name)
                                 ? "with other rows in \"%s\"".formatted(name)

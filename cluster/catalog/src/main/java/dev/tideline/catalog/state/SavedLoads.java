@@ -1,5 +1,9 @@
 package dev.tideline.catalog.state;
 
+import java.util.function.Supplier;
+import dev.tideline.columns.Since;
+import java.time.Duration;
+import java.util.ArrayList;
 import dev.tideline.columns.table.RowChecksum;
 import java.util.Arrays;
 import java.util.Collection;
@@ -11,12 +15,17 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * The load ids that tables keep, each with a checksum of its rows. Every node holds a week's worth, which is millions at
- * a few writes a second, so all but the newest are packed into sorted arrays. Immutable.
+ * The load ids that tables keep, each with a checksum of its rows. Every node holds a week's worth, which is 35 million at
+ * 50 writes a second, so all but the newest are packed into sorted arrays. Immutable.
+ *
+ * @param packs of the larger kind, which are made only until every node has {@link #REVISION_OF_SMALL_PACKS}
  */
-record SavedLoads(List<Pack> packs, Recent<Key, Item> newest) {
-    static final SavedLoads EMPTY = new SavedLoads(List.of(), Recent.empty());
+record SavedLoads(List<Pack> packs, List<LoadPack> smallPacks, Recent<Key, Item> newest) {
+    static final SavedLoads EMPTY = new SavedLoads(List.of(), List.of(), Recent.empty());
+    static final int REVISION_OF_SMALL_PACKS = 6;
     static final int ITEMS_PER_PACK = 4096;
+    /** Joining puts off the day when the earlier ids are forgotten. */
+    private static final long MOST_MILLIS_BETWEEN_JOINED = Duration.ofHours(1).toMillis();
 
     /** An id in a table. The first word depends on the id alone, so one search finds the packs that have it at all. */
     record Key(long ofId, long ofIdAndTable) implements Comparable<Key> {
@@ -83,43 +92,53 @@ record SavedLoads(List<Pack> packs, Recent<Key, Item> newest) {
     }
 
     /** As plain records, for a snapshot. */
-    record Stored(List<Pack> packs, List<Item> oldestFirst) {
-        SavedLoads restore() {
+    record Stored(List<Pack> packs, List<Item> oldestFirst, @Since(6) List<LoadPack.Head> smallPacks) {
+        /** @param parts gives each small pack's bytes in turn */
+        SavedLoads restore(Supplier<byte[]> parts) {
             Recent<Key, Item> recent = Recent.empty();
             for (Item item : oldestFirst) {
                 recent = recent.plus(item.key(), item, item.clockMillis());
             }
-            return new SavedLoads(packs, recent);
+            return new SavedLoads(packs, smallPacks.stream().map(head -> new LoadPack(head, parts.get())).toList(), recent);
         }
     }
 
     /** What is saved under one id. */
     interface Lookup {
-        Optional<Sums> inTable(long table);
+        /** As {@link LoadPack#brief}. */
+        Optional<Long> inTable(long table);
     }
 
     Lookup lookUp(String id) {
         long[] digest = LoadIds.sha256(id);
         List<Pack> having = packs.stream().filter(pack -> pack.hasId(digest[0])).toList();
+        List<LoadPack> smallHaving = smallPacks.stream().filter(pack -> pack.mayHaveId(digest[0])).toList();
         return table -> {
             Key key = Key.of(digest, table);
             return Optional.ofNullable(newest.get(key))
                     .map(Item::sums)
                     .or(() -> having.stream()
                             .flatMap(pack -> pack.find(key).stream())
-                            .findAny());
+                            .findAny()).map(LoadPack::brief).or(() -> smallHaving.stream().flatMap(pack -> pack.find(key).stream()).findAny());
         };
     }
 
     /** The table must not have the id yet, and the clock must not fall. */
-    SavedLoads plus(String id, long table, RowChecksum rows, long user, long clockMillis) {
-        Key key = Key.of(LoadIds.sha256(id), table);
+    SavedLoads plus(String id, long table, RowChecksum rows, long user, long clockMillis, int revision) {
+ Key key = Key.of(LoadIds.sha256(id), table);
         Recent<Key, Item> grown = newest.plus(key, new Item(key, Sums.of(rows), user, clockMillis), clockMillis);
         if (grown.values().size() < ITEMS_PER_PACK) {
-            return new SavedLoads(packs, grown);
+            return new SavedLoads(packs, smallPacks, grown);
+        }
+        if (revision >= REVISION_OF_SMALL_PACKS) {
+            List<LoadPack> small = new ArrayList<>(smallPacks);
+            LoadPack latest = LoadPack.of(grown.values().values(), clockMillis);
+            boolean joinsLast = !small.isEmpty() && small.getLast().size() < LoadPack.MOST_ITEMS && clockMillis - small.getLast().head().lastMillis() < MOST_MILLIS_BETWEEN_JOINED;
+            small.add(joinsLast ? small.removeLast().followedBy(latest) : latest);
+            return new SavedLoads(packs, List.copyOf(small), Recent.empty());
         }
         Pack full = Pack.of(grown.values().values(), clockMillis);
-        return new SavedLoads(Stream.concat(packs.stream(), Stream.of(full)).toList(), Recent.empty());
+        return new SavedLoads(Stream.concat(packs.stream(), Stream.of(full)).toList(), smallPacks, Recent.empty());
     }
 
     SavedLoads forgetBefore(long clockMillis) {
@@ -129,7 +148,12 @@ record SavedLoads(List<Pack> packs, Recent<Key, Item> newest) {
                         .filter(pack -> pack.lastMillis() >= clockMillis)
                         .toList()
                 : packs;
-        return new SavedLoads(kept, newest.forgetBefore(clockMillis));
+        int expired = 0;
+        while (expired < smallPacks.size() && smallPacks.get(expired).head().lastMillis() < clockMillis) {
+            expired++;
+        }
+        List<LoadPack> smallKept = expired == 0 ? smallPacks : List.copyOf(smallPacks.subList(expired, smallPacks.size()));
+        return new SavedLoads(kept, smallKept, newest.forgetBefore(clockMillis));
     }
 
     long packedItems() {
@@ -142,11 +166,18 @@ record SavedLoads(List<Pack> packs, Recent<Key, Item> newest) {
                 .sum();
     }
 
+    long smallItems() {
+        return smallPacks.stream().mapToLong(LoadPack::size).sum();
+    }
+
+    long smallItemsOf(long user) {
+        return smallPacks.stream().mapToLong(pack -> pack.head().countsByUser().getOrDefault(user, 0)).sum();
+    }
+
     Stored stored() {
         return new Stored(
                 packs,
                 newest.oldestFirst().stream()
-                        .map(each -> newest.get(each.key()))
-                        .toList());
+                        .map(each -> newest.get(each.key())).toList(), smallPacks.stream().map(LoadPack::head).toList());
     }
 }

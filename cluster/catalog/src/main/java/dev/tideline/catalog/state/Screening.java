@@ -4,6 +4,8 @@ import java.util.List;
 
 /** What a gateway checks before it lets a command near the log, where even a refused one costs every node memory. */
 public final class Screening {
+    private static final int MOST_SHARING_BYTES = 32 << 10;
+
     private Screening() {}
 
     /**
@@ -30,6 +32,16 @@ public final class Screening {
             budget.checkGrowth(fresh, fresh.apply(change, fresh.clockMillis()).state());
         }
         return entries;
+    }
+
+    /** Whether a command is small, and passes these checks. Any other is logged alone, after a fresher look. */
+    public static boolean mayShareAnEntry(Command command, CatalogState state) {
+        try {
+            Command change = command instanceof Command.OnBehalf asked ? asked.command() : command;
+            return Footprint.unpackedSegments(change) <= MOST_SHARING_BYTES && entries(command, state).size() == 1;
+        } catch (Refusal _) {
+            return false;
+        }
     }
 
     private static List<Entry> readable(Command command, CatalogState fresh) {

@@ -10,16 +10,15 @@ import org.pcollections.TreePMap;
  *
  * @param owner the node that began it
  * @param withdrawals for each node whose {@linkplain Vouching word} was withdrawn since it began, the last such version
+ * @param isLease any number of transactions may commit under it, and only its abortion ends it
  */
-public record Upload(long id, int owner, @Since(2) Map<Integer, Long> withdrawals) {
+public record Upload(long id, int owner, @Since(2) Map<Integer, Long> withdrawals, @Since(6) boolean isLease) {
     private static final int SEQUENCE_BITS = 24;
 
-    public Upload(long id, int owner) {
-        this(id, owner, Map.of());
-    }
+    
 
     Upload withWithdrawal(int node, long version) {
-        return new Upload(id, owner, TreePMap.from(withdrawals).plus(node, version));
+        return new Upload(id, owner, TreePMap.from(withdrawals).plus(node, version), isLease);
     }
 
     /** The id of an upload's segment; sequences run from 0. */

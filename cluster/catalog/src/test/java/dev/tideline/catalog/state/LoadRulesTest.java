@@ -1,5 +1,9 @@
 package dev.tideline.catalog.state;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.tideline.columns.wire.Versions;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Column;
@@ -43,6 +47,45 @@ class LoadRulesTest {
     }
 
     @Test
+    void packsThatAreJoinedKeepEveryIdAndTable() {
+        int count = LoadPack.MOST_ITEMS + PACKED_AND_LOOSE;
+        SavedLoads loads = SavedLoads.EMPTY;
+        for (int n = 0; n < count; n++) {
+            loads = loads.plus("id " + n / 3, n % 3, new RowChecksum(1, n, 0), 1, n, Versions.REVISION);
+        }
+        assertThat(loads.smallPacks()).hasSize(2);
+        for (int n = 0; n < count; n++) {
+            SavedLoads.Lookup saved = loads.lookUp("id " + n / 3);
+            assertThat(saved.inTable(n % 3)).contains(LoadPack.brief(new SavedLoads.Sums(n, 0)));
+            assertThat(saved.inTable(3)).isEmpty();
+            assertThat(loads.lookUp("other " + n).inTable(n % 3)).isEmpty();
+        }
+    }
+
+    /** A node of 4 GB has a heap of 3,776 MB. */
+    @Test
+    void oneUserHasRoomForFiftyWritesASecond() {
+        run(new Command.SetHeap(0, 3776L << 20));
+        int packs = (int) (50 * Duration.ofDays(8).toSeconds() / LoadPack.MOST_ITEMS) + 1;
+        LoadPack full = new LoadPack(new LoadPack.Head(Map.of(1L, LoadPack.MOST_ITEMS), 0), new byte[16 * LoadPack.MOST_ITEMS]);
+        CatalogState state = history.state();
+        CatalogState loaded = new CatalogState(
+                state.identity(), state.version(), state.clockMillis(), state.members(), state.tables, state.aggregates(), state.uploads(), state.loads,
+                new SavedLoads(List.of(), Collections.nCopies(packs, full), Recent.empty()), state.views, state.users());
+        assertThat(verdict(loaded.apply(load("one more", 1, "t", 0), 0).outcome())).isEqualTo("saved");
+    }
+
+    @Test
+    void commitsThatShareAnEntryStandOrFallAlone() {
+        Outcome outcome = run(new Command.Together(List.of(
+                load("a", 1, "t", 1), load("a", 1, "t", 2), load("a", 1, "t", 1), new Command.DropTable("u"), load("b", 1, "t", 1))));
+        history = History.decode(history.encode());
+        assertThat(((Outcome.Each) outcome).outcomes().stream().map(LoadRulesTest::verdict)).containsExactly("saved", "23505", "repeat", "XX000", "saved");
+        assertThat(history.state().table("u")).isPresent();
+        assertThat(send(load("b", 1, "t", 1))).isEqualTo("repeat");
+    }
+
+    @Test
     void theyLastSevenDaysAndAreForgottenInTheEnd() {
         IntStream.range(0, PACKED_AND_LOOSE).forEach(n -> send(load("id " + n, 1, "t", n)));
         for (int n : List.of(0, PACKED_AND_LOOSE - 1)) {
@@ -58,9 +101,12 @@ class LoadRulesTest {
         }
     }
 
-    @Test
-    void oneUserCannotUseUpTheRoomOfAll() {
-        run(new Command.SetHeap(0, 16 << 20));
+    /** Logs from before revision 6 keep their verdicts. Since then an id counts for three sixteenths as much. */
+    @ParameterizedTest
+    @CsvSource({"5, 16", "6, 3"})
+    void oneUserCannotUseUpTheRoomOfAll(int revision, int heapMegabytes) {
+        run(new Command.SetRevision(1, revision));
+        run(new Command.SetHeap(0, heapMegabytes << 20));
         int commits = 0;
         while (commits < 30_000 && send(load("id " + commits, 1, "t", 0)).equals("saved")) {
             commits++;

@@ -24,11 +24,12 @@ import java.util.stream.LongStream;
  * open. Its uploads stay until a drain or a disk cannot do without their end.
  */
 public final class Uploads {
-    /** An upload in use. Closing it gives it up, unless a command has ended it already. */
+    /** An upload in use. Its last user to close it gives it up, unless a command has ended it already. */
     public final class Ticket implements AutoCloseable {
         private final long versionBefore = catalog.local().version();
         private volatile long upload;
         private final AtomicInteger ids = new AtomicInteger();
+        private final AtomicInteger users = new AtomicInteger(1);
 
         public long upload() {
             return upload;
@@ -42,9 +43,16 @@ public final class Uploads {
             return Upload.objectId(upload, ids.getAndIncrement());
         }
 
+        /** For one more user, who must close it too. False if it has been given up. */
+        public boolean share() {
+            return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+        }
+
         @Override
         public void close() {
-            tickets.remove(this);
+            if (users.decrementAndGet() == 0) {
+                tickets.remove(this);
+            }
         }
 
         /** Until the catalog has answered, any later upload could be this one. */
@@ -67,10 +75,14 @@ public final class Uploads {
     }
 
     public Ticket begin() {
+        return begin(false);
+    }
+
+    Ticket begin(boolean isLease) {
         Ticket ticket = new Ticket();
         tickets.add(ticket);
         try {
-            Outcome outcome = catalog.submit(new Command.BeginUpload(catalog.self()));
+            Outcome outcome = catalog.submit(new Command.BeginUpload(catalog.self(), isLease));
             // What is in doubt is only the upload, which has no rows yet.
             if (outcome instanceof Outcome.Unknown) {
                 throw new SqlException(

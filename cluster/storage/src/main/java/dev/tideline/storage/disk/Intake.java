@@ -1,5 +1,8 @@
 package dev.tideline.storage.disk;
 
+import java.util.concurrent.FutureTask;
+import java.util.Set;
+import java.util.HashSet;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -36,7 +39,8 @@ public final class Intake {
     private final Path directory;
     private final ExecutorService syncers;
     private final Map<Path, Long> uploadOfPartialFile = new ConcurrentHashMap<>();
-    private final Object[] uploadLocks = Stream.generate(Object::new).limit(61).toArray();
+    /** The files that parcels are being written to. Guarded by itself. */
+    private final Set<Path> inHand = new HashSet<>();
 
     /**
      * @param directory for partial files, on the store's file system; what it holds now is deleted
@@ -55,9 +59,25 @@ public final class Intake {
     /** On return, every file that these pieces complete would survive a power loss. */
     public void accept(long upload, List<FilePart> pieces) throws IOException, InterruptedException {
         // A repeated parcel must not touch a partial file between its verification and its renaming.
-        synchronized (uploadLocks[Math.floorMod(upload, uploadLocks.length)]) {
-            save(upload, pieces);
+        List<Path> files = pieces.stream().map(piece -> partial(upload, piece)).toList();
+        synchronized (inHand) {
+            while (files.stream().anyMatch(inHand::contains)) {
+                inHand.wait();
+            }
+            inHand.addAll(files);
         }
+        try {
+            save(upload, pieces);
+        } finally {
+            synchronized (inHand) {
+                files.forEach(inHand::remove);
+                inHand.notifyAll();
+            }
+        }
+    }
+
+    private Path partial(long upload, FilePart piece) {
+        return directory.resolve(Long.toHexString(piece.segment()) + "-" + Long.toHexString(upload) + ".partial");
     }
 
     private void save(long upload, List<FilePart> pieces) throws IOException, InterruptedException {
@@ -66,13 +86,14 @@ public final class Intake {
         requireRoom(pieces.stream().mapToLong(piece -> piece.bytes().length).sum());
         List<Callable<Void>> completions = new ArrayList<>();
         for (FilePart piece : pieces) {
-            Path partial = directory.resolve("%x-%x.partial".formatted(piece.segment(), upload));
+            Path partial = partial(upload, piece);
             write(partial, upload, piece);
             if (piece.last()) {
                 completions.add(() -> complete(partial, upload, piece));
             }
         }
-        for (Future<Void> completion : syncers.invokeAll(completions)) {
+        // A small commit's one file does not queue behind the hundreds of a load.
+        for (Future<Void> completion : completions.size() == 1 ? List.of(runHere(completions.getFirst())) : syncers.invokeAll(completions)) {
             try {
                 completion.get();
             } catch (ExecutionException failure) {
@@ -82,6 +103,12 @@ public final class Intake {
         if (!completions.isEmpty()) {
             sync(store.directory());
         }
+    }
+
+    private static Future<Void> runHere(Callable<Void> work) {
+        FutureTask<Void> task = new FutureTask<>(work);
+        task.run();
+        return task;
     }
 
     /** Deletes the files that closed uploads left half sent. */

@@ -1,5 +1,7 @@
 package dev.tideline.storage.ingest;
 
+import java.util.function.Supplier;
+import dev.tideline.storage.cluster.Leases;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
@@ -75,6 +77,23 @@ public final class Staging implements AutoCloseable {
     /** Begins the upload, if nothing has yet. */
     public long openUpload() {
         return ticket().upload();
+    }
+
+    /** For a transaction that is committing. Unless it has an upload already, it takes a share in the node's lease. */
+    public void useLeaseIfAny(Leases leases) {
+        if (ticket == null) {
+            ticket = leases.share().orElse(null);
+        }
+    }
+
+    /** What makes another staging under the same upload, on any thread, for as long as that is in use. */
+    Supplier<Optional<Staging>> siblings() {
+        Uploads.Ticket shared = ticket();
+        return () -> {
+            Staging sibling = new Staging(catalog, uploads, replicator, replicas, memory);
+            sibling.ticket = shared;
+            return Optional.of(sibling).filter(_ -> shared.share());
+        };
     }
 
     /** For a new table or user. */

@@ -1,5 +1,6 @@
 package dev.tideline.storage.shipping;
 
+import java.util.Optional;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -99,6 +100,9 @@ final class ReplicationRun {
     private final PeerHealth peers;
     private final Placement racks;
     private final TransferPace transferPace;
+    /** Empty unless the files are a small commit's. */
+    private final Optional<CommitPace> commitPace;
+
     private final long upload;
     private final List<File> files;
     private final Map<Integer, Lane> lanes = new HashMap<>();
@@ -109,14 +113,14 @@ final class ReplicationRun {
             Replicas replicas,
             PeerHealth peers,
             Placement racks,
-            TransferPace transferPace,
-            long upload,
+            TransferPace transferPace, Optional<CommitPace> commitPace, long upload,
             List<ReplicationFile> cargo) {
         this.replicas = replicas;
         this.peers = peers;
         this.racks = racks;
         this.transferPace = transferPace;
-        this.upload = upload;
+        this.commitPace = commitPace;
+ this.upload = upload;
         this.files = cargo.stream().map(File::new).toList();
     }
 
@@ -279,7 +283,8 @@ final class ReplicationRun {
         lane.completing = null;
         if (failure == null) {
             idlePolls = 0;
-            transferPace.took(System.nanoTime() - lane.sentNanos);
+            long nanos = System.nanoTime() - lane.sentNanos;
+            commitPace.ifPresentOrElse(pace -> pace.took(nanos), () -> transferPace.took(nanos));
             if (!lane.stalled) {
                 peers.trust(lane.node);
             }
@@ -307,15 +312,24 @@ final class ReplicationRun {
         if (System.nanoTime() - lane.sentNanos > patience) {
             lane.stalled = true;
             peers.suspect(lane.node);
+        } else if (nanosUntilLate(lane) <= 0) {
+            lane.stalled = true;
+            commitPace.orElseThrow().wasLate(lane.node);
         } else if (lane.wasGoodTarget && !peers.isGoodTarget(lane.node)) {
             // Another run has found it out, or a query has.
             lane.stalled = true;
         }
     }
 
+    private long nanosUntilLate(Lane lane) {
+        return commitPace.isEmpty() || lane.completing == null || lane.stalled
+                ? Long.MAX_VALUE
+                : lane.sentNanos + commitPace.get().patienceNanos() - System.nanoTime();
+    }
+
     private boolean isTroubled(int node) {
         Lane lane = lanes.get(node);
-        return lane != null && (lane.stalled || lane.failures > 0);
+        return lane != null && (lane.stalled || lane.failures > 0) || commitPace.filter(pace -> pace.passesOver(node)).isPresent();
     }
 
     private int failures(int node) {
@@ -326,8 +340,10 @@ final class ReplicationRun {
     private Reply awaitReply() {
         Cancellation.checkBeforeWaiting();
         try {
-            Reply reply = replies.poll(POLL_MILLIS, TimeUnit.MILLISECONDS);
-            if (reply == null) {
+            long pollNanos = TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS);
+            long untilLate = lanes.values().stream().mapToLong(this::nanosUntilLate).min().orElse(pollNanos);
+            Reply reply = replies.poll(Math.min(pollNanos, untilLate), TimeUnit.NANOSECONDS);
+            if (reply == null && untilLate >= pollNanos) {
                 idlePolls++;
                 files.stream()
                         .filter(file -> file.lanes.stream().anyMatch(lane -> lane.stalled))

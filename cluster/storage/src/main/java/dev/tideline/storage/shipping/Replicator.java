@@ -1,5 +1,6 @@
 package dev.tideline.storage.shipping;
 
+import java.util.Optional;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.storage.cluster.PeerHealth;
@@ -15,6 +16,7 @@ public final class Replicator {
     private final Replicas replicas;
     private final PeerHealth peers;
     private final TransferPace transferPace = new TransferPace();
+    private final CommitPace commitPace = new CommitPace();
 
     public Replicator(Catalog catalog, Replicas replicas, PeerHealth peers) {
         this.catalog = catalog;
@@ -35,6 +37,6 @@ public final class Replicator {
     public List<Segment> ship(long upload, List<ReplicationFile> cargo) {
         // Racks are the same for any number of partitions.
         Placement racks = Placement.of(1, catalog.local().members());
-        return new ReplicationRun(replicas, peers, racks, transferPace, upload, cargo).run();
+        return new ReplicationRun(replicas, peers, racks, transferPace, Optional.of(commitPace).filter(_ -> CommitPace.appliesTo(cargo)), upload, cargo).run();
     }
 }

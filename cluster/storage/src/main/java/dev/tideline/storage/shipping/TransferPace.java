@@ -23,11 +23,14 @@ final class TransferPace {
         recentNanos[Math.floorMod(count++, recentNanos.length)] = nanos;
     }
 
-    synchronized long patienceNanos(boolean largeCluster) {
+    long patienceNanos(boolean largeCluster) {
+        return patienceNanos(largeCluster ? LEAST_IN_LARGE_CLUSTER_NANOS : LEAST_PATIENCE_NANOS);
+    }
+
+    synchronized long patienceNanos(long leastNanos) {
         long[] sorted = Arrays.copyOf(recentNanos, Math.clamp(count, 1, recentNanos.length));
         Arrays.sort(sorted);
-        return Math.max(
-                largeCluster ? LEAST_IN_LARGE_CLUSTER_NANOS : LEAST_PATIENCE_NANOS,
+        return Math.max(leastNanos,
                 SLOWER_BY * sorted[(sorted.length - 1) / 2]);
     }
 }

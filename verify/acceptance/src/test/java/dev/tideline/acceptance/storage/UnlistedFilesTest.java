@@ -62,7 +62,6 @@ class UnlistedFilesTest {
     }
 
     @Test
-    @KnownIssue(name = ISSUE, failsWith = "58000")
     void anOpenBlockCanStillBeCommitted() {
         assertThat(outcome(writer, "COMMIT")).isEqualTo("done");
     }
