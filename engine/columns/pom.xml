@@ -17,6 +17,11 @@
       <artifactId>joda-time</artifactId>
       <version>2.15.2</version>
     </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>1.6.0-1</version>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,5 +1,6 @@
 package dev.tideline.server;
 
+import dev.tideline.columns.chunk.ChunkFormat;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
@@ -117,6 +118,7 @@ public final class Node {
         listener.foundWith(catalog::found);
         catalog.onFork(() -> Runtime.getRuntime().halt(1));
         Transport transport = catalog.transport();
+        ChunkFormat.loadCompression();
         ChunkCache cache = new ChunkCache(options.cacheBytes());
         Storage storage = new Storage(storageFolder, transport, catalog, cache, StorageOptions.forHeap(workingBytes));
         MemoryBudget budget = new MemoryBudget(options.queryBytes(), cache::fitInto);

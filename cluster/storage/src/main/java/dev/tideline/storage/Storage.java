@@ -1,5 +1,6 @@
 package dev.tideline.storage;
 
+import dev.tideline.storage.upkeep.Rewriter;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.segment.ChunkCache;
@@ -110,6 +111,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat(
                 "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory, scratch)::search));
         background.everyBeat("tiler", whenServing(tiler::tend));
+ background.everyBeat("rewriter", whenServing(new Rewriter(catalog, peers, uploads, store, replicator, memory, scratch)::tend));
     }
 
     /** Whether there are segment files in a folder, before a storage is started on it. */
@@ -198,7 +200,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 survey.merges().stream()
                                 .mapToInt(merge -> merge.segments().size())
                                 .sum()
-                        + toTile,
+                        + toTile + (int) Rewriter.due(table, peers::isUp).count(),
                 survey.moves().size(),
                 (int) underReplicated);
     }

@@ -227,6 +227,8 @@ public final class SegmentStore implements SegmentSource {
             setAside(previous);
         }
         Files.move(finished, path, StandardCopyOption.ATOMIC_MOVE);
+        // A file that was made again has the same rows, but perhaps not in the same places.
+        cache.forget(path, checksum);
         record(id, checksum, upload, path);
         if (displaces) {
             Files.deleteIfExists(previous.path());

@@ -1,5 +1,6 @@
 package dev.tideline.storage.ingest;
 
+import dev.tideline.columns.segment.SegmentFormat;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
@@ -49,6 +50,7 @@ public final class SegmentCutter implements AutoCloseable {
     }
 
     private final List<Type> types;
+    private final SegmentFormat format;
     private final LoadMemory memory;
     private final RunFile spill;
     private final Output output;
@@ -60,6 +62,7 @@ public final class SegmentCutter implements AutoCloseable {
 
     public SegmentCutter(Table table, long tableRows, LoadMemory memory, Path scratch, Output output) {
         this.types = table.columns().stream().map(Column::type).toList();
+        this.format = SegmentFormat.of(table);
         this.memory = memory;
         this.spill = new RunFile(scratch);
         this.output = output;
@@ -137,7 +140,7 @@ public final class SegmentCutter implements AutoCloseable {
     private boolean trySpill(Pending pending) {
         try {
             if (!pending.buffered.isEmpty()) {
-                EncodedSegment rows = SegmentWriter.encode(types, pending.buffered);
+                EncodedSegment rows = SegmentWriter.encode(types, SegmentFormat.UNCOMPRESSED, pending.buffered);
                 pending.spilled.add(new Spilled(spill.append(rows.bytes()), rows.checksum()));
                 dropBuffer(pending);
             }
@@ -166,7 +169,7 @@ public final class SegmentCutter implements AutoCloseable {
         pending.spilled.clear();
         pending.rows = 0;
         pending.bytes = 0;
-        return SegmentWriter.encode(types, batches);
+        return SegmentWriter.encode(types, format, batches);
     }
 
     private void dropBuffer(Pending pending) {

@@ -72,6 +72,6 @@ public enum CompactionPolicy {
     }
 
     static long decodedBytes(Segment segment) {
-        return segment.bytes() + (long) segment.rows() * segment.statistics().size() * Long.BYTES;
+        return segment.decodedBytes();
     }
 }

@@ -130,6 +130,6 @@ public final class Compactor {
                     .forEach(rows -> batches.add(OlderRows.complete(table, rows)));
         }
         return Optional.of(
-                SegmentWriter.encode(table.columns().stream().map(Column::type).toList(), batches));
+                SegmentWriter.encode(table, batches));
     }
 }

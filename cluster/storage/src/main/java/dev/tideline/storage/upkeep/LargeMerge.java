@@ -1,5 +1,6 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.columns.segment.SegmentFormat;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
@@ -124,7 +125,7 @@ final class LargeMerge implements AutoCloseable {
                 table.columns().stream().map(Column::type).toList(),
                 index,
                 keyed,
-                _ -> BehindNulls.EMPTY,
+                SegmentFormat.of(table),
                 chunks::append);
     }
 

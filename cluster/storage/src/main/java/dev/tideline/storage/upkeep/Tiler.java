@@ -155,7 +155,7 @@ public final class Tiler {
     }
 
     /** The replicas share a partition's merges. If two nodes both do one, the catalog takes only the first result. */
-    private static int workerFor(Segment first) {
+    static int workerFor(Segment first) {
         List<Integer> holders = first.replicas().stream().sorted().toList();
         return holders.get(Math.floorMod(first.checksum(), holders.size()));
     }

@@ -1,5 +1,6 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.columns.segment.SegmentFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
@@ -83,11 +84,25 @@ class RemakeTest {
         File part = write(
                 List.of(rows(0, 70_000, DAYS)),
                 new TileIndex(70_000),
-                column -> column == 2 ? BehindNulls.ANOTHER_ROW : BehindNulls.EMPTY);
+                new SegmentFormat.First(column -> column == 2 ? BehindNulls.ANOTHER_ROW : BehindNulls.EMPTY));
         assertThat(part.bytes()).isNotEqualTo(write(rows(0, 70_000, DAYS)).bytes());
         MergedRows merged = compact(part, write(rows(70_000, 70_100, DAYS))).rows();
 
         assertThat(comesBack(part, merged.after(TABLE, 0, part.listed()))).isTrue();
+    }
+
+    @Test
+    void aPartComesBackThoughItHadOtherIndexesOrWasCompressedDifferently() throws Exception {
+        Batch rows = rows(0, 20_000, DAYS);
+        for (SegmentFormat format : List.of(new SegmentFormat.Blocks(List.of(0, 1, 2), 1), new SegmentFormat.Blocks(List.of(), 6))) {
+            File part = write(List.of(rows), new TileIndex(rows.size()), format);
+            assertThat(part.bytes().length).isNotEqualTo(write(rows).bytes().length);
+            MergedRows merged = compact(part, write(rows(20_000, 21_000, DAYS))).rows();
+            try (Remake remake = new Remake(TABLE, part.listed(), scratch)) {
+                byte[] made = remake.from(merged.after(TABLE, 0, part.listed())).orElseThrow().read(0, part.bytes().length);
+                assertThat(SegmentReader.verify(made, part.listed().checksum())).isTrue();
+            }
+        }
     }
 
     @Test
@@ -305,18 +320,17 @@ class RemakeTest {
     private static File compact(File... parts) {
         List<Batch> batches =
                 Stream.of(parts).flatMap(part -> part.open().readAll().stream()).toList();
-        return write(
-                batches, new TileIndex(batches.stream().mapToInt(Batch::size).sum()), _ -> BehindNulls.EMPTY);
+        return write(batches, new TileIndex(batches.stream().mapToInt(Batch::size).sum()), SegmentFormat.of(TABLE));
     }
 
     private static File asOfAnEarlierBuild(File tiled) {
         SegmentReader reader = tiled.open();
-        return write(reader.readAll(), reader.tiles(), _ -> BehindNulls.EMPTY);
+        return write(reader.readAll(), reader.tiles(), SegmentFormat.UNCOMPRESSED);
     }
 
     /** One stripe, put together by hand, since the writer no longer makes such a file. */
     private static File asWrittenWithWhateverIsBehindNulls(Batch rows) {
-        File today = write(rows);
+        File today = write(List.of(rows), new TileIndex(rows.size()), SegmentFormat.UNCOMPRESSED);
         List<byte[]> chunks = rows.columns().stream().map(Chunk::encode).toList();
         WireWriter out = new WireWriter();
         out.writeFixed(LittleEndian.getLong(today.bytes(), 0));
@@ -361,13 +375,13 @@ class RemakeTest {
     }
 
     private static File write(Batch rows) {
-        var file = SegmentWriter.encode(TYPES, List.of(rows));
+        var file = SegmentWriter.encode(TABLE, List.of(rows));
         return file(new SegmentWriter.Head(null, file.checksum(), file.statistics()), file.bytes());
     }
 
-    private static File write(List<Batch> rows, TileIndex tiles, IntFunction<BehindNulls> behindNulls) {
+    private static File write(List<Batch> rows, TileIndex tiles, SegmentFormat format) {
         ByteArrayOutputStream chunks = new ByteArrayOutputStream();
-        SegmentWriter writer = new SegmentWriter(TYPES, tiles, false, behindNulls, chunks::writeBytes);
+        SegmentWriter writer = new SegmentWriter(TYPES, tiles, false, format, chunks::writeBytes);
         rows.forEach(writer::add);
         SegmentWriter.Head head = writer.finish();
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();

@@ -9,8 +9,8 @@ import dev.tideline.columns.WideVector;
 import dev.tideline.columns.wire.WireReader;
 import dev.tideline.columns.wire.WireWriter;
 
-/** A run of one column's rows, still packed. It is what gets checksummed, read and cached. Immutable. */
-public sealed interface Chunk permits OrderedChunk, PlainTextChunk, WideChunk {
+/** A run of one column's rows, still packed. It is what gets cached. Immutable. */
+public sealed interface Chunk permits OrderedChunk, PartialTextChunk, PlainTextChunk, WideChunk {
     int MAX_ROWS = 65536;
 
     /** Rows are packed, and skipped, in blocks of this many. */
@@ -29,7 +29,7 @@ public sealed interface Chunk permits OrderedChunk, PlainTextChunk, WideChunk {
         }
     }
 
-    /** Encodes from one to {@link #MAX_ROWS} values. */
+    /** Encodes from one to {@link #MAX_ROWS} values in segment format 1. {@link ChunkFormat} has format 2. */
     static byte[] encode(Vector values) {
         WireWriter out = new WireWriter();
         NullMask.write(out, values.nulls(), values.size());
@@ -55,7 +55,7 @@ public sealed interface Chunk permits OrderedChunk, PlainTextChunk, WideChunk {
         NullMask nulls = NullMask.read(in, rows);
         return switch (layout) {
             case LONG -> new LongChunk(nulls, in.readUnsigned(), new PackedLongs(in, rows));
-            case DOUBLE -> new DoubleChunk(nulls, in.readUnsigned(), new PackedLongs(in, rows));
+            case DOUBLE -> new DoubleChunk(nulls, in.readUnsigned(), new PackedLongs(in, rows), OddDoubles.NONE);
             case WIDE -> new WideChunk(nulls, new PackedLongs(in, rows), new PackedLongs(in, rows));
             case TEXT ->
                 in.readBoolean()

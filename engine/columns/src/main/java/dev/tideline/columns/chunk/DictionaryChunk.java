@@ -10,6 +10,8 @@ import java.util.Arrays;
 
 /** Text as codes into a sorted dictionary, which all the vectors read from it share. */
 final class DictionaryChunk extends OrderedChunk {
+    record Coded(Dictionary sorted, long[] codes) {}
+
     private final Dictionary dictionary;
 
     DictionaryChunk(NullMask nulls, Dictionary dictionary, PackedLongs codes) {
@@ -21,6 +23,12 @@ final class DictionaryChunk extends OrderedChunk {
     }
 
     static void write(WireWriter out, TextVector vector) {
+        Coded coded = code(vector);
+        out.writeDictionary(coded.sorted());
+        PackedLongs.write(out, coded.codes(), vector.nulls(), vector.size());
+    }
+
+    static Coded code(TextVector vector) {
         DictionaryBuilder builder = new DictionaryBuilder();
         int[] codes = new int[vector.size()];
         builder.addAll(vector, codes, 0);
@@ -39,8 +47,7 @@ final class DictionaryChunk extends OrderedChunk {
         for (int row = 0; row < codes.length; row++) {
             numbers[row] = ranks[codes[row]];
         }
-        out.writeDictionary(sorted.build());
-        PackedLongs.write(out, numbers, vector.nulls(), vector.size());
+        return new Coded(sorted.build(), numbers);
     }
 
     @Override

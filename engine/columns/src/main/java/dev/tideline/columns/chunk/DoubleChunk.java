@@ -1,12 +1,14 @@
 package dev.tideline.columns.chunk;
 
+import java.util.Optional;
+import java.util.Arrays;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.wire.WireWriter;
 
 /**
- * Doubles. Most began as short decimals, and are stored as whole tenths, hundredths and so on if every
- * one comes back bit for bit. Otherwise their own bits are stored. Either way a negative value is the
+ * Doubles. Most began as short decimals, and are stored as whole tenths, hundredths and so on if all
+ * but a {@linkplain OddDoubles few} come back bit for bit. Otherwise their own bits are stored. Either way a negative value is the
  * complement of its magnitude, which keeps the order, and keeps the sign of a zero.
  */
 final class DoubleChunk extends OrderedChunk {
@@ -14,22 +16,45 @@ final class DoubleChunk extends OrderedChunk {
     private static final long MAX_DIVISOR = 1_000_000_000_000_000L;
     private static final long MAX_MAGNITUDE = 1L << 51;
 
+    /** At most one row in so many may be odd, since each costs a scan as much as dozens of others. */
+    private static final int ROWS_PER_ODD_ROW = 64;
+
+    record Decimals(long divisor, long[] numbers, int[] oddRows) {}
+
+    private final OddDoubles odd;
+
     /** A power of ten, or {@link #OWN_BITS}. */
     private final long divisor;
 
-    DoubleChunk(NullMask nulls, long divisor, PackedLongs numbers) {
+    DoubleChunk(NullMask nulls, long divisor, PackedLongs numbers, OddDoubles odd) {
         super(nulls, numbers);
+ this.odd = odd;
         this.divisor = divisor;
     }
 
     static void write(WireWriter out, DoubleVector vector) {
-        long[] numbers = new long[vector.size()];
-        long divisor = 1;
-        while (!tryToStore(vector, divisor, numbers)) {
-            divisor = divisor < MAX_DIVISOR ? divisor * 10 : OWN_BITS;
+        Decimals decimals = withFewestDigits(vector, 0);
+        out.writeUnsigned(decimals.divisor());
+        PackedLongs.write(out, decimals.numbers(), vector.nulls(), vector.size());
+    }
+
+    /** One more digit for every row is better than any odd rows. */
+    static Decimals asDecimals(DoubleVector vector) {
+        Decimals decimals = withFewestDigits(vector, vector.size() / ROWS_PER_ODD_ROW);
+        if (decimals.oddRows().length == 0 || decimals.divisor() == MAX_DIVISOR) {
+            return decimals;
         }
-        out.writeUnsigned(divisor);
-        PackedLongs.write(out, numbers, vector.nulls(), vector.size());
+        return tryToStore(vector, decimals.divisor() * 10, new long[vector.size()], 0).orElse(decimals);
+    }
+
+    @Override
+    public void keep(RowMask selection, ValueSet set) {
+        odd.keep(selection, set, () -> super.keep(selection, set));
+    }
+
+    @Override
+    public long bytes() {
+        return super.bytes() + odd.bytes();
     }
 
     @Override
@@ -49,6 +74,7 @@ final class DoubleChunk extends OrderedChunk {
                 values[i] = fromDecimal(stored[i], exactDivisor);
             }
         }
+        odd.patch(slice, values);
         return new DoubleVector(values, nulls.gather(slice), size);
     }
 
@@ -57,7 +83,19 @@ final class DoubleChunk extends OrderedChunk {
         return Values.compare(divisor == OWN_BITS ? fromBits(number) : fromDecimal(number, divisor), (double) value);
     }
 
-    private static boolean tryToStore(DoubleVector vector, long divisor, long[] numbers) {
+    private static Decimals withFewestDigits(DoubleVector vector, int mostOdd) {
+        long[] numbers = new long[vector.size()];
+        for (long divisor = 1; ; divisor = divisor < MAX_DIVISOR ? divisor * 10 : OWN_BITS) {
+            Optional<Decimals> stored = tryToStore(vector, divisor, numbers, mostOdd);
+            if (stored.isPresent()) {
+                return stored.get();
+            }
+        }
+    }
+
+    private static Optional<Decimals> tryToStore(DoubleVector vector, long divisor, long[] numbers, int mostOdd) {
+        int[] oddRows = new int[mostOdd];
+        int odd = 0;
         for (int row = 0; row < numbers.length; row++) {
             double value = vector.isNull(row) ? 0 : vector.values()[row];
             // This also gives every NaN the one form that sorts above infinity.
@@ -65,10 +103,14 @@ final class DoubleChunk extends OrderedChunk {
             long magnitude = divisor == OWN_BITS ? bits & Long.MAX_VALUE : (long) Math.rint(Math.abs(value) * divisor);
             numbers[row] = magnitude ^ bits >> 63;
             if (divisor != OWN_BITS && (magnitude > MAX_MAGNITUDE || fromDecimal(numbers[row], divisor) != value)) {
-                return false;
+                if (odd == mostOdd) {
+                    return Optional.empty();
+                }
+                oddRows[odd++] = row;
+                numbers[row] = row == 0 ? 0 : numbers[row - 1];
             }
         }
-        return true;
+        return Optional.of(new Decimals(divisor, numbers, Arrays.copyOf(oddRows, odd)));
     }
 
     private static double fromDecimal(long number, double divisor) {

@@ -14,6 +14,11 @@ public final class LongChunk extends OrderedChunk {
 
     static void write(WireWriter out, LongVector vector) {
         long unit = commonDivisor(vector);
+        out.writeUnsigned(unit);
+        PackedLongs.write(out, inUnits(vector, unit), vector.nulls(), vector.size());
+    }
+
+    static long[] inUnits(LongVector vector, long unit) {
         long[] numbers = vector.values();
         if (unit > 1) {
             numbers = new long[vector.size()];
@@ -21,8 +26,7 @@ public final class LongChunk extends OrderedChunk {
                 numbers[row] = vector.values()[row] / unit;
             }
         }
-        out.writeUnsigned(unit);
-        PackedLongs.write(out, numbers, vector.nulls(), vector.size());
+        return numbers;
     }
 
     @Override
@@ -50,7 +54,7 @@ public final class LongChunk extends OrderedChunk {
         return values;
     }
 
-    private static long commonDivisor(LongVector vector) {
+    static long commonDivisor(LongVector vector) {
         long divisor = 0;
         for (int row = 0; row < vector.size() && Math.abs(divisor) != 1; row++) {
             long other = vector.isNull(row) ? 0 : vector.values()[row];

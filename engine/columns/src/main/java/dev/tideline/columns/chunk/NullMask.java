@@ -1,5 +1,7 @@
 package dev.tideline.columns.chunk;
 
+import java.util.BitSet;
+import java.util.Arrays;
 import static dev.tideline.columns.chunk.RowMask.WORDS_PER_BLOCK;
 
 import dev.tideline.columns.wire.WireReader;
@@ -7,7 +9,9 @@ import dev.tideline.columns.wire.WireWriter;
 
 /** Which of a chunk's rows are NULL: a bit for each, or nothing at all if none is. */
 final class NullMask {
-    private static final NullMask NONE = new NullMask(null);
+    static final NullMask NONE = new NullMask(null);
+
+    private static final int MOST_LISTED = 64;
 
     private final long[] words;
 
@@ -15,16 +19,65 @@ final class NullMask {
         this.words = words;
     }
 
-    static void write(WireWriter out, boolean[] nulls, int rows) {
-        long[] words = new long[Math.ceilDiv(rows, Long.SIZE)];
+    static NullMask of(boolean[] nulls, int rows) {
+        if (nulls == null) {
+            return NONE;
+        }
+        NullMask mask = blank(rows);
         boolean any = false;
-        for (int row = 0; nulls != null && row < rows; row++) {
-            words[row >>> 6] |= (nulls[row] ? 1L : 0) << row;
+        for (int row = 0; row < rows; row++) {
+            mask.words[row >>> 6] |= (nulls[row] ? 1L : 0) << row;
             any |= nulls[row];
         }
-        out.writeBoolean(any);
-        for (int i = 0; any && i < words.length; i++) {
-            out.writeFixed(words[i]);
+        return any ? mask : NONE;
+    }
+
+    /** Its blocks are yet to be {@linkplain #readBlock read}. */
+    static NullMask blank(int rows) {
+        return new NullMask(new long[Math.ceilDiv(rows, Chunk.BLOCK_ROWS) * WORDS_PER_BLOCK]);
+    }
+
+    static void write(WireWriter out, boolean[] nulls, int rows) {
+        NullMask mask = of(nulls, rows);
+        out.writeBoolean(mask.any());
+        for (int i = 0; mask.any() && i < Math.ceilDiv(rows, Long.SIZE); i++) {
+            out.writeFixed(mask.words[i]);
+        }
+    }
+
+    /** How many of its rows are NULL. Unless all are, then the gaps between them if they are few, or else a bit for each row. */
+    void writeBlock(WireWriter out, int block, int rows) {
+        if (!any()) {
+            return;
+        }
+        long[] own = Arrays.copyOfRange(words, block * WORDS_PER_BLOCK, (block + 1) * WORDS_PER_BLOCK);
+        BitSet nulls = BitSet.valueOf(own);
+        int count = nulls.cardinality();
+        out.writeUnsigned(count);
+        if (count < rows && count <= MOST_LISTED) {
+            for (int last = 0, row = nulls.nextSetBit(0); row >= 0; last = row, row = nulls.nextSetBit(row + 1)) {
+                out.writeUnsigned(row - last);
+            }
+        } else if (count < rows) {
+            Arrays.stream(own, 0, Math.ceilDiv(rows, Long.SIZE)).forEach(out::writeFixed);
+        }
+    }
+
+    void readBlock(WireReader in, int block, int rows) {
+        if (!any()) {
+            return;
+        }
+        int first = block * WORDS_PER_BLOCK;
+        int count = in.readBelow(rows + 1);
+        if (count < rows && count <= MOST_LISTED) {
+            for (int row = 0; count > 0; count--) {
+                row += in.readBelow(rows - row);
+                words[first + (row >>> 6)] |= 1L << row;
+            }
+        } else {
+            for (int i = 0; i < Math.ceilDiv(rows, Long.SIZE); i++) {
+                words[first + i] = count == rows ? -1L : in.readFixed();
+            }
         }
     }
 
@@ -32,11 +85,11 @@ final class NullMask {
         if (!in.readBoolean()) {
             return NONE;
         }
-        long[] words = new long[Math.ceilDiv(rows, Chunk.BLOCK_ROWS) * WORDS_PER_BLOCK];
+        NullMask mask = blank(rows);
         for (int i = 0; i < Math.ceilDiv(rows, Long.SIZE); i++) {
-            words[i] = in.readFixed();
+            mask.words[i] = in.readFixed();
         }
-        return new NullMask(words);
+        return mask;
     }
 
     boolean any() {

@@ -19,7 +19,7 @@ public abstract sealed class OrderedChunk implements Chunk permits LongChunk, Do
     abstract int compare(long number, Object value);
 
     /** Drops the rows whose values are not in the set. */
-    public final void keep(RowMask selection, ValueSet set) {
+    public void keep(RowMask selection, ValueSet set) {
         boolean lowestPasses = set.holdsLowest();
         long[] limits = new long[set.cuts().size()];
         int count = 0;

@@ -31,10 +31,17 @@ final class PackedLongs {
     private long maximum = Long.MIN_VALUE;
 
     PackedLongs(WireReader in, int rows) {
+        this(rows, in.readLongs(Math.ceilDiv(rows, BLOCK_ROWS)), in.readLongs(Math.ceilDiv(rows, BLOCK_ROWS)));
+        int last = offsets.length - 1;
+        in.readBytes(bytes, offsets[last] + Math.ceilDiv(rows(last) * width(last), Byte.SIZE));
+    }
+
+    /** Its blocks are yet to be {@linkplain #readBlock read}. */
+    PackedLongs(int rows, long[] least, long[] greatest) {
         this.rows = rows;
-        int blocks = Math.ceilDiv(rows, BLOCK_ROWS);
-        least = in.readLongs(blocks);
-        greatest = in.readLongs(blocks);
+        this.least = least;
+        this.greatest = greatest;
+        int blocks = least.length;
         offsets = new int[blocks];
         int length = 0;
         for (int block = 0; block < blocks; block++) {
@@ -45,7 +52,16 @@ final class PackedLongs {
         }
         // The inner loops round the last block up to 64 rows, and load past that.
         bytes = new byte[length + width(blocks - 1) * Byte.SIZE + Long.SIZE];
-        in.readBytes(bytes, length);
+    }
+
+    /** In ascending order of blocks. */
+    void readBlock(WireReader in, int block, NumberPacking packing) {
+        packing.readPacked(in, rows(block), least[block], greatest[block], bytes, offsets[block]);
+    }
+
+    long get(int row) {
+        int block = row / BLOCK_ROWS;
+        return least[block] + BitPacking.get(bytes, offsets[block], width(block), row % BLOCK_ROWS);
     }
 
     /** NULL rows repeat a neighbour, so that they widen no block. */
@@ -225,7 +241,7 @@ final class PackedLongs {
         return found < 0 ? ~found : found;
     }
 
-    private static long[] fillNulls(long[] numbers, boolean[] nulls, int rows) {
+    static long[] fillNulls(long[] numbers, boolean[] nulls, int rows) {
         long[] filled = Arrays.copyOf(numbers, rows);
         long last = 0;
         for (int row = 0; row < rows; row++) {

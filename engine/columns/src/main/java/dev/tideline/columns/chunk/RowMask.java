@@ -1,5 +1,6 @@
 package dev.tideline.columns.chunk;
 
+import java.util.BitSet;
 import dev.tideline.columns.table.RowSet;
 import java.util.Arrays;
 
@@ -57,6 +58,68 @@ public final class RowMask {
 
     public int count() {
         return count;
+    }
+
+    /** The blocks that have any row left. */
+    BitSet occupiedBlocks() {
+        BitSet occupied = new BitSet(blocks);
+        for (int block = 0; block < blocks; block++) {
+            occupied.set(block, blockCounts[block] > 0);
+        }
+        return occupied;
+    }
+
+    /** Drops every block whose bit is clear. The bits of this chunk's blocks begin at {@code first}. */
+    public void keepBlocks(BitSet wanted, int first) {
+        for (int block = 0; block < blocks; block++) {
+            if (!wanted.get(first + block)) {
+                drop(block);
+            }
+        }
+    }
+
+    public int countOccupiedBlocks() {
+        int occupied = 0;
+        for (int block = 0; block < blocks; block++) {
+            occupied += Math.min(1, blockCounts[block]);
+        }
+        return occupied;
+    }
+
+    boolean has(int row) {
+        int block = row / Chunk.BLOCK_ROWS;
+        return block < blocks && blockCounts[block] > 0 && (words[row >>> 6] >>> row & 1) != 0;
+    }
+
+    /** The first selected row from this one on, or -1. */
+    int next(int from) {
+        for (int index = from >>> 6; index < blocks * WORDS_PER_BLOCK; index++) {
+            long word = index == from >>> 6 ? words[index] & -1L << from : words[index];
+            if (word != 0 && blockCounts[index / WORDS_PER_BLOCK] > 0) {
+                return index * Long.SIZE + Long.numberOfTrailingZeros(word);
+            }
+        }
+        return -1;
+    }
+
+    int countInBlockBefore(int row) {
+        int before = Long.bitCount(words[row >>> 6] & ~(-1L << row));
+        for (int index = row / Chunk.BLOCK_ROWS * WORDS_PER_BLOCK; index < row >>> 6; index++) {
+            before += Long.bitCount(words[index]);
+        }
+        return before;
+    }
+
+    /** Only a filter that has just dropped the row may put it back. */
+    void set(int row, boolean selected) {
+        if (has(row) != selected) {
+            int block = row / Chunk.BLOCK_ROWS;
+            if (blockCounts[block] == 0) {
+                Arrays.fill(words, block * WORDS_PER_BLOCK, (block + 1) * WORDS_PER_BLOCK, 0);
+            }
+            words[row >>> 6] ^= 1L << row;
+            setCount(block, blockCounts[block] + (selected ? 1 : -1));
+        }
     }
 
     int blocks() {

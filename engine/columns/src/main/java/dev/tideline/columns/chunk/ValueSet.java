@@ -1,5 +1,7 @@
 package dev.tideline.columns.chunk;
 
+import java.util.Optional;
+import java.util.Collections;
 import dev.tideline.columns.Values;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +40,37 @@ public record ValueSet(boolean holdsLowest, List<Cut> cuts, boolean holdsNull) {
             }
         }
         return new ValueSet(false, cuts, false);
+    }
+
+    /** For a value that is not NULL. */
+    public boolean holds(Object value) {
+        return holdsLowest ^ cutsBelow(value) % 2 == 1;
+    }
+
+    /** Whether it holds every value from one to the other. */
+    public boolean holdsAll(Object least, Object greatest) {
+        int below = cutsBelow(least);
+        return holdsLowest ^ below % 2 == 1 && below == cutsBelow(greatest);
+    }
+
+    /** Its values, if it is only a list of them. */
+    public Optional<List<Object>> listed() {
+        if (holdsLowest || holdsNull || cuts.size() % 2 == 1) {
+            return Optional.empty();
+        }
+        List<Object> values = new ArrayList<>();
+        for (int index = 0; index < cuts.size(); index += 2) {
+            if (Values.compare(cuts.get(index).value(), cuts.get(index + 1).value()) != 0) {
+                return Optional.empty();
+            }
+            values.add(cuts.get(index).value());
+        }
+        return Optional.of(values);
+    }
+
+    private int cutsBelow(Object value) {
+        int found = Collections.binarySearch(cuts, new Cut(value, true));
+        return found < 0 ? ~found : found;
     }
 
     /** Everything else, NULL included. */

@@ -6,12 +6,16 @@ import dev.tideline.columns.wire.WireWriter;
 /** 128-bit decimals. The upper word is stored less the lower one's sign, so it takes no bits while values are small. */
 record WideChunk(NullMask nulls, PackedLongs excess, PackedLongs low) implements Chunk {
     static void write(WireWriter out, WideVector vector) {
+        PackedLongs.write(out, excess(vector), vector.nulls(), vector.size());
+        PackedLongs.write(out, vector.low(), vector.nulls(), vector.size());
+    }
+
+    static long[] excess(WideVector vector) {
         long[] excess = new long[vector.size()];
         for (int row = 0; row < excess.length; row++) {
             excess[row] = vector.high()[row] - (vector.low()[row] >> 63);
         }
-        PackedLongs.write(out, excess, vector.nulls(), vector.size());
-        PackedLongs.write(out, vector.low(), vector.nulls(), vector.size());
+        return excess;
     }
 
     @Override

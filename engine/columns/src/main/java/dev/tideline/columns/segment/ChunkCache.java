@@ -1,5 +1,8 @@
 package dev.tideline.columns.segment;
 
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Stream;
+import dev.tideline.columns.chunk.Parts;
 import dev.tideline.columns.chunk.Chunk;
 import java.lang.ref.SoftReference;
 import java.nio.file.Path;
@@ -25,6 +28,14 @@ public final class ChunkCache {
 
     /** It keeps this fraction of its size whatever queries need, for directories and for the chunks of lookups. */
     private static final int SMALLEST_SHARE = 16;
+
+    /** Something that is wanted a part at a time is read whole on this request, if there is room to spare, or else on that. */
+    private static final int PART_READS_WITH_ROOM = 3;
+
+    private static final int PART_READS_WITHOUT_ROOM = 8;
+
+    /** For a chunk's or a section's place, statistics and slot. */
+    private static final int RECORD_BYTES = 256;
 
     private final long mostBytes;
     private final Map<Key, Shelf> shelves = new ConcurrentHashMap<>();
@@ -58,21 +69,24 @@ public final class ChunkCache {
         abstract void evict();
     }
 
-    /** The place for one chunk. */
-    final class Slot extends Entry {
+    /** The place for one whole chunk, or one whole section. */
+    final class Slot<T> extends Entry {
         private final Shelf shelf;
 
         /** Soft, so that a node which is about to run out of heap gives up its cache rather than its life. */
-        private volatile SoftReference<Chunk> chunk;
+        private volatile SoftReference<T> content;
+
+        /** How often only a part of it has been wanted, lately. Guarded by the cache. */
+        private int partReads;
 
         private Slot(Shelf shelf) {
             this.shelf = shelf;
         }
 
         /** Null if it is not cached. */
-        Chunk get() {
-            SoftReference<Chunk> held = chunk;
-            Chunk cached = held == null ? null : held.get();
+        T get() {
+            SoftReference<T> held = content;
+            T cached = held == null ? null : held.get();
             if (cached != null) {
                 lastUsed = clock;
             }
@@ -81,27 +95,35 @@ public final class ChunkCache {
 
         @Override
         void evict() {
-            chunk = null;
+            content = null;
             shelf.dependents--;
         }
     }
 
-    /** One segment's directory, with a slot for each chunk. It goes on working for its readers if evicted. */
+    /** A column's page, with a slot for each stripe. */
+    record CachedColumn(ColumnPage page, List<Slot<Chunk>> slots) {}
+
+    /** One segment's directory, and the columns that have been asked for. It goes on working for its readers if evicted. */
     final class Shelf extends Entry {
         final Directory directory;
-        final Slot[] slots;
+        final AtomicReferenceArray<CachedColumn> columns;
+        final List<Slot<Parts>> sections;
         private final Key key;
 
         private Shelf(Key key, Directory directory) {
             this.key = key;
             this.directory = directory;
-            slots = new Slot[directory.chunks()];
-            Arrays.setAll(slots, _ -> new Slot(this));
+            columns = new AtomicReferenceArray<>(directory.columns());
+            sections = slots(directory.sections().size());
+        }
+
+        private <T> List<Slot<T>> slots(int count) {
+            return Stream.generate(() -> new Slot<T>(this)).limit(count).toList();
         }
 
         @Override
         void evict() {
-            shelves.remove(key);
+            shelves.remove(key, this);
         }
     }
 
@@ -135,7 +157,12 @@ public final class ChunkCache {
     /** For a file that has been deleted. Otherwise what compaction and moves leave behind would fill the cache. */
     public synchronized void forget(Path file, long checksum) {
         if (shelves.get(new Key(file, checksum)) instanceof Shelf shelf) {
-            Arrays.stream(shelf.slots).forEach(this::remove);
+            for (int column = 0; column < shelf.columns.length(); column++) {
+                if (shelf.columns.get(column) instanceof CachedColumn cached) {
+                    cached.slots().forEach(this::remove);
+                }
+            }
+            shelf.sections.forEach(this::remove);
             remove(shelf);
         }
     }
@@ -157,20 +184,46 @@ public final class ChunkCache {
             return earlier;
         }
         shelf.lastUsed = ++clock;
-        admit(shelf, 512 + 72L * directory.chunks(), Long.MAX_VALUE);
+        admit(shelf, directory.bytes() + (long) RECORD_BYTES * shelf.sections.size(), Long.MAX_VALUE);
         return shelf;
     }
 
-    synchronized void offer(Slot slot, Chunk chunk) {
-        if (slot.chunk == null) {
+    synchronized CachedColumn add(Shelf shelf, int column, ColumnPage page) {
+        if (shelf.columns.get(column) == null) {
+            shelf.columns.set(column, new CachedColumn(page, shelf.slots(page.chunks().size())));
+            if (shelf.place >= 0) {
+                long bytes = (long) RECORD_BYTES * page.chunks().size();
+                shelf.bytes += bytes;
+                usedBytes += bytes;
+                evictExcess();
+            }
+        }
+        return shelf.columns.get(column);
+    }
+
+    /** Notes that only a part of a slot's content is wanted. True if that is so often that it should be read whole, and offered. */
+    synchronized boolean isWorthKeeping(Slot<?> slot, long bytes) {
+        boolean fits = usedBytes + bytes < roomBytes() * 3 / 4;
+        boolean isRecent = clock - slot.lastUsed <= entries.size() && bytes <= roomBytes() / SMALLEST_SHARE;
+        slot.partReads = fits || isRecent ? slot.partReads + 1 : 1;
+        if (slot.partReads < (fits ? PART_READS_WITH_ROOM : PART_READS_WITHOUT_ROOM)) {
+            slot.lastUsed = ++clock;
+            return false;
+        }
+        slot.partReads = 0;
+        return true;
+    }
+
+    synchronized <T> void offer(Slot<T> slot, T content, long bytes) {
+        if (slot.content == null) {
             long previousUse = slot.lastUsed;
             slot.lastUsed = ++clock;
-            slot.chunk = new SoftReference<>(chunk);
+            slot.content = new SoftReference<>(content);
             slot.shelf.dependents++;
-            admit(slot, chunk.bytes(), previousUse);
-        } else if (slot.chunk.refersTo(null)) {
+            admit(slot, bytes, previousUse);
+        } else if (slot.content.refersTo(null)) {
             // The collector took it, and its bytes are still counted.
-            slot.chunk = new SoftReference<>(chunk);
+            slot.content = new SoftReference<>(content);
         }
     }
 

@@ -1,5 +1,8 @@
 package dev.tideline.columns.segment;
 
+import dev.tideline.columns.chunk.Parts;
+import java.util.ArrayList;
+import java.util.List;
 import dev.tideline.columns.DiskWatch;
 import java.io.EOFException;
 import java.io.IOException;
@@ -14,6 +17,15 @@ sealed interface Content {
     long length() throws IOException;
 
     byte[] read(long offset, long length) throws IOException;
+
+    /** Several runs, whose offsets count from {@code origin}. */
+    default List<byte[]> read(long origin, List<Parts.Run> runs) throws IOException {
+        List<byte[]> read = new ArrayList<>();
+        for (Parts.Run run : runs) {
+            read.add(read(origin + run.offset(), run.length()));
+        }
+        return read;
+    }
 
     record InMemory(byte[] bytes) implements Content {
         @Override
@@ -46,12 +58,21 @@ sealed interface Content {
 
         @Override
         public byte[] read(long offset, long length) throws IOException {
+            return read(offset, List.of(new Parts.Run(0, length))).getFirst();
+        }
+
+        @Override
+        public List<byte[]> read(long origin, List<Parts.Run> runs) throws IOException {
             try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-                checkRange(offset, length, file.length());
-                byte[] bytes = new byte[(int) length];
-                file.seek(offset);
-                file.readFully(bytes);
-                return bytes;
+                long available = file.length();
+                List<byte[]> read = new ArrayList<>();
+                for (Parts.Run run : runs) {
+                    checkRange(origin + run.offset(), run.length(), available);
+                    read.add(new byte[(int) run.length()]);
+                    file.seek(origin + run.offset());
+                    file.readFully(read.getLast());
+                }
+                return read;
             } catch (IOException failure) {
                 throw NotReadException.unlessDamage(path, failure);
             }
@@ -74,9 +95,14 @@ sealed interface Content {
 
         @Override
         public byte[] read(long offset, long length) throws IOException {
+            return read(offset, List.of(new Parts.Run(0, length))).getFirst();
+        }
+
+        @Override
+        public List<byte[]> read(long origin, List<Parts.Run> runs) throws IOException {
             return DISK.call(file, () -> {
-                ExactReads.announce(file.path(), offset, length);
-                return file.read(offset, length);
+                ExactReads.announce(file.path(), origin, runs);
+                return file.read(origin, runs);
             });
         }
 
@@ -87,7 +113,7 @@ sealed interface Content {
     }
 
     private static void checkRange(long offset, long length, long available) throws EOFException {
-        if (length < 0 || length > Math.min(available - offset, Integer.MAX_VALUE)) {
+        if (offset < 0 || length < 0 || length > Math.min(available - offset, Integer.MAX_VALUE)) {
             throw new EOFException("it ends too soon");
         }
     }

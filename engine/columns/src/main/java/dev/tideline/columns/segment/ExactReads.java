@@ -1,5 +1,7 @@
 package dev.tideline.columns.segment;
 
+import dev.tideline.columns.chunk.Parts;
+import java.util.List;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -29,14 +31,17 @@ final class ExactReads {
     private ExactReads() {}
 
     /** Starts the disk on these bytes. A read that then finds them under way sets off no guessing. */
-    static void announce(Path file, long offset, long length) {
-        if (!LINUX || length <= 0) {
+    static void announce(Path file, long origin, List<Parts.Run> runs) {
+        if (!LINUX) {
             return;
         }
         try (Arena arena = Arena.ofConfined()) {
             int descriptor = (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), READ_ONLY);
             if (descriptor >= 0) {
-                int _ = (int) ADVISE.invokeExact(descriptor, offset, length, WILL_NEED);
+                for (Parts.Run run : runs) {
+                    // A length of zero would mean the rest of the file.
+                    int _ = (int) ADVISE.invokeExact(descriptor, origin + run.offset(), Math.max(1, run.length()), WILL_NEED);
+                }
                 int _ = (int) CLOSE.invokeExact(descriptor);
             }
         } catch (RuntimeException | Error failure) {

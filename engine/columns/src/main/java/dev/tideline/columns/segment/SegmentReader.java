@@ -1,5 +1,15 @@
 package dev.tideline.columns.segment;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.function.IntFunction;
+import java.util.Optional;
+import java.util.BitSet;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.chunk.ChunkFormat;
+import dev.tideline.columns.chunk.Parts;
+import dev.tideline.columns.RowHash;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.DiskWatch;
@@ -32,13 +42,15 @@ public final class SegmentReader {
     /** A chunk's stored bytes are alive until it has been made from them. */
     public static final int COPIES_WHILE_DECODING = 2;
 
+    /** Reading a head and then some blocks takes two reads, which costs more than reading this much. */
+    private static final int MOST_BYTES_ALWAYS_WHOLE = 16 << 10;
+
     private final Content content;
     private final ChunkCache cache;
     private final ChunkCache.Shelf shelf;
     private final Runnable onDamage;
 
-    /** By their places in the file. */
-    private volatile Map<Integer, Chunk> held = Map.of();
+    private volatile Map<ChunkCache.Slot<Chunk>, Chunk> held = Map.of();
 
     private volatile boolean readDisk;
 
@@ -75,7 +87,7 @@ public final class SegmentReader {
 
     /** @param afterRead hears the size of each read */
     public static boolean verify(Path file, long checksum, LongConsumer afterRead) throws NotReadException {
-        Exception flaw = findFlaw(new Content.InFile(file), checksum, afterRead);
+        Exception flaw = Verifier.findFlaw(new Content.InFile(file), checksum, afterRead);
         if (flaw instanceof NotReadException notRead) {
             throw notRead;
         }
@@ -89,7 +101,7 @@ public final class SegmentReader {
     }
 
     public static boolean verify(byte[] bytes, long checksum) {
-        return findFlaw(new Content.InMemory(bytes), checksum, _ -> {}) == null;
+        return Verifier.findFlaw(new Content.InMemory(bytes), checksum, _ -> {}) == null;
     }
 
     public int rows() {
@@ -101,12 +113,12 @@ public final class SegmentReader {
     }
 
     public TileIndex tiles() {
-        return shelf.directory.tiles();
+        return shelf.directory.shape().tiles();
     }
 
     /** Whether the file has each row's place in the order of arrival, from 0. With that, tiling can be undone. */
     public boolean isNumbered() {
-        return shelf.directory.numbered();
+        return shelf.directory.shape().numbered();
     }
 
     /** The table's, which a numbered file's numbers are not among. */
@@ -132,30 +144,91 @@ public final class SegmentReader {
 
     /** One column of a stripe, the rows from {@code stripe * Chunk.MAX_ROWS}. */
     public Chunk chunk(int stripe, int column) {
-        int index = stripe * storedColumns() + Objects.checkIndex(column, columns());
-        Chunk chunk = shelf.slots[index].get();
-        chunk = chunk != null ? chunk : held.get(index);
+        ChunkCache.Slot<Chunk> slot = column(Objects.checkIndex(column, columns())).slots().get(stripe);
+        Chunk chunk = cached(slot);
         if (chunk == null) {
-            chunk = load(index);
+            chunk = load(stripe, column, null);
             readDisk = !(content instanceof Content.InMemory);
-            cache.offer(shelf.slots[index], chunk);
+            cache.offer(slot, chunk, chunk.bytes());
         }
         return chunk;
     }
 
-    /** Fetches these columns for these rows, and keeps them for as long as this reader lives, even if the cache will not. */
-    public SegmentReader holding(int fromRow, int toRow, List<Integer> columns) {
-        Map<Integer, Chunk> fetched = new HashMap<>();
+    /** As {@link #chunk(int, int, Table)}, but it may read only what these rows need, and then gives no others rightly. */
+    public Chunk chunk(int stripe, int column, Table table, RowMask wanted) {
+        if (column >= columns()) {
+            return chunk(stripe, column, table);
+        }
+        ChunkCache.CachedColumn known = column(column);
+        Chunk chunk = cached(known.slots().get(stripe));
+        if (chunk != null) {
+            return chunk;
+        }
+        if (isReadWhole(stripe, wanted)
+                || known.page().chunks().get(stripe).length() <= MOST_BYTES_ALWAYS_WHOLE
+                || cache.isWorthKeeping(known.slots().get(stripe), known.page().decodedBytes(stripe))) {
+            return chunk(stripe, column);
+        }
+        readDisk = !(content instanceof Content.InMemory);
+        return load(stripe, column, wanted);
+    }
+
+    /** Whether these rows are in so many of a stripe's blocks that its chunks are best read whole. */
+    public boolean isReadWhole(int stripe, RowMask wanted) {
+        int blocks = Math.ceilDiv(shelf.directory.stripeRows(stripe), Chunk.BLOCK_ROWS);
+        return !shelf.directory.inBlocks() || wanted.countOccupiedBlocks() * 4 >= blocks * 3;
+    }
+
+    /** Of one column of a stripe, deleted rows included. Null if the file has none, or lacks the column. */
+    public @Nullable ColumnStatistics statistics(int stripe, int column) {
+        return column < columns() && shelf.directory.inBlocks()
+                ? column(column).page().statistics().get(stripe)
+                : null;
+    }
+
+    /**
+     * The blocks that may have a value with one of some hashes.
+     *
+     * @param blocks counted from the one that begins at {@code fromRow}; it tells nothing of rows from {@code toRow} on
+     */
+    public record Matches(int fromRow, int toRow, BitSet blocks) {}
+
+    /** Searches the index of a column that covers this row, if there is one. Takes {@link RowHash}'s hashes. */
+    public Optional<Matches> search(int column, int row, long[] hashes) {
+        List<Directory.Section> sections = shelf.directory.sections();
+        for (int number = 0; number < sections.size(); number++) {
+            Directory.Section section = sections.get(number);
+            int toRow = section.fromRow() + section.rows();
+            if (section.kind() == BlockIndex.KIND && section.column() == column && section.fromRow() <= row && row < toRow) {
+                try {
+                    BitSet blocks = BlockIndex.find(section(number, false), section.rows(), hashes);
+                    return Optional.of(new Matches(section.fromRow(), toRow, blocks));
+                } catch (IOException | MalformedException failure) {
+                    throw unavailable(failure);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /**
+     * Fetches some columns for these rows, and keeps them for as long as this reader lives, even if the cache will not.
+     *
+     * @param columns for each stripe
+     */
+    public SegmentReader holding(int fromRow, int toRow, IntFunction<List<Integer>> columns) {
+        Map<ChunkCache.Slot<Chunk>, Chunk> fetched = new HashMap<>();
         places(fromRow, toRow, columns)
-                .forEach(place -> fetched.put(place, chunk(place / storedColumns(), place % storedColumns())));
+                .forEach(place -> fetched.put(
+                        column(place.column()).slots().get(place.stripe()), chunk(place.stripe(), place.column())));
         held = fetched;
         return this;
     }
 
-    /** What {@link #holding} would read if nothing were cached. Only the directory is needed to tell. */
-    public long storedBytes(int fromRow, int toRow, List<Integer> columns) {
+    /** Roughly what {@link #holding} would hold. Only the directory is needed to tell. */
+    public long decodedBytes(int fromRow, int toRow, IntFunction<List<Integer>> columns) {
         return places(fromRow, toRow, columns)
-                .mapToLong(shelf.directory::storedBytes)
+                .mapToLong(place -> column(place.column()).page().decodedBytes(place.stripe()))
                 .sum();
     }
 
@@ -168,10 +241,20 @@ public final class SegmentReader {
         return readDisk;
     }
 
-    /** Reads one stripe into the cache. */
+    /** Reads one stripe into the cache, with the sections that begin there. */
     public void preload(int stripe) {
         for (int column = 0; column < columns(); column++) {
             chunk(stripe, column);
+        }
+        List<Directory.Section> sections = shelf.directory.sections();
+        try {
+            for (int number = 0; number < sections.size(); number++) {
+                if (sections.get(number).fromRow() / Chunk.MAX_ROWS == stripe) {
+                    section(number, true);
+                }
+            }
+        } catch (IOException | MalformedException failure) {
+            throw unavailable(failure);
         }
     }
 
@@ -212,7 +295,7 @@ public final class SegmentReader {
 
     private List<Batch> read(int stripe, int firstColumn, int count) {
         Chunk[] chunks = new Chunk[count];
-        Arrays.setAll(chunks, column -> load(stripe * storedColumns() + firstColumn + column));
+        Arrays.setAll(chunks, column -> load(stripe, firstColumn + column, null));
         return decode(stripe, chunks);
     }
 
@@ -231,35 +314,65 @@ public final class SegmentReader {
         return batches;
     }
 
-    private IntStream places(int fromRow, int toRow, List<Integer> columns) {
+    private record Place(int stripe, int column) {}
+
+    private Stream<Place> places(int fromRow, int toRow, IntFunction<List<Integer>> columns) {
         return IntStream.range(fromRow / Chunk.MAX_ROWS, Math.ceilDiv(toRow, Chunk.MAX_ROWS))
-                .flatMap(stripe -> columns.stream()
+                .boxed()
+                .flatMap(stripe -> columns.apply(stripe).stream()
                         .filter(column -> column < columns())
-                        .mapToInt(column -> stripe * storedColumns() + column));
+                        .map(column -> new Place(stripe, column)));
     }
 
     private int storedColumns() {
-        return shelf.directory.layouts().size();
+        return shelf.directory.columns();
     }
 
-    private static Exception findFlaw(Content content, long checksum, LongConsumer afterRead) {
+    private @Nullable Chunk cached(ChunkCache.Slot<Chunk> slot) {
+        Chunk chunk = slot.get();
+        return chunk != null ? chunk : held.get(slot);
+    }
+
+    private ChunkCache.CachedColumn column(int column) {
         try {
-            Directory directory = Directory.read(content, checksum);
-            for (int chunk = 0; chunk < directory.chunks(); chunk++) {
-                directory.readBytes(content, chunk);
-                afterRead.accept(directory.storedBytes(chunk));
-            }
-            return null;
-        } catch (IOException | MalformedException flaw) {
-            return flaw;
+            return shelf.columns.get(column) instanceof ChunkCache.CachedColumn known
+                    ? known
+                    : cache.add(shelf, column, shelf.directory.pages().read(content, column));
+        } catch (IOException | MalformedException failure) {
+            throw unavailable(failure);
         }
     }
 
-    private Chunk load(int index) {
+    private Parts section(int number, boolean whole) throws IOException {
+        ChunkCache.Slot<Parts> slot = shelf.sections.get(number);
+        Extent extent = shelf.directory.sections().get(number).extent();
+        Parts parts = slot.get();
+        if (parts == null) {
+            if (!whole && !cache.isWorthKeeping(slot, extent.length())) {
+                return extent.readHead(content);
+            }
+            parts = Headroom.call(extent.length(), () -> extent.readWhole(content));
+            cache.offer(slot, parts, extent.length() + 16L * parts.count());
+        }
+        return parts;
+    }
+
+    /** @param wanted null for all its rows */
+    private Chunk load(int stripe, int column, @Nullable RowMask wanted) {
+        ColumnPage page = column(column).page();
+        Extent extent = page.chunks().get(stripe);
+        Type.Layout layout = shelf.directory.shape().layouts().get(column);
+        int rows = shelf.directory.stripeRows(stripe);
+        long bytes = extent.length() + page.decodedBytes(stripe);
+        long wantedRows = wanted == null ? rows : Math.min(rows, (long) Chunk.BLOCK_ROWS * wanted.countOccupiedBlocks());
         try {
-            return Headroom.call(
-                    COPIES_WHILE_DECODING * shelf.directory.storedBytes(index),
-                    () -> shelf.directory.readChunk(content, index));
+            return Headroom.call(bytes * wantedRows / rows, () -> {
+                if (!shelf.directory.inBlocks()) {
+                    return Chunk.decode(extent.read(content), layout, rows);
+                }
+                Parts parts = wanted == null ? extent.readWhole(content) : extent.readHead(content);
+                return ChunkFormat.decode(parts, layout, rows, wanted);
+            });
         } catch (IOException | MalformedException failure) {
             throw unavailable(failure);
         }

@@ -2,72 +2,91 @@ package dev.tideline.columns.segment;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.RowHash;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.chunk.ChunkFormat;
+import dev.tideline.columns.chunk.PartsWriter;
 import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Table;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Encodes rows as a segment, holding one stripe at a time. {@link Directory} describes the file. */
 public final class SegmentWriter {
     /** The bytes that go before the chunks in the file, and what the catalog records of it. */
-    public record Head(byte[] directory, long checksum, List<ColumnStatistics> statistics) {}
+    public record Head(byte[] directory, long checksum, List<ColumnStatistics> statistics) {
+        /** For a file in format 2 that ends in so many zeros. */
+        public Head withPadding(long bytes) {
+            return new Head(Directory.withPadding(directory, bytes), checksum, statistics);
+        }
+    }
 
-    private final List<Type> types;
-    private final TileIndex tiles;
-    private final boolean numbered;
-    private final IntFunction<BehindNulls> behindNulls;
+    private final Directory.Shape shape;
+    private final int rows;
+    private final SegmentFormat format;
     private final Consumer<byte[]> out;
     private final List<StatisticsCollector> collectors;
-    private final List<Directory.Entry> entries = new ArrayList<>();
+    private final List<ColumnPage> pages;
+    private final Map<Integer, BlockIndex> indexes = new TreeMap<>();
+    private final List<Directory.Section> sections = new ArrayList<>();
+    private final ValueDigest digest = new ValueDigest();
     private final List<Batch> stripe = new ArrayList<>();
     private long stripeBytes;
+    private long length;
     private int written;
 
     /**
      * @param tiles says how many rows will come, tile after tile
-     * @param out takes the chunks in the order of the file
-     */
-    public SegmentWriter(List<Type> types, TileIndex tiles, Consumer<byte[]> out) {
-        this(types, tiles, false, _ -> BehindNulls.EMPTY, out);
-    }
-
-    /**
      * @param numbered whether the rows come with one more column, their {@linkplain SegmentReader#isNumbered numbers}
-     * @param behindNulls for each column; it varies only when a file of an earlier build is made again
+     * @param out takes the chunks and sections in the order of the file
      */
     public SegmentWriter(
-            List<Type> types,
-            TileIndex tiles,
-            boolean numbered,
-            IntFunction<BehindNulls> behindNulls,
-            Consumer<byte[]> out) {
-        this.behindNulls = behindNulls;
-        this.numbered = numbered;
-        this.types =
-                numbered ? Stream.concat(types.stream(), Stream.of(Type.BIGINT)).toList() : types;
-        this.tiles = tiles;
+            List<Type> types, TileIndex tiles, boolean numbered, SegmentFormat format, Consumer<byte[]> out) {
+        List<Type.Layout> layouts = Stream.concat(types.stream(), numbered ? Stream.of(Type.BIGINT) : Stream.empty())
+                .map(Type::layout)
+                .toList();
+        this.shape = new Directory.Shape(layouts, tiles, numbered);
+        this.rows = tiles.rows();
+        this.format = format;
         this.out = out;
-        collectors =
-                types.stream().map(_ -> new StatisticsCollector(tiles.rows())).toList();
+        collectors = layouts.stream().map(_ -> new StatisticsCollector(rows)).toList();
+        pages = layouts.stream()
+                .map(_ -> new ColumnPage(new ArrayList<>(), new ArrayList<>()))
+                .toList();
+        if (format instanceof SegmentFormat.Blocks blocks && rows > BlockIndex.MOST_ROWS_UNINDEXED) {
+            blocks.indexed()
+                    .forEach(column -> indexes.put(column, new BlockIndex(Math.min(rows, BlockIndex.SECTION_ROWS))));
+        }
     }
 
-    /** A whole segment in memory, as one tile. */
+    /** A whole segment of a table in memory, as one tile. */
+    public static EncodedSegment encode(Table table, List<Batch> batches) {
+        return encode(table.columns().stream().map(Column::type).toList(), SegmentFormat.of(table), batches);
+    }
+
+    /** Likewise, without indexes. */
     public static EncodedSegment encode(List<Type> types, List<Batch> batches) {
+        return encode(types, SegmentFormat.UNINDEXED, batches);
+    }
+
+    public static EncodedSegment encode(List<Type> types, SegmentFormat format, List<Batch> batches) {
         int rows = Math.toIntExact(batches.stream().mapToLong(Batch::size).sum());
         List<byte[]> chunks = new ArrayList<>();
-        SegmentWriter writer = new SegmentWriter(types, new TileIndex(rows), chunks::add);
+        SegmentWriter writer = new SegmentWriter(types, new TileIndex(rows), false, format, chunks::add);
         batches.forEach(writer::add);
         Head head = writer.finish();
-        long length = head.directory().length
-                + chunks.stream().mapToLong(chunk -> chunk.length).sum();
-        ByteBuffer file = ByteBuffer.allocate(Math.toIntExact(length)).put(head.directory());
+        ByteBuffer file = ByteBuffer.allocate(Math.toIntExact(head.directory().length + writer.length))
+                .put(head.directory());
         chunks.forEach(file::put);
         return new EncodedSegment(file.array(), head.checksum(), rows, head.statistics());
     }
@@ -79,7 +98,7 @@ public final class SegmentWriter {
             stripeBytes += Batches.bytes(stripe.getLast());
             from += count;
             written += count;
-            if (written % Chunk.MAX_ROWS == 0 || written == tiles.rows()) {
+            if (written % Chunk.MAX_ROWS == 0 || written == rows) {
                 encodeStripe();
             }
         }
@@ -91,34 +110,79 @@ public final class SegmentWriter {
     }
 
     public Head finish() {
-        if (written != tiles.rows()) {
-            throw new IllegalStateException(written + " rows came for a segment of " + tiles.rows());
+        if (written != rows) {
+            throw new IllegalStateException(written + " rows came for a segment of " + rows);
         }
-        byte[] directory = Directory.encode(types, entries, tiles, numbered);
-        return new Head(
-                directory,
-                Directory.checksum(directory),
-                collectors.stream().map(StatisticsCollector::finish).toList());
+        Directory.Encoded directory = format instanceof SegmentFormat.Blocks
+                ? Directory.encode(shape, digest.value(), pages, sections, length)
+                : FirstDirectory.encode(shape, pages);
+        List<ColumnStatistics> statistics = IntStream.range(0, pages.size() - (shape.numbered() ? 1 : 0))
+                .mapToObj(this::statisticsOf)
+                .toList();
+        return new Head(directory.bytes(), directory.checksum(), statistics);
+    }
+
+    private ColumnStatistics statisticsOf(int column) {
+        ColumnStatistics values = collectors.get(column).finish();
+        if (format instanceof SegmentFormat.First) {
+            return values;
+        }
+        boolean indexed = indexes.containsKey(column) || rows <= BlockIndex.MOST_ROWS_UNINDEXED;
+        return values.storedAs(
+                pages.get(column).statistics().stream()
+                        .mapToLong(ColumnStatistics::textBytes)
+                        .sum(),
+                ColumnStatistics.IN_BLOCKS | (indexed ? ColumnStatistics.INDEXED : 0));
     }
 
     private void encodeStripe() {
-        Batch rows = Batches.concatenateWithoutRepeats(stripe);
+        Batch all = Batches.concatenateWithoutRepeats(stripe);
         stripe.clear();
         stripeBytes = 0;
-        for (int column = 0; column < types.size(); column++) {
-            if (rows.column(column).layout() != types.get(column).layout()) {
-                throw new IllegalArgumentException("Column " + column + " does not hold " + types.get(column));
+        long[] hashes = new long[all.size()];
+        for (int column = 0; column < pages.size(); column++) {
+            Vector values = all.column(column);
+            if (values.layout() != shape.layouts().get(column)) {
+                throw new IllegalArgumentException("Column " + column + " is not laid out as " + shape.layouts().get(column));
             }
-            Vector values = rows.column(column);
-            byte[] chunk = Chunk.encode(
-                    values instanceof TextVector text
-                            ? behindNulls.apply(column).fill(text)
-                            : values);
-            entries.add(new Directory.Entry(chunk.length, Directory.checksum(chunk)));
-            out.accept(chunk);
+            RowHash.of(List.of(values), all.size(), hashes);
+            encodeChunk(column, values, hashes);
         }
-        for (int column = 0; column < collectors.size(); column++) {
-            collectors.get(column).add(rows.column(column));
+        if (written % BlockIndex.SECTION_ROWS == 0 || written == rows) {
+            int from = (written - 1) / BlockIndex.SECTION_ROWS * BlockIndex.SECTION_ROWS;
+            indexes.forEach((column, index) -> sections.add(
+                    new Directory.Section(BlockIndex.KIND, column, from, written - from, append(index.finish()))));
         }
+    }
+
+    private void encodeChunk(int column, Vector values, long[] hashes) {
+        ColumnPage page = pages.get(column);
+        ColumnStatistics statistics = collectors.get(column).add(values, hashes);
+        switch (format) {
+            case SegmentFormat.First(var behindNulls) -> {
+                byte[] chunk = Chunk.encode(filled(values, behindNulls.apply(column)));
+                page.chunks().add(append(new PartsWriter.Written(chunk, chunk.length)));
+            }
+            case SegmentFormat.Blocks(var _, int level) -> {
+                ChunkFormat.Encoded chunk = ChunkFormat.encode(filled(values, BehindNulls.EMPTY), level);
+                page.chunks().add(append(chunk.parts()));
+                page.statistics().add(statistics.storedAs(chunk.textBytes(), 0));
+                digest.add(values, hashes);
+                if (indexes.get(column) instanceof BlockIndex index) {
+                    index.add(values, hashes);
+                }
+            }
+        }
+    }
+
+    private static Vector filled(Vector values, BehindNulls behindNulls) {
+        return values instanceof TextVector text ? behindNulls.fill(text) : values;
+    }
+
+    private Extent append(PartsWriter.Written parts) {
+        Extent extent = Extent.of(length, parts);
+        out.accept(parts.bytes());
+        length = extent.end();
+        return extent;
     }
 }

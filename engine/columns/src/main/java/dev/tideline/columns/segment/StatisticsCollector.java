@@ -29,22 +29,21 @@ final class StatisticsCollector {
         seen = new long[Integer.highestOneBit(bits / Long.SIZE + 4) * 2];
     }
 
-    void add(Vector vector) {
+    /** Takes one chunk, with its values' hashes, and returns its own statistics. */
+    ColumnStatistics add(Vector vector, long[] hashes) {
         Vector values = withoutNulls(vector);
         int count = values.size();
         Extremes bounds = count == 0 ? new Extremes(null, null) : boundsOf(values);
-        if (values instanceof LongVector longs) {
-            // Most columns are of longs, and this makes no array of hashes.
-            for (int row = 0; row < count; row++) {
-                see(RowHash.of(longs.values()[row]));
-            }
-        } else {
-            for (long hash : RowHash.of(List.of(values), count)) {
-                see(hash);
+        for (int row = 0; row < vector.size(); row++) {
+            if (!vector.isNull(row)) {
+                see(hashes[row]);
             }
         }
-        total = total.merge(
-                new ColumnStatistics(bounds.least(), bounds.greatest(), vector.size(), vector.size() - count, 0));
+        boolean bounded = bounds.least() != null && bounds.greatest() != null;
+        ColumnStatistics own = new ColumnStatistics(
+                bounded ? bounds.least() : null, bounded ? bounds.greatest() : null, vector.size(), vector.size() - count, 0);
+        total = total.merge(own);
+        return own;
     }
 
     ColumnStatistics finish() {

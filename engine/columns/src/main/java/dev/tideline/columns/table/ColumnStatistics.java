@@ -1,5 +1,6 @@
 package dev.tideline.columns.table;
 
+import dev.tideline.columns.Since;
 import dev.tideline.columns.Values;
 
 /**
@@ -8,9 +9,29 @@ import dev.tideline.columns.Values;
  * @param minimum no value is below it in {@link Values#compare} order; null if unknown or all are NULL
  * @param maximum likewise above, so it is NaN if any value is
  * @param distinctHint roughly the most distinct values in any one segment
+ * @param textBytes what its compressed strings take once they have been read
+ * @param features what all the files have for it, as bits: {@link #IN_BLOCKS} and {@link #INDEXED}
  */
-public record ColumnStatistics(Object minimum, Object maximum, long rows, long nulls, long distinctHint) {
+public record ColumnStatistics(Object minimum, Object maximum, long rows, long nulls, long distinctHint, @Since(6) long textBytes, @Since(6) int features) {
+    /** Segment format 2. */
+    public static final int IN_BLOCKS = 1;
+
+    /** It has an index, or too few rows to need one. */
+    public static final int INDEXED = 2;
+
     public static final ColumnStatistics EMPTY = new ColumnStatistics(null, null, 0, 0, 0);
+
+    public ColumnStatistics(Object minimum, Object maximum, long rows, long nulls, long distinctHint) {
+        this(minimum, maximum, rows, nulls, distinctHint, 0, 0);
+    }
+
+    public ColumnStatistics storedAs(long newTextBytes, int newFeatures) {
+        return new ColumnStatistics(minimum, maximum, rows, nulls, distinctHint, newTextBytes, newFeatures);
+    }
+
+    public boolean has(int feature) {
+        return (features & feature) != 0;
+    }
 
     public boolean hasValues() {
         return nulls < rows;
@@ -31,6 +52,6 @@ public record ColumnStatistics(Object minimum, Object maximum, long rows, long n
             greatest = Values.compare(maximum, other.maximum) >= 0 ? maximum : other.maximum;
         }
         return new ColumnStatistics(
-                least, greatest, rows + other.rows, nulls + other.nulls, Math.max(distinctHint, other.distinctHint));
+                least, greatest, rows + other.rows, nulls + other.nulls, Math.max(distinctHint, other.distinctHint), textBytes + other.textBytes, rows == 0 ? other.features : other.rows == 0 ? features : features & other.features);
     }
 }

@@ -62,6 +62,16 @@ public record Segment(
                 : new Segment(id, checksum, partition, rows, bytes, statistics, replicas, Optional.of(grown));
     }
 
+    /** Roughly the size that its file would have if its text were not compressed. */
+    public long plainBytes() {
+        return bytes + statistics.stream().mapToLong(ColumnStatistics::textBytes).sum();
+    }
+
+    /** Roughly the memory that its rows take as batches. */
+    public long decodedBytes() {
+        return plainBytes() + (long) rows * statistics.size() * Long.BYTES;
+    }
+
     /** Roughly what its statistics take in memory, before they are put in a page. */
     public long statisticsBytes() {
         return statistics instanceof PackedStatistics packed ? packed.bytes() : STATISTICS_BYTES * statistics.size();

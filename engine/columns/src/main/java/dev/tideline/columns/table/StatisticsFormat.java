@@ -9,15 +9,20 @@ import java.util.Objects;
 
 /**
  * Packs one column's statistics for a run of segments. Neighbours are alike, so each is written as its difference
- * from the one before, after a byte that says what form the two bounds take and which counts follow.
+ * from the one before, after a byte that says what form the two bounds take and which counts follow. Before that byte
+ * comes {@link #STORAGE} and two more numbers, if the text's size or the features differ.
  */
-final class StatisticsFormat {
+public final class StatisticsFormat {
     private static final int SAME = 0;
     private static final int UNKNOWN = 1;
     private static final int LONG = 2;
     private static final int DOUBLE = 3;
     private static final int TEXT = 4;
     private static final int WIDE = 5;
+
+    /** No bound has this form. */
+    private static final int STORAGE = 7;
+
     private static final int FORM_BITS = 3;
     private static final int FORM_MASK = (1 << FORM_BITS) - 1;
     private static final int OTHER_ROWS = 1 << 6;
@@ -46,7 +51,12 @@ final class StatisticsFormat {
         return all;
     }
 
-    static void write(WireWriter out, ColumnStatistics own, ColumnStatistics before, int rows) {
+    public static void write(WireWriter out, ColumnStatistics own, ColumnStatistics before, int rows) {
+        if (own.textBytes() != before.textBytes() || own.features() != before.features()) {
+            out.writeByte(STORAGE);
+            out.writeSigned(own.textBytes() - before.textBytes());
+            out.writeUnsigned(own.features());
+        }
         int low = form(own.minimum(), before.minimum());
         int high = form(own.maximum(), before.maximum());
         out.writeByte(low
@@ -64,14 +74,21 @@ final class StatisticsFormat {
         out.writeSigned(own.distinctHint() - before.distinctHint());
     }
 
-    static ColumnStatistics read(WireReader in, ColumnStatistics before, int rows) {
+    public static ColumnStatistics read(WireReader in, ColumnStatistics before, int rows) {
         int flags = in.readByte();
+        long textBytes = before.textBytes();
+        int features = before.features();
+        if (flags == STORAGE) {
+            textBytes += in.readSigned();
+            features = (int) in.readUnsigned();
+            flags = in.readByte();
+        }
         return new ColumnStatistics(
                 read(in, flags & FORM_MASK, before.minimum()),
                 read(in, flags >> FORM_BITS & FORM_MASK, before.maximum()),
                 (flags & OTHER_ROWS) == 0 ? rows : in.readSigned(),
                 before.nulls() + ((flags & OTHER_NULLS) == 0 ? 0 : in.readSigned()),
-                before.distinctHint() + in.readSigned());
+                before.distinctHint() + in.readSigned(), textBytes, features);
     }
 
     private static int form(Object bound, Object before) {

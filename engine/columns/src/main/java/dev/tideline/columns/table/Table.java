@@ -91,6 +91,11 @@ public record Table(
                 : visibleOrdinals().stream().map(columns::get).toList();
     }
 
+    /** The columns of which a new segment has indexes. */
+    public List<Integer> indexedColumns() {
+        return partitionKey;
+    }
+
     /** What made a column; null if the table has always had it. */
     Alteration originOf(int column) {
         return alterations.stream()

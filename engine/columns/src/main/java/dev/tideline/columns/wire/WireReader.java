@@ -13,16 +13,29 @@ public final class WireReader {
     private static final int MAX_DEPTH = 5000;
 
     private final byte[] bytes;
+    private final int end;
     private int position;
     private int depth;
     private int signature;
 
     public WireReader(byte[] bytes) {
+        this(bytes, 0, bytes.length);
+    }
+
+    /** Reads only a part of the array. */
+    public WireReader(byte[] bytes, int from, int to) {
         this.bytes = bytes;
+        this.position = from;
+        this.end = to;
+    }
+
+    /** Where in the array the next byte is. */
+    public int position() {
+        return position;
     }
 
     public int remaining() {
-        return bytes.length - position;
+        return end - position;
     }
 
     public int readByte() {
@@ -77,7 +90,11 @@ public final class WireReader {
     }
 
     public void readBytes(byte[] target, int length) {
-        System.arraycopy(bytes, take(length), target, 0, length);
+        readBytes(target, 0, length);
+    }
+
+    public void readBytes(byte[] target, int at, int length) {
+        System.arraycopy(bytes, take(length), target, at, length);
     }
 
     public byte[] readSizedBytes() {

@@ -13,7 +13,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A merge is planned by the stored size of its parts, so it must not take much more memory than that. */
+/** A merge is planned by the uncompressed size of its parts, so it must not take much more memory than that. */
 class RepeatedTextsTest {
     private static final List<Type> TYPES = List.of(Type.TEXT);
 
@@ -47,7 +47,7 @@ class RepeatedTextsTest {
         long stored = 0;
         for (EncodedSegment part : parts) {
             batches.addAll(SegmentReader.of(part.bytes(), part.checksum()).readAll());
-            stored += part.bytes().length;
+            stored += part.bytes().length + part.statistics().getFirst().textBytes();
         }
         ThreadMXBean thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = thread.getCurrentThreadAllocatedBytes();

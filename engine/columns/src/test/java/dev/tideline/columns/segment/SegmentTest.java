@@ -37,7 +37,8 @@ class SegmentTest {
                 .limit(1 + random.nextInt(3))
                 .toList();
         List<List<Object>> rows = rows(batches);
-        EncodedSegment segment = SegmentWriter.encode(TYPES, batches);
+        SegmentFormat format = random.nextInt(4) == 0 ? SegmentFormat.UNCOMPRESSED : SegmentFormat.UNINDEXED;
+        EncodedSegment segment = SegmentWriter.encode(TYPES, format, batches);
 
         assertThat(segment.rows()).isEqualTo(rows.size());
         assertThat(rows(SegmentReader.of(segment.bytes(), segment.checksum()).readAll())
@@ -53,7 +54,12 @@ class SegmentTest {
 
     @Test
     void damageToAnyByteIsNoticed() {
-        EncodedSegment segment = SegmentWriter.encode(TYPES, List.of(RandomRows.batch(new Random(3), 40)));
+        List<Batch> rows = List.of(RandomRows.batch(new Random(3), 40));
+        assertAnyDamageIsNoticed(SegmentWriter.encode(TYPES, SegmentFormat.UNCOMPRESSED, rows));
+        assertAnyDamageIsNoticed(SegmentWriter.encode(TYPES, rows));
+    }
+
+    private static void assertAnyDamageIsNoticed(EncodedSegment segment) {
         assertThat(SegmentReader.verify(segment.bytes(), segment.checksum())).isTrue();
         for (int at = 0; at < segment.bytes().length; at++) {
             for (int flip : new int[] {0x01, 0x80, 0xFF}) {
@@ -133,7 +139,8 @@ class SegmentTest {
         System.arraycopy(own, length, longerDirectory, length + 1, own.length - length);
         LittleEndian.putLong(longerDirectory, Long.BYTES, length + 1);
         for (byte[] later : List.of(laterVersion, longerDirectory)) {
-            long checksum = Directory.checksum(Arrays.copyOf(later, (int) LittleEndian.getLong(later, Long.BYTES)));
+            Directory.seal(later);
+ long checksum = numbers(1, 2, 3).checksum();
             Path file = Files.write(folder.resolve("segment"), later);
             AtomicInteger reports = new AtomicInteger();
             assertThatThrownBy(() -> SegmentReader.open(file, checksum, new ChunkCache(0), reports::incrementAndGet))
@@ -153,9 +160,11 @@ class SegmentTest {
                         "text " + (row < 65_536 ? row % 5 : row),
                         BigInteger.valueOf(row).pow(5)))
                 .toList();
-        assertThat(SegmentWriter.encode(TYPES, List.of(Batch.ofRows(TYPES, rows)))
-                        .checksum())
-                .isEqualTo(7084269563702403529L);
+        List<Batch> batches = List.of(Batch.ofRows(TYPES, rows));
+        EncodedSegment first = SegmentWriter.encode(TYPES, SegmentFormat.UNCOMPRESSED, batches);
+        assertThat(first.checksum()).isEqualTo(7084269563702403529L);
+        assertThat(rows(SegmentReader.of(first.bytes(), first.checksum()).readAll()).equals(rows)).isTrue();
+        assertThat(SegmentWriter.encode(TYPES, batches).checksum()).isEqualTo(1L);
     }
 
     static EncodedSegment numbers(long... values) {

@@ -368,7 +368,7 @@ final class Driver {
             used.scan(morsel.segment(), reader, morsel.fromRow(), morsel.toRow(), morsel.deleted(), keys, next);
             isLookup = used.isLookup();
             if (used == scanner && reader.hasReadDisk()) {
-                taskQueue.readAhead().neededDisk(used.fetchedOrdinals(), used.isLookup());
+                taskQueue.readAhead().neededDisk(used.forecast(), used.isLookup());
             }
         }
 

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.worker;
 
+import java.util.function.IntFunction;
+import dev.tideline.operators.scan.Scanner;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
@@ -32,8 +34,8 @@ final class ReadAhead {
     private final MemoryBudget budget;
     private final Map<SplitData.Morsel, CompletableFuture<SegmentReader>> reads = new IdentityHashMap<>();
 
-    /** Those that the latest scan from disk fetched. A selective filter needs most columns too seldom to read them ahead. */
-    private volatile List<Integer> columns;
+    /** By what the latest scan from disk fetched. A selective filter needs most columns too seldom to read them ahead. */
+    private volatile Scanner.Forecast columns;
 
     /** A lookup wants too little of a tiled segment for that to be read ahead. */
     private volatile boolean isLookup;
@@ -45,9 +47,9 @@ final class ReadAhead {
         this.budget = budget;
     }
 
-    void neededDisk(List<Integer> fetchedColumns, boolean forLookup) {
+    void neededDisk(Scanner.Forecast forecast, boolean forLookup) {
         isLookup = forLookup;
-        columns = fetchedColumns;
+        columns = forecast;
     }
 
     /** Starts reading for the first of these tasks. Returns what the very first still waits for, or null. */
@@ -116,10 +118,11 @@ final class ReadAhead {
     }
 
     /** Reserves first, since several threads read at once, and a chunk of long texts is tens of megabytes. */
-    private SegmentReader load(SplitData.Morsel morsel, KeyRange keys, List<Integer> wanted) {
+    private SegmentReader load(SplitData.Morsel morsel, KeyRange keys, Scanner.Forecast forecast) {
         SegmentReader reader = segments.open(morsel.segment(), morsel.checksum());
         TileIndex.Span span = reader.tiles().span(keys).within(morsel.fromRow(), morsel.toRow());
-        long bytes = reader.storedBytes(span.fromRow(), span.toRow(), wanted);
+        IntFunction<List<Integer>> wanted = stripe -> forecast.ordinals(reader, stripe);
+        long bytes = reader.decodedBytes(span.fromRow(), span.toRow(), wanted);
         if (bytes > budget.limitBytes() / LARGEST_SHARE
                 || isLookup && reader.tiles().tiles() > 1) {
             return reader;

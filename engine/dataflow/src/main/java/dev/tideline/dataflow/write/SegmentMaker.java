@@ -150,7 +150,7 @@ public final class SegmentMaker implements Sink {
             return;
         }
         Cancellation.checkBetweenBatches();
-        EncodedSegment file = SegmentWriter.encode(types, waiting);
+        EncodedSegment file = SegmentWriter.encode(table, waiting);
         waiting.clear();
         rows = 0;
         bytes = 0;

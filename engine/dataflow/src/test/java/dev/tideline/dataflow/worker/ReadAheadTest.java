@@ -61,7 +61,7 @@ class ReadAheadTest {
     @Test
     void onceTheDiskWasNeededAFewMorselsOfThoseColumnsAreHeld() throws IOException {
         assertThat(readAhead.prepare(tasks)).isNull();
-        readAhead.neededDisk(List.of(1), false);
+        readAhead.neededDisk((_, _) -> List.of(1), false);
         CompletableFuture<?> first = readAhead.prepare(tasks);
         assertThat(first).isNotDone();
         assertThat(reads).hasSize(3).allSatisfy(Runnable::run);
@@ -78,7 +78,7 @@ class ReadAheadTest {
 
     @Test
     void aReadThatFailsOrIsGivenUpKeepsNobodyWaiting() throws IOException {
-        readAhead.neededDisk(List.of(0), false);
+        readAhead.neededDisk((_, _) -> List.of(0), false);
         CompletableFuture<?> givenUp = readAhead.prepare(tasks);
         CompletableFuture<?> failing = readAhead.prepare(tasks.subList(1, STRIPES));
         readAhead.release(tasks.getFirst());
@@ -93,7 +93,7 @@ class ReadAheadTest {
 
     @Test
     void nothingIsReadThatThereIsNoRoomFor() {
-        readAhead.neededDisk(List.of(0), false);
+        readAhead.neededDisk((_, _) -> List.of(0), false);
         CompletableFuture<?> first = readAhead.prepare(tasks);
         budget.reserve(budget.limitBytes() / 4 * 3);
         reads.forEach(Runnable::run);
@@ -105,14 +105,14 @@ class ReadAheadTest {
     void nothingIsReadForAKeyRangeSinceItsPassHasTheRows() {
         SplitData.Scan partition = (SplitData.Scan) tasks.getFirst().work();
         Task range = new Task(0, partition.with(new SplitData.Keys(KeyRange.ALL.part(0, 2))), false, null);
-        readAhead.neededDisk(List.of(0), false);
+        readAhead.neededDisk((_, _) -> List.of(0), false);
         assertThat(readAhead.prepare(List.of(range))).isNull();
         assertThat(reads).isEmpty();
     }
 
     @Test
     void aJobThatHasStoppedKeepsNothing() {
-        readAhead.neededDisk(List.of(0), false);
+        readAhead.neededDisk((_, _) -> List.of(0), false);
         readAhead.prepare(tasks);
         reads.forEach(Runnable::run);
         readAhead.forgetAll();

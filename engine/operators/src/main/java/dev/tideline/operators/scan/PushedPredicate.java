@@ -1,5 +1,9 @@
 package dev.tideline.operators.scan;
 
+import org.jspecify.annotations.Nullable;
+import dev.tideline.plan.estimate.Ranges;
+import dev.tideline.plan.estimate.Range;
+import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.chunk.LongChunk;
 import dev.tideline.columns.chunk.OrderedChunk;
 import dev.tideline.columns.chunk.Slice;
@@ -12,10 +16,28 @@ import java.util.List;
 
 /** One way of dropping rows from a stripe's selection. */
 abstract sealed class PushedPredicate {
+    /** Which of a stripe's rows pass, as far as its statistics tell. */
+    enum Outcome {
+        ALL,
+        NONE,
+        UNKNOWN
+    }
+
+    /** A stripe's, by the scan's columns. */
+    interface Statistics {
+        @Nullable ColumnStatistics of(int column);
+    }
+
+    /** For the stripe at hand. */
+    boolean passesAll;
+
     private long rowsIn = 1;
     private long rowsOut;
 
     abstract void narrow(Stripe stripe);
+
+    /** Any thread may ask. */
+    abstract Outcome foresee(Statistics statistics);
 
     final void apply(Stripe stripe) {
         rowsIn += stripe.selection.count();
@@ -33,6 +55,18 @@ abstract sealed class PushedPredicate {
         return costPerRow() * rowsIn / (rowsIn - rowsOut);
     }
 
+    private static Outcome foresee(@Nullable ColumnStatistics known, ValueSet passing, ValueSet failing) {
+        if (known == null || known.hasValues() && !known.hasBounds()) {
+            return Outcome.UNKNOWN;
+        }
+        return holdsAll(passing, known) ? Outcome.ALL : holdsAll(failing, known) ? Outcome.NONE : Outcome.UNKNOWN;
+    }
+
+    private static boolean holdsAll(ValueSet set, ColumnStatistics known) {
+        return (known.nulls() == 0 || set.holdsNull())
+                && (!known.hasValues() || set.holdsAll(known.minimum(), known.maximum()));
+    }
+
     /** Tests one column without unpacking it. */
     static final class Packed extends PushedPredicate {
         private final ColumnTest test;
@@ -42,6 +76,15 @@ abstract sealed class PushedPredicate {
         Packed(ColumnTest test, Expression condition) {
             this.test = test;
             this.condition = condition;
+        }
+
+        ColumnTest test() {
+            return test;
+        }
+
+        @Override
+        Outcome foresee(Statistics statistics) {
+            return PushedPredicate.foresee(statistics.of(test.column()), test.whenTrue(), test.whenTrue().complement());
         }
 
         Packed and(Packed other) {
@@ -70,6 +113,11 @@ abstract sealed class PushedPredicate {
         }
 
         @Override
+        Outcome foresee(Statistics statistics) {
+            return PushedPredicate.foresee(statistics.of(filter.column()), ValueSet.EMPTY, range.complement());
+        }
+
+        @Override
         double costPerRow() {
             return filter.exact() ? 8 : 24;
         }
@@ -92,9 +140,22 @@ abstract sealed class PushedPredicate {
         private final Evaluator evaluator;
         private final int[] rows = new int[Slice.MAX_ROWS];
 
+        private final Expression condition;
+
         General(Expression condition) {
+            this.condition = condition;
             columns = Expressions.columnsUsed(condition).stream().toArray();
             evaluator = Evaluator.of(Expressions.remap(condition, column -> Arrays.binarySearch(columns, column)));
+        }
+
+        @Override
+        Outcome foresee(Statistics statistics) {
+            Range truth = Ranges.of(
+                    condition, column -> statistics.of(column) instanceof ColumnStatistics known ? Range.of(known) : Range.ANY);
+            if (truth.mayFail()) {
+                return Outcome.UNKNOWN;
+            }
+            return !truth.mayBeTrue() ? Outcome.NONE : truth.mayBeFalse() || truth.nullable() ? Outcome.UNKNOWN : Outcome.ALL;
         }
 
         @Override

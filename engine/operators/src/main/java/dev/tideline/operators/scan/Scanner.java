@@ -33,6 +33,7 @@ public final class Scanner {
      */
     private final List<PushedPredicate> sieves = new ArrayList<>();
 
+    private final List<IndexSearch> searches = new ArrayList<>();
     private final int infallibleSieves;
     private final Stripe stripe;
     private final int[] outputColumns;
@@ -57,6 +58,7 @@ public final class Scanner {
                             () -> general.add(new PushedPredicate.General(conjunct)));
         }
 
+        packed.values().forEach(sieve -> IndexSearch.of(scan, sieve.test()).ifPresent(searches::add));
         sieves.addAll(packed.values());
         keyFilters.stream()
                 .sorted(Comparator.comparing(filter -> !filter.exact()))
@@ -86,13 +88,16 @@ public final class Scanner {
         int to = tiles.toRow();
         BitSet stripes = stripesOfListedKeys(segment);
         for (int number = from / Chunk.MAX_ROWS; number < Math.ceilDiv(to, Chunk.MAX_ROWS); number++) {
-            if (stripes != null && !stripes.get(number)) {
+            if (stripes != null && !stripes.get(number) || !mayHaveRows(segment, number)) {
                 continue;
             }
             Cancellation.checkBetweenBatches();
             stripe.moveTo(segmentId, segment, number, Math.min(Chunk.MAX_ROWS, to - number * Chunk.MAX_ROWS));
             stripe.selection.dropFirst(from - number * Chunk.MAX_ROWS);
             stripe.selection.dropAll(deleted, number);
+            for (IndexSearch search : searches) {
+                search.narrow(segmentId, segment, number, stripe.selection);
+            }
             apply(sieves.subList(0, infallibleSieves));
             if (!tiles.exact()) {
                 stripe.keepKeys(keys);
@@ -125,9 +130,21 @@ public final class Scanner {
         stripe.slice.recycle();
     }
 
-    /** The table's columns that the last stripe needed. */
-    public List<Integer> fetchedOrdinals() {
-        return stripe.fetchedOrdinals();
+    /** The table's columns that a stripe will probably need whole. Any thread may ask. */
+    public interface Forecast {
+        List<Integer> ordinals(SegmentReader segment, int stripe);
+    }
+
+    /** Going by the last stripe that it read. */
+    public Forecast forecast() {
+        List<Integer> fetched = stripe.fetchedOrdinals();
+        List<PushedPredicate> tests = List.copyOf(sieves);
+        return (segment, number) -> fetched.isEmpty()
+                        || tests.stream()
+                                .anyMatch(test ->
+                                        test.foresee(stripe.statistics(segment, number)) == PushedPredicate.Outcome.NONE)
+                ? List.of()
+                : fetched;
     }
 
     /** For a sink that is done with each batch once it has accepted it. */
@@ -138,6 +155,19 @@ public final class Scanner {
                     recycle();
                 },
                 sink::finish);
+    }
+
+    /** By the stripe's statistics, which also tell the sieves that it need not be put through. */
+    private boolean mayHaveRows(SegmentReader segment, int number) {
+        PushedPredicate.Statistics statistics = stripe.statistics(segment, number);
+        for (PushedPredicate sieve : sieves) {
+            PushedPredicate.Outcome outcome = sieve.foresee(statistics);
+            if (outcome == PushedPredicate.Outcome.NONE) {
+                return false;
+            }
+            sieve.passesAll = outcome == PushedPredicate.Outcome.ALL;
+        }
+        return true;
     }
 
     /** Null if any stripe may have rows. */
@@ -156,7 +186,9 @@ public final class Scanner {
 
     private void apply(List<PushedPredicate> predicates) {
         for (int i = 0; i < predicates.size() && stripe.selection.count() > 0; i++) {
-            predicates.get(i).apply(stripe);
+            if (!predicates.get(i).passesAll) {
+                predicates.get(i).apply(stripe);
+            }
         }
     }
 

@@ -18,7 +18,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
-/** The stripe of a segment that a scanner is at, and the rows still wanted. A column is fetched only when asked for. */
+/** The stripe of a segment that a scanner is at, and the rows still wanted. A column is fetched only when asked for, and perhaps only for those rows. */
 final class Stripe {
     final RowMask selection = new RowMask();
     final Slice slice = new Slice(selection);
@@ -32,6 +32,7 @@ final class Stripe {
     /** By the table's ordinals, since a key range needs the partition key whether or not the scan has it. */
     private final Chunk[] chunks;
 
+    /** Those of which most blocks were wanted. */
     private final BitSet fetched = new BitSet();
 
     private SegmentReader segment;
@@ -71,6 +72,11 @@ final class Stripe {
         return chunkAt(ordinals.get(column));
     }
 
+    /** Any thread may ask, of any stripe. */
+    PushedPredicate.Statistics statistics(SegmentReader ofSegment, int ofStripe) {
+        return column -> ofSegment.statistics(ofStripe, ordinals.get(column));
+    }
+
     List<Integer> fetchedOrdinals() {
         return fetched.stream().boxed().toList();
     }
@@ -105,8 +111,8 @@ final class Stripe {
     private Chunk chunkAt(int ordinal) {
         if (chunks[ordinal] == null) {
             Cancellation.check();
-            fetched.set(ordinal);
-            chunks[ordinal] = segment.chunk(number, ordinal, table);
+            fetched.set(ordinal, segment.isReadWhole(number, selection));
+            chunks[ordinal] = segment.chunk(number, ordinal, table, selection);
         }
         return chunks[ordinal];
     }

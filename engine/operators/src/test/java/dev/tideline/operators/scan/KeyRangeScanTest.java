@@ -1,5 +1,6 @@
 package dev.tideline.operators.scan;
 
+import dev.tideline.columns.segment.SegmentFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
@@ -113,7 +114,7 @@ class KeyRangeScanTest {
         int[] rowsOfTile = new int[tiles];
         LongStream.of(positions).forEach(position -> rowsOfTile[TileIndex.tileOf(position, tiles)]++);
         ByteArrayOutputStream chunks = new ByteArrayOutputStream();
-        SegmentWriter writer = new SegmentWriter(RandomTable.TYPES, new TileIndex(rowsOfTile), chunks::writeBytes);
+        SegmentWriter writer = new SegmentWriter(RandomTable.TYPES, new TileIndex(rowsOfTile), false, SegmentFormat.UNINDEXED, chunks::writeBytes);
         writer.add(rows.gather(inTileOrder(positions, tiles), rows.size()));
         SegmentWriter.Head head = writer.finish();
         ByteArrayOutputStream file = new ByteArrayOutputStream();

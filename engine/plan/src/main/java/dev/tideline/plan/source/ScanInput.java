@@ -29,10 +29,10 @@ public sealed interface ScanInput {
             return segments.rows();
         }
 
-        /** Roughly what a row takes in its file, with all its columns. */
+        /** Roughly what a row takes with all its columns, packed but not compressed. */
         public double rowBytes() {
             List<Segment> some = sampled().toList();
-            return (double) some.stream().mapToLong(Segment::bytes).sum()
+            return (double) some.stream().mapToLong(Segment::plainBytes).sum()
                     / Math.max(1, some.stream().mapToLong(Segment::rows).sum());
         }
 
