@@ -168,7 +168,7 @@ class RemakeTest {
     @Test
     void aScanSeesOnlyTheTablesColumnsInANumberedFile() throws Exception {
         File tiled = tile(4, write(rows(0, 70_000, DAYS)));
-        SegmentReader numbered = tiled.open().holding(0, 70_000, List.of(1, 4));
+        SegmentReader numbered = tiled.open().holding(0, 70_000, _ -> List.of(1, 4));
         SegmentReader plain = asOfAnEarlierBuild(tiled).open();
 
         assertThat(tiled.listed().statistics()).hasSameSizeAs(TYPES);
@@ -206,18 +206,18 @@ class RemakeTest {
      */
     @Test
     void inSomeOrderOtherRowsHaveAllThatTheCatalogKnowsOfAPart() {
-        Segment listed = write(rows(0, 900, row -> row * 31 % 64)).listed();
+        Segment listed = inFirstFormat(rows(0, 900, row -> row * 31 % 64)).listed();
         Batch corrected = rows(0, 900, row -> row == 1 ? 47 : row * 31 % 64);
 
-        // A checksum is linear. So what each swap of two rows does to it can be added up to the difference, bit by bit.
-        long before = write(corrected).listed().checksum();
+        // In format 1 a checksum is linear. So what each swap of two rows does to it can be added up to the difference, bit by bit.
+        long before = inFirstFormat(corrected).listed().checksum();
         long[] effects = new long[Long.SIZE];
         BitSet[] causes = new BitSet[Long.SIZE];
         for (int pair = 0; pair < 128; pair++) {
             BitSet swaps = new BitSet();
             swaps.set(pair);
             long effect =
-                    reduce(before ^ write(swapped(corrected, swaps)).listed().checksum(), swaps, effects, causes);
+                    reduce(before ^ inFirstFormat(swapped(corrected, swaps)).listed().checksum(), swaps, effects, causes);
             if (effect != 0) {
                 effects[Long.numberOfTrailingZeros(effect)] = effect;
                 causes[Long.numberOfTrailingZeros(effect)] = swaps;
@@ -227,7 +227,11 @@ class RemakeTest {
         reduce(before ^ listed.checksum(), swaps, effects, causes);
 
         assertThat(before).isNotEqualTo(listed.checksum());
-        assertThat(write(swapped(corrected, swaps)).listed()).isEqualTo(listed);
+        assertThat(inFirstFormat(swapped(corrected, swaps)).listed()).isEqualTo(listed);
+    }
+
+    private static File inFirstFormat(Batch rows) {
+        return write(List.of(rows), new TileIndex(rows.size()), SegmentFormat.UNCOMPRESSED);
     }
 
     /** Takes known effects out of this one, and adds their causes to the swaps. Gives what is left. */
@@ -330,7 +334,7 @@ class RemakeTest {
 
     /** One stripe, put together by hand, since the writer no longer makes such a file. */
     private static File asWrittenWithWhateverIsBehindNulls(Batch rows) {
-        File today = write(List.of(rows), new TileIndex(rows.size()), SegmentFormat.UNCOMPRESSED);
+        File today = inFirstFormat(rows);
         List<byte[]> chunks = rows.columns().stream().map(Chunk::encode).toList();
         WireWriter out = new WireWriter();
         out.writeFixed(LittleEndian.getLong(today.bytes(), 0));

@@ -35,7 +35,7 @@ public final class ChunkCache {
     private static final int PART_READS_WITHOUT_ROOM = 8;
 
     /** For a chunk's or a section's place, statistics and slot. */
-    private static final int RECORD_BYTES = 256;
+    private static final int RECORD_BYTES = 192;
 
     private final long mostBytes;
     private final Map<Key, Shelf> shelves = new ConcurrentHashMap<>();

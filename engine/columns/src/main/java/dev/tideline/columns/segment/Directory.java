@@ -159,7 +159,7 @@ record Directory(
     /** Roughly the memory that it takes. */
     long bytes() {
         long kept = inBlocks ? Math.min(firstChunk, FIRST_READ_BYTES) : 4 * firstChunk;
-        return 512 + kept + 48L * columns() + (long) Integer.BYTES * shape.tiles().tiles();
+        return 320 + kept + 48L * columns() + (long) Integer.BYTES * shape.tiles().tiles();
     }
 
     int stripeRows(int stripe) {

@@ -164,7 +164,7 @@ class SegmentTest {
         EncodedSegment first = SegmentWriter.encode(TYPES, SegmentFormat.UNCOMPRESSED, batches);
         assertThat(first.checksum()).isEqualTo(7084269563702403529L);
         assertThat(rows(SegmentReader.of(first.bytes(), first.checksum()).readAll()).equals(rows)).isTrue();
-        assertThat(SegmentWriter.encode(TYPES, batches).checksum()).isEqualTo(1L);
+        assertThat(SegmentWriter.encode(TYPES, batches).checksum()).isEqualTo(700876126676028029L);
     }
 
     static EncodedSegment numbers(long... values) {

@@ -88,7 +88,7 @@ class KeyRangeScanTest {
             for (int from = 0; from < size; from += Chunk.MAX_ROWS) {
                 Scanner fresh = new Scanner(scan, condition, List.of(0), List.of());
                 fresh.scan(1, segment, from, from + Chunk.MAX_ROWS, into(found));
-                looked += fresh.fetchedOrdinals().size();
+                looked += fresh.forecast().ordinals(segment, from / Chunk.MAX_ROWS).size();
             }
             assertThat(looked).isBetween(1, 4);
         }

@@ -136,7 +136,7 @@ class ScannerTest {
         RandomTable table = new RandomTable(new Random(1), 100);
         Scanner scanner = new Scanner(SCAN, Expression.TRUE, List.of(3, 1), List.of());
         scan(scanner, table.segment, 0, 100);
-        assertThat(scanner.fetchedOrdinals()).containsExactly(1, 3);
+        assertThat(scanner.forecast().ordinals(table.segment, 0)).containsExactly(1, 3);
     }
 
     @Test
