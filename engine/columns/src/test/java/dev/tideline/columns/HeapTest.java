@@ -1,5 +1,6 @@
 package dev.tideline.columns;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -246,11 +247,12 @@ class HeapTest {
         System.exit(!neighbour.join(Duration.ofMillis(100)) && fullCollections < 80 ? 0 : 1);
     }
 
-    /** One chunk of 12 MB. */
+    /** One chunk of 12 MB, which hardly compresses. */
     private static EncodedSegment longTexts() {
         List<Type> types = List.of(Type.TEXT);
+        Random random = new Random(1);
         List<List<String>> rows = IntStream.range(0, 12_000)
-                .mapToObj(row -> List.of("%1000d".formatted(row)))
+                .mapToObj(_ -> List.of(new String(random.ints(1000, 1, 128).toArray(), 0, 1000)))
                 .toList();
         return SegmentWriter.encode(types, List.of(Batch.ofRows(types, rows)));
     }
