@@ -4,9 +4,13 @@ import dev.tideline.storage.upkeep.Rewriter;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.segment.PartitionRuns;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
@@ -17,11 +21,14 @@ import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.ingest.Staging;
 import dev.tideline.storage.ingest.WorkerUploads;
 import dev.tideline.storage.placement.Placement;
+import dev.tideline.storage.shipping.BorrowedSegments;
 import dev.tideline.storage.shipping.Replicas;
 import dev.tideline.storage.shipping.Replicator;
 import dev.tideline.storage.upkeep.CompactionPolicy;
 import dev.tideline.storage.upkeep.Compactor;
 import dev.tideline.storage.upkeep.Drains;
+import dev.tideline.storage.upkeep.FreshRewrites;
+import dev.tideline.storage.upkeep.FreshUpkeep;
 import dev.tideline.storage.upkeep.Maintenance;
 import dev.tideline.storage.upkeep.Mover;
 import dev.tideline.storage.upkeep.Preloader;
@@ -39,6 +46,7 @@ import dev.tideline.transport.Transport;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One node's part in keeping the cluster's rows. Queries {@link #pinSnapshot pin a snapshot} and
@@ -50,6 +58,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private static final String SEGMENTS = "segments";
     private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
+    private static final int BORROWING_THREADS = 8;
     private static final int SHIPPING_THREADS = 8 + 2 * Runtime.getRuntime().availableProcessors();
 
     private final Catalog catalog;
@@ -62,6 +71,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final Uploads uploads;
     private final Replicas replicas;
     private final Replicator replicator;
+    private final BorrowedSegments borrowed;
     private final WorkerUploads workerUploads;
     private final TilingPolicy tiling;
     private final Scrubber scrubber;
@@ -83,6 +93,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
         replicator = new Replicator(catalog, replicas, peers);
         workerUploads =
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
+        borrowed = new BorrowedSegments(
+                catalog, peers, store, replicas, cache, scratch, background.pool("borrow", BORROWING_THREADS));
         SpareCapacity spare = SpareCapacity.ofThisNode();
         scrubber = new Scrubber(store, spare, peers);
         tiling = new TilingPolicy(options.fewestStretches(), options.segmentBytes());
@@ -98,13 +110,21 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 new Compactor(catalog, peers, uploads, store, replicator, memory),
                 options.segmentBytes());
 
+        FreshRewrites rewrites = new FreshRewrites(
+                catalog,
+                peers,
+                store,
+                replicas,
+                memory,
+                () -> new Staging(catalog, uploads, replicator, replicas, memory));
+        background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, rewrites, memory)::tend));
         background.everyBeat("watch", peers::beat, spare::sample);
         background.everyBeat("scrub", scrubber::scrub);
         background.everyBeat("preload", new Preloader(store, cache)::preload);
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
         background.everyBeat(
                 "withdraw", whenServing(withdrawals::reportOwnDamage), whenServing(withdrawals::reportGoneNodes));
-        background.everyBeat("sweep", whenServing(sweeper::sweep));
+        background.everyBeat("sweep", borrowed::returnIdle, whenServing(sweeper::sweep));
         background.everyBeat("pins", pins::pollIfWanted);
         background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));
@@ -141,7 +161,12 @@ public final class Storage implements SegmentSource, AutoCloseable {
 
     @Override
     public SegmentReader open(long id, long checksum) {
-        return store.open(id, checksum);
+        return borrowed.open(id, checksum).orElseGet(() -> store.open(id, checksum));
+    }
+
+    @Override
+    public CompletableFuture<PartitionRuns> borrow(Table table, long id, long checksum, List<Integer> holders) {
+        return borrowed.borrow(table, id, checksum, holders);
     }
 
     /** The latest snapshot, with its files kept from deletion. Blocks, and fails with 58000 if the catalog cannot be read. */
@@ -200,7 +225,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 survey.merges().stream()
                                 .mapToInt(merge -> merge.segments().size())
                                 .sum()
-                        + toTile + (int) Rewriter.due(table, peers::isUp).count(),
++ toTile + (int) Rewriter.due(table, peers::isUp).count() + table.pages(Segment.FRESH).stream().mapToInt(SegmentPage::size).sum(),
                 survey.moves().size(),
                 (int) underReplicated);
     }

@@ -8,6 +8,7 @@ import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.ingest.FreshPolicy;
 import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.ingest.SegmentCutter;
 import dev.tideline.storage.ingest.Staging;
@@ -32,7 +33,7 @@ public final class Write {
         this.table = content.table();
         this.tableRows = table.partitionKey().isEmpty() ? content.rows() : 0;
         this.staging = staging;
-        this.cutter = new SegmentCutter(table, tableRows, memory, scratch, this::stage);
+        this.cutter = new SegmentCutter(table, tableRows, FreshPolicy.appliesTo(content), memory, scratch, this::stage);
     }
 
     /**

@@ -1,11 +1,7 @@
 package dev.tideline.dataflow.frontier;
 
-import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
-import dev.tideline.plan.Expression.Call;
-import dev.tideline.plan.Expression.Literal;
-import dev.tideline.plan.Function;
-import java.util.ArrayList;
+import dev.tideline.plan.Expressions;
 import java.util.BitSet;
 import java.util.List;
 
@@ -45,11 +41,6 @@ public record InPartitions(List<Expression> key, int count, BitSet partitions) {
     }
 
     public Expression test() {
-        List<Expression> countAndKey = new ArrayList<>(key);
-        countAndKey.addFirst(new Literal((long) count, Type.BIGINT));
-        List<Expression> arguments = new ArrayList<>();
-        arguments.add(new Call(Function.PARTITION_OF, countAndKey, Type.BIGINT));
-        partitions.stream().forEach(partition -> arguments.add(new Literal((long) partition, Type.BIGINT)));
-        return new Call(Function.IN, arguments, Type.BOOLEAN);
+        return Expressions.inPartitions(key, count, partitions.stream());
     }
 }

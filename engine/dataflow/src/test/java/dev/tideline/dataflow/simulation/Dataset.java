@@ -11,12 +11,16 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** Tables as real segments in memory, which any number of simulations can place on their nodes. */
 public final class Dataset {
@@ -52,6 +56,43 @@ public final class Dataset {
                         encoded.statistics(),
                         List.of()));
         readers.add(SegmentReader.of(encoded.bytes(), encoded.checksum()));
+    }
+
+    /**
+     * The same rows, as they might lie while commits arrive. A share of each table's segments is gathered into a few fresh
+     * ones, neighbours together. One time in four, those are left out of order, which may cost only time.
+     */
+    public Dataset withFreshSegments(RandomGenerator random) {
+        Dataset copy = new Dataset();
+        tables.forEach((table, segments) -> {
+            copy.load(table, List.of());
+            double share = table.partitionKey().isEmpty()
+                    ? 0
+                    : List.of(0.1, 0.5, 0.5, 1.0).get(random.nextInt(4));
+            int files = 1 + random.nextInt(4);
+            Map<Integer, List<List<Object>>> fresh = new TreeMap<>();
+            for (int index = 0; index < segments.size(); index++) {
+                List<List<Object>> rows = new ArrayList<>();
+                for (Batch batch : reader(segments.get(index).id()).readAll()) {
+                    IntStream.range(0, batch.size()).mapToObj(batch::row).forEach(rows::add);
+                }
+                if (random.nextDouble() < share) {
+                    fresh.computeIfAbsent(index * files / segments.size(), _ -> new ArrayList<>())
+                            .addAll(rows);
+                } else {
+                    copy.addSegment(table, segments.get(index).partition(), rows);
+                }
+            }
+            for (List<List<Object>> rows : fresh.values()) {
+                if (random.nextInt(4) == 0) {
+                    Collections.shuffle(rows, random);
+                } else {
+                    rows.sort(Comparator.comparingInt(row -> partitionOf(table, row)));
+                }
+                copy.addSegment(table, Segment.FRESH, rows);
+            }
+        });
+        return copy;
     }
 
     public Optional<Table> table(String name) {
