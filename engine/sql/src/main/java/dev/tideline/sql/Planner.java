@@ -13,6 +13,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.PlanSize;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.bind.Binding;
+import dev.tideline.sql.bind.CorrectionBinder;
 import dev.tideline.sql.bind.LocatedError;
 import dev.tideline.sql.bind.Lookups;
 import dev.tideline.sql.bind.NaturalOrders;
@@ -113,12 +114,25 @@ public final class Planner {
         return DeepStack.call(() -> plan(insert, context, new Parameters(insert.source(), context.parameters())));
     }
 
+    /** Gives a row for each change: see {@link CorrectionBinder}. */
+    public Plan plan(Statement.Correct statement, Context context) {
+        return DeepStack.call(() -> plan(statement, context, new Parameters(statement.parts(), context.parameters())));
+    }
+
     /** Ignores the parameters' values. Their list may be short. */
     public Description describe(Statement.Query query, Context context) {
         return DeepStack.call(() -> {
             Parameters parameters = Parameters.withoutValues(query, context.parameters());
             List<Column> columns = plan(query, context, parameters).columns();
             return new Description(parameters.types(), columns);
+        });
+    }
+
+    public Description describe(Statement.Correct statement, Context context) {
+        return DeepStack.call(() -> {
+            Parameters parameters = Parameters.withoutValues(statement.parts(), context.parameters());
+            plan(statement, context, parameters);
+            return new Description(parameters.types(), List.of());
         });
     }
 
@@ -205,6 +219,17 @@ public final class Planner {
                     rehearsal -> QueryBinder.rowsFor(rehearsal, source.tree(), table, targets, listed));
             return NaturalOrders.bind(natural ->
                     QueryBinder.rowsFor(binding(context, parameters, natural), source.tree(), table, targets, listed));
+        });
+    }
+
+    private Plan plan(Statement.Correct statement, Context context, Parameters parameters) {
+        Table table =
+                binding(context, parameters, NaturalOrders.ignored()).lookups().table(statement.table());
+        java.util.function.Function<Binding, Plan> bind = binding -> CorrectionBinder.plan(
+                binding, statement.correction(), statement.parts().tree(), table);
+        return guarded(statement.parts(), context, () -> {
+            settleTypes(parameters, context, bind::apply);
+            return NaturalOrders.bind(natural -> bind.apply(binding(context, parameters, natural)));
         });
     }
 

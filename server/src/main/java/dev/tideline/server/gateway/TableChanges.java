@@ -6,6 +6,7 @@ import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Plan;
@@ -71,6 +72,12 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows) {
             Command.CreateTable made = definition(
                     create, plan.columns().stream().map(Column::orNull).toList());
             return Optional.of(new Table(0, made.name(), made.columns(), made.partitionKey(), made.partitions()));
+        }
+        if (statement instanceof Statement.Correct correct
+                && correct.correction().addsRows()
+                && correct.correction().returning().isEmpty()) {
+            return Optional.of(RowChanges.of(
+                    RowWrites.target(correct.table(), view.state()).table()));
         }
         return statement instanceof Statement.Insert insert
                 ? Optional.of(RowWrites.target(insert.table(), view.state()).table())

@@ -4,13 +4,13 @@ import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
-import dev.tideline.catalog.state.Command;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Uploads;
+import dev.tideline.storage.deletes.Rewrites;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.placement.Placement;
@@ -42,6 +42,7 @@ public final class Tiler {
     private final Uploads uploads;
     private final SegmentStore store;
     private final Replicator replicator;
+    private final Rewrites rewrites;
     private final LoadMemory memory;
     private final TilingPolicy policy;
     private final Path scratch;
@@ -56,7 +57,9 @@ public final class Tiler {
             Replicator replicator,
             LoadMemory memory,
             TilingPolicy policy,
-            Path scratch) {
+            Path scratch,
+            Rewrites rewrites) {
+        this.rewrites = rewrites;
         this.catalog = catalog;
         this.peers = peers;
         this.uploads = uploads;
@@ -119,10 +122,8 @@ public final class Tiler {
                 if (shipped.replicas().size() < COPIES) {
                     return false;
                 }
-                var swap = new Command.Merge(parts.stream().map(Segment::id).toList(), shipped);
-                catalog.submit(new Command.MergeSegments(ticket.upload(), table.id(), List.of(swap)))
-                        .orThrow();
-                return true;
+                return rewrites.merge(
+                        ticket.upload(), table.id(), List.of(new Rewrites.Rewrite(parts, List.of(shipped))));
             }
         }
     }
