@@ -60,8 +60,7 @@ public record FreshPolicy(long mostDealBytes) {
     /** A deal holds each file, and one stripe of it decoded. */
     public static long bytesToDeal(Segment segment) {
         return segment.bytes()
-                + (segment.bytes()
-                                + (long) segment.rows() * segment.statistics().size() * Long.BYTES)
++ segment.decodedBytes()
                         * Math.min(segment.rows(), Chunk.MAX_ROWS)
                         / Math.max(1, segment.rows());
     }
@@ -73,7 +72,7 @@ public record FreshPolicy(long mostDealBytes) {
         long segments = 0;
         for (SegmentPage page : content.pages(Segment.FRESH)) {
             rows += page.rows();
-            bytes += page.bytes();
+            bytes += page.segments().stream().mapToLong(Segment::plainBytes).sum();
             segments += page.size();
         }
         double deals = Math.max(
