@@ -1,6 +1,5 @@
 package dev.tideline.server;
 
-import dev.tideline.columns.chunk.ChunkFormat;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
@@ -14,6 +13,7 @@ import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.chunk.ChunkFormat;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.Engine;

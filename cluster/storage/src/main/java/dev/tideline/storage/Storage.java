@@ -1,6 +1,5 @@
 package dev.tideline.storage;
 
-import dev.tideline.storage.upkeep.Rewriter;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.segment.ChunkCache;
@@ -36,6 +35,7 @@ import dev.tideline.storage.upkeep.Maintenance;
 import dev.tideline.storage.upkeep.Mover;
 import dev.tideline.storage.upkeep.Preloader;
 import dev.tideline.storage.upkeep.Reconciler;
+import dev.tideline.storage.upkeep.Rewriter;
 import dev.tideline.storage.upkeep.Rollbacks;
 import dev.tideline.storage.upkeep.Salvage;
 import dev.tideline.storage.upkeep.Scrubber;
@@ -140,7 +140,9 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat(
                 "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory, scratch)::search));
         background.everyBeat("tiler", whenServing(tiler::tend));
- background.everyBeat("rewriter", whenServing(new Rewriter(catalog, peers, uploads, store, replicator, memory, scratch)::tend));
+        background.everyBeat(
+                "rewriter",
+                whenServing(new Rewriter(catalog, peers, uploads, store, replicator, memory, scratch)::tend));
     }
 
     /** Whether there are segment files in a folder, before a storage is started on it. */
@@ -235,7 +237,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 survey.merges().stream()
                                 .mapToInt(merge -> merge.segments().size())
                                 .sum()
-+ toTile + (int) Rewriter.due(table, peers::isUp).count() + table.pages(Segment.FRESH).stream().mapToInt(SegmentPage::size).sum(),
+                        + toTile
+                        + (int) Rewriter.due(table, peers::isUp).count()
+                        + table.pages(Segment.FRESH).stream()
+                                .mapToInt(SegmentPage::size)
+                                .sum(),
                 survey.moves().size(),
                 (int) underReplicated);
     }

@@ -1,19 +1,19 @@
 package dev.tideline.fuzz;
 
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.segment.SegmentFormat;
-import dev.tideline.columns.chunk.Slice;
-import dev.tideline.columns.chunk.RowMask;
-import dev.tideline.columns.chunk.ChunkFormat;
-import dev.tideline.columns.Vector;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.chunk.ChunkFormat;
+import dev.tideline.columns.chunk.RowMask;
+import dev.tideline.columns.chunk.Slice;
 import dev.tideline.columns.segment.Forgery;
+import dev.tideline.columns.segment.SegmentFormat;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.Table;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,11 +31,15 @@ final class SegmentFile implements Target {
         for (int rows : List.of(1, 40, 1100)) {
             Batch batch = Sample.batch(rows);
             seeds.add(SegmentWriter.encode(TYPES, List.of(batch)).bytes());
-            seeds.add(SegmentWriter.encode(TYPES, SegmentFormat.UNCOMPRESSED, List.of(batch)).bytes());
+            seeds.add(SegmentWriter.encode(TYPES, SegmentFormat.UNCOMPRESSED, List.of(batch))
+                    .bytes());
             for (int column = 0; column < TYPES.size(); column++) {
                 Vector values = batch.column(column);
                 seeds.add(seed(column, rows, Chunk.encode(values)));
-                seeds.add(seed(TYPES.size() + column, rows, Forgery.unsealed(ChunkFormat.encode(values, 1).parts())));
+                seeds.add(seed(
+                        TYPES.size() + column,
+                        rows,
+                        Forgery.unsealed(ChunkFormat.encode(values, 1).parts())));
             }
             seeds.add(seed(TYPES.size(), rows, Forgery.unsealedIndex(batch.column(0))));
         }
@@ -79,7 +83,9 @@ final class SegmentFile implements Target {
                 last.dropFirst(last.count() - 1);
                 Slice slice = new Slice(last);
                 slice.next();
-                reader.chunk(0, 0, new Table(1, "t", Sample.COLUMNS, List.of(), 1), last).read(slice).get(0);
+                reader.chunk(0, 0, new Table(1, "t", Sample.COLUMNS, List.of(), 1), last)
+                        .read(slice)
+                        .get(0);
             }
         } catch (SegmentUnavailableException _) {
             // Refusing is right.

@@ -60,9 +60,7 @@ public record FreshPolicy(long mostDealBytes) {
     /** A deal holds each file, and one stripe of it decoded. */
     public static long bytesToDeal(Segment segment) {
         return segment.bytes()
-+ segment.decodedBytes()
-                        * Math.min(segment.rows(), Chunk.MAX_ROWS)
-                        / Math.max(1, segment.rows());
+                + segment.decodedBytes() * Math.min(segment.rows(), Chunk.MAX_ROWS) / Math.max(1, segment.rows());
     }
 
     /** How long a commit waits, so that upkeep can catch up. It grows with the backlog until the two keep pace. */

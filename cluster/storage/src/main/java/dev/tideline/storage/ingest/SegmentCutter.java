@@ -1,6 +1,5 @@
 package dev.tideline.storage.ingest;
 
-import dev.tideline.columns.segment.SegmentFormat;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
@@ -9,6 +8,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
 import dev.tideline.columns.segment.EncodedSegment;
+import dev.tideline.columns.segment.SegmentFormat;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.table.Segment;

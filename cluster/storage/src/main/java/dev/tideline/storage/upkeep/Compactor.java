@@ -4,7 +4,6 @@ import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.Column;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentReader;
@@ -128,7 +127,6 @@ public final class Compactor {
                     .readAll()
                     .forEach(rows -> batches.add(OlderRows.complete(table, rows)));
         }
-        return Optional.of(
-                SegmentWriter.encode(table, batches));
+        return Optional.of(SegmentWriter.encode(table, batches));
     }
 }

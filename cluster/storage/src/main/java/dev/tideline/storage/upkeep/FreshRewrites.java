@@ -3,7 +3,6 @@ package dev.tideline.storage.upkeep;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.segment.EncodedSegment;

@@ -1,10 +1,9 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.columns.segment.SegmentFormat;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
-import dev.tideline.columns.segment.BehindNulls;
+import dev.tideline.columns.segment.SegmentFormat;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.segment.TileIndex;

@@ -1,10 +1,10 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.columns.segment.SegmentFormat;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.BehindNulls;
+import dev.tideline.columns.segment.SegmentFormat;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.segment.TileIndex;
 import dev.tideline.columns.table.ColumnStatistics;
@@ -64,7 +64,8 @@ final class Remake implements AutoCloseable {
     /** The file may have had other indexes, or another version's compression, but it is copied by its listed length. */
     private Optional<FileBytes> withListedLength(Guess guess, SegmentWriter.Head usual) throws IOException {
         SegmentWriter.Head head = usual;
-        for (SegmentFormat smaller : List.of(SegmentFormat.UNINDEXED, new SegmentFormat.Blocks(List.of(), STRONGEST_LEVEL))) {
+        for (SegmentFormat smaller :
+                List.of(SegmentFormat.UNINDEXED, new SegmentFormat.Blocks(List.of(), STRONGEST_LEVEL))) {
             head = spareBytes(head) >= 0 ? head : encode(guess, smaller);
         }
         long padding = spareBytes(head);

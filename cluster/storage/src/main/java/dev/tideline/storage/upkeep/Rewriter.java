@@ -104,7 +104,10 @@ public final class Rewriter {
                             && hasDiskFor(segment)
                             && rewrite(content.table(), segment);
                 } catch (IOException | RuntimeException failure) {
-                    LOG.warn("Postponed rewriting a segment of {}: {}", content.table().name(), failure.toString());
+                    LOG.warn(
+                            "Postponed rewriting a segment of {}: {}",
+                            content.table().name(),
+                            failure.toString());
                     failed = true;
                 }
             }
@@ -138,8 +141,10 @@ public final class Rewriter {
                         .filter(node -> !holders.contains(node) && usable.test(node))
                         .limit(count)
                         .toList();
-                var file = new ReplicationFile(made, LargeMerge.join(head.directory(), chunks.bytes()), COPIES, sameNodes);
-                Segment shipped = replicator.ship(ticket.upload(), List.of(file)).getFirst();
+                var file =
+                        new ReplicationFile(made, LargeMerge.join(head.directory(), chunks.bytes()), COPIES, sameNodes);
+                Segment shipped =
+                        replicator.ship(ticket.upload(), List.of(file)).getFirst();
                 if (shipped.replicas().size() < COPIES) {
                     return false;
                 }

@@ -1,6 +1,5 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.columns.segment.SegmentFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
@@ -16,6 +15,7 @@ import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.RowMask;
 import dev.tideline.columns.chunk.Slice;
 import dev.tideline.columns.segment.BehindNulls;
+import dev.tideline.columns.segment.SegmentFormat;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.segment.TileIndex;
@@ -29,7 +29,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -94,12 +93,15 @@ class RemakeTest {
     @Test
     void aPartComesBackThoughItHadOtherIndexesOrWasCompressedDifferently() throws Exception {
         Batch rows = rows(0, 20_000, DAYS);
-        for (SegmentFormat format : List.of(new SegmentFormat.Blocks(List.of(0, 1, 2), 1), new SegmentFormat.Blocks(List.of(), 6))) {
+        for (SegmentFormat format :
+                List.of(new SegmentFormat.Blocks(List.of(0, 1, 2), 1), new SegmentFormat.Blocks(List.of(), 6))) {
             File part = write(List.of(rows), new TileIndex(rows.size()), format);
             assertThat(part.bytes().length).isNotEqualTo(write(rows).bytes().length);
             MergedRows merged = compact(part, write(rows(20_000, 21_000, DAYS))).rows();
             try (Remake remake = new Remake(TABLE, part.listed(), scratch)) {
-                byte[] made = remake.from(merged.after(TABLE, 0, part.listed())).orElseThrow().read(0, part.bytes().length);
+                byte[] made = remake.from(merged.after(TABLE, 0, part.listed()))
+                        .orElseThrow()
+                        .read(0, part.bytes().length);
                 assertThat(SegmentReader.verify(made, part.listed().checksum())).isTrue();
             }
         }
@@ -209,15 +211,16 @@ class RemakeTest {
         Segment listed = inFirstFormat(rows(0, 900, row -> row * 31 % 64)).listed();
         Batch corrected = rows(0, 900, row -> row == 1 ? 47 : row * 31 % 64);
 
-        // In format 1 a checksum is linear. So what each swap of two rows does to it can be added up to the difference, bit by bit.
+        // In format 1 a checksum is linear. So what each swap of two rows does to it can be added up to the difference,
+        // bit by bit.
         long before = inFirstFormat(corrected).listed().checksum();
         long[] effects = new long[Long.SIZE];
         BitSet[] causes = new BitSet[Long.SIZE];
         for (int pair = 0; pair < 128; pair++) {
             BitSet swaps = new BitSet();
             swaps.set(pair);
-            long effect =
-                    reduce(before ^ inFirstFormat(swapped(corrected, swaps)).listed().checksum(), swaps, effects, causes);
+            long effect = reduce(
+                    before ^ inFirstFormat(swapped(corrected, swaps)).listed().checksum(), swaps, effects, causes);
             if (effect != 0) {
                 effects[Long.numberOfTrailingZeros(effect)] = effect;
                 causes[Long.numberOfTrailingZeros(effect)] = swaps;
@@ -324,7 +327,8 @@ class RemakeTest {
     private static File compact(File... parts) {
         List<Batch> batches =
                 Stream.of(parts).flatMap(part -> part.open().readAll().stream()).toList();
-        return write(batches, new TileIndex(batches.stream().mapToInt(Batch::size).sum()), SegmentFormat.of(TABLE));
+        return write(
+                batches, new TileIndex(batches.stream().mapToInt(Batch::size).sum()), SegmentFormat.of(TABLE));
     }
 
     private static File asOfAnEarlierBuild(File tiled) {

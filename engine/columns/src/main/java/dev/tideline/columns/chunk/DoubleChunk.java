@@ -1,10 +1,10 @@
 package dev.tideline.columns.chunk;
 
-import java.util.Optional;
-import java.util.Arrays;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.wire.WireWriter;
+import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * Doubles. Most began as short decimals, and are stored as whole tenths, hundredths and so on if all
@@ -28,7 +28,7 @@ final class DoubleChunk extends OrderedChunk {
 
     DoubleChunk(NullMask nulls, long divisor, PackedLongs numbers, OddDoubles odd) {
         super(nulls, numbers);
- this.odd = odd;
+        this.odd = odd;
         this.divisor = divisor;
     }
 
@@ -44,7 +44,8 @@ final class DoubleChunk extends OrderedChunk {
         if (decimals.oddRows().length == 0 || decimals.divisor() == MAX_DIVISOR) {
             return decimals;
         }
-        return tryToStore(vector, decimals.divisor() * 10, new long[vector.size()], 0).orElse(decimals);
+        return tryToStore(vector, decimals.divisor() * 10, new long[vector.size()], 0)
+                .orElse(decimals);
     }
 
     @Override

@@ -1,11 +1,11 @@
 package dev.tideline.columns.chunk;
 
-import java.util.BitSet;
-import java.util.Arrays;
 import static dev.tideline.columns.chunk.RowMask.WORDS_PER_BLOCK;
 
 import dev.tideline.columns.wire.WireReader;
 import dev.tideline.columns.wire.WireWriter;
+import java.util.Arrays;
+import java.util.BitSet;
 
 /** Which of a chunk's rows are NULL: a bit for each, or nothing at all if none is. */
 final class NullMask {

@@ -39,9 +39,8 @@ final class NumberPacking {
         }
         int worthwhile = width - Math.max(LEAST_SAVED_BITS, width / 4);
         long mostBits = (long) count * worthwhile;
-        Run patched = usualDistance(values, from, count, SAMPLE_STEP) <= worthwhile
-                ? bestRun(values, from, count)
-                : null;
+        Run patched =
+                usualDistance(values, from, count, SAMPLE_STEP) <= worthwhile ? bestRun(values, from, count) : null;
         if (usualDistance(values, from, count, 1) <= worthwhile) {
             for (int i = 1; i < count; i++) {
                 numbers[i - 1] = values[from + i] - values[from + i - 1];

@@ -17,7 +17,8 @@ final class PartialTextChunk implements Chunk {
     /** For each page that was read, what to take from a code to find its string. */
     private final int[] skipped;
 
-    PartialTextChunk(NullMask nulls, @Nullable PackedLongs codes, StringPages layout, BitSet pages, Dictionary strings) {
+    PartialTextChunk(
+            NullMask nulls, @Nullable PackedLongs codes, StringPages layout, BitSet pages, Dictionary strings) {
         this.nulls = nulls;
         this.codes = codes;
         this.strings = strings;

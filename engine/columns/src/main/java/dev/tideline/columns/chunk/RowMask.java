@@ -1,8 +1,8 @@
 package dev.tideline.columns.chunk;
 
-import java.util.BitSet;
 import dev.tideline.columns.table.RowSet;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** The rows of a chunk that a scan still wants, one bit each. Filters only ever clear bits. */
 public final class RowMask {

@@ -91,7 +91,12 @@ record StringPages(int count, int shift) {
                     in.readBytes(bytes, from, length);
                 } else if (frame > in.remaining()
                         || zstd.decompressByteArray(
-                                        bytes, from, length, parts.array(firstPart + pages[index]), in.position(), frame)
+                                        bytes,
+                                        from,
+                                        length,
+                                        parts.array(firstPart + pages[index]),
+                                        in.position(),
+                                        frame)
                                 != length) {
                     throw new MalformedException("A page of strings has the wrong length");
                 }

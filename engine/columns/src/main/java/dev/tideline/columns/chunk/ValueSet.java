@@ -1,10 +1,10 @@
 package dev.tideline.columns.chunk;
 
-import java.util.Optional;
-import java.util.Collections;
 import dev.tideline.columns.Values;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Some ranges of one type's values, and perhaps NULL. Going up from the lowest value, membership flips at

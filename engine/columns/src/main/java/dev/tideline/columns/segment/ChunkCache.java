@@ -1,18 +1,17 @@
 package dev.tideline.columns.segment;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.stream.Stream;
-import dev.tideline.columns.chunk.Parts;
 import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.chunk.Parts;
 import java.lang.ref.SoftReference;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Stream;
 
 /**
  * A node's verified chunks and directories, up to a number of bytes of heap. Thread-safe, and a hit takes no lock.
@@ -190,7 +189,8 @@ public final class ChunkCache {
 
     synchronized CachedColumn add(Shelf shelf, int column, ColumnPage page) {
         if (shelf.columns.get(column) == null) {
-            shelf.columns.set(column, new CachedColumn(page, shelf.slots(page.chunks().size())));
+            shelf.columns.set(
+                    column, new CachedColumn(page, shelf.slots(page.chunks().size())));
             if (shelf.place >= 0) {
                 long bytes = (long) RECORD_BYTES * page.chunks().size();
                 shelf.bytes += bytes;

@@ -1,7 +1,6 @@
 package dev.tideline.columns.segment;
 
 import dev.tideline.columns.Type;
-import dev.tideline.columns.Values;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.StatisticsFormat;
@@ -22,7 +21,8 @@ record ColumnPage(List<Extent> chunks, List<ColumnStatistics> statistics) {
     byte[] encode() {
         WireWriter out = new WireWriter();
         for (int stripe = 0; stripe < chunks.size(); stripe++) {
-            chunks.get(stripe).write(out, stripe == 0 ? 0 : chunks.get(stripe - 1).end());
+            chunks.get(stripe)
+                    .write(out, stripe == 0 ? 0 : chunks.get(stripe - 1).end());
             ColumnStatistics own = statistics.get(stripe);
             StatisticsFormat.write(
                     out, own, stripe == 0 ? ColumnStatistics.EMPTY : statistics.get(stripe - 1), (int) own.rows());
@@ -35,7 +35,8 @@ record ColumnPage(List<Extent> chunks, List<ColumnStatistics> statistics) {
         List<Extent> chunks = new ArrayList<>();
         List<ColumnStatistics> statistics = new ArrayList<>();
         for (int left = rows; left > 0; left -= Chunk.MAX_ROWS) {
-            chunks.add(Extent.read(in, chunks.isEmpty() ? firstChunk : chunks.getLast().end()));
+            chunks.add(Extent.read(
+                    in, chunks.isEmpty() ? firstChunk : chunks.getLast().end()));
             statistics.add(StatisticsFormat.read(
                     in,
                     statistics.isEmpty() ? ColumnStatistics.EMPTY : statistics.getLast(),
@@ -59,8 +60,7 @@ record ColumnPage(List<Extent> chunks, List<ColumnStatistics> statistics) {
             case TEXT -> String.class;
         };
         if (statistics.hasBounds()
-                && !(boxed.isInstance(statistics.minimum())
-&& boxed.isInstance(statistics.maximum()))) {
+                && !(boxed.isInstance(statistics.minimum()) && boxed.isInstance(statistics.maximum()))) {
             throw new MalformedException("A chunk has impossible bounds");
         }
     }

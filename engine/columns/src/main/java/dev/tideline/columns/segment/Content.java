@@ -1,16 +1,16 @@
 package dev.tideline.columns.segment;
 
-import dev.tideline.columns.chunk.Parts;
-import java.util.ArrayList;
-import java.util.List;
 import dev.tideline.columns.DiskWatch;
+import dev.tideline.columns.chunk.Parts;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Where a segment's bytes are. */
 sealed interface Content {

@@ -30,8 +30,7 @@ import java.util.List;
  * @param firstChunk where the chunks and sections begin
  * @param padding how many zeros the file ends in
  */
-record Directory(
-        boolean inBlocks, Shape shape, Pages pages, List<Section> sections, long firstChunk, long padding) {
+record Directory(boolean inBlocks, Shape shape, Pages pages, List<Section> sections, long firstChunk, long padding) {
     static final long MAGIC = 0x47_45_53_45_44_49_54L;
     static final int PREFIX_BYTES = 2 * Long.BYTES;
     private static final long VERSION = 2;
@@ -132,7 +131,8 @@ record Directory(
         int end = (int) length - Long.BYTES;
         boolean intact = end >= PREFIX_BYTES && Extent.checksum(bytes, 0, end) == LittleEndian.getLong(bytes, end);
         if (mark >>> 56 != VERSION) {
-            String problem = "it is in segment format " + (mark >>> 56) + ", and this build reads only up to " + VERSION;
+            String problem =
+                    "it is in segment format " + (mark >>> 56) + ", and this build reads only up to " + VERSION;
             throw intact ? new NotReadException(problem) : new IOException(problem);
         }
         if (!intact) {
@@ -159,7 +159,10 @@ record Directory(
     /** Roughly the memory that it takes. */
     long bytes() {
         long kept = inBlocks ? Math.min(firstChunk, FIRST_READ_BYTES) : 4 * firstChunk;
-        return 320 + kept + 48L * columns() + (long) Integer.BYTES * shape.tiles().tiles();
+        return 320
+                + kept
+                + 48L * columns()
+                + (long) Integer.BYTES * shape.tiles().tiles();
     }
 
     int stripeRows(int stripe) {
@@ -188,8 +191,8 @@ record Directory(
             int kind = in.readByte();
             int column = in.readBelow(pages.size());
             int fromRow = in.readBelow(rows);
-            sections.add(new Section(
-                    kind, column, fromRow, in.readBelow(rows - fromRow + 1), Extent.read(in, firstChunk)));
+            sections.add(
+                    new Section(kind, column, fromRow, in.readBelow(rows - fromRow + 1), Extent.read(in, firstChunk)));
         }
         if (in.remaining() > 0) {
             throw new NotReadException("its directory has more in it than this build knows");

@@ -1,17 +1,17 @@
 package dev.tideline.columns.segment;
 
-import dev.tideline.columns.chunk.Parts;
-import java.util.List;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.tideline.columns.chunk.Parts;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * Tells Linux which bytes of a file are wanted. Left to guess, it reads megabytes beyond them, which are other columns, or rows that other
@@ -40,7 +40,8 @@ final class ExactReads {
             if (descriptor >= 0) {
                 for (Parts.Run run : runs) {
                     // A length of zero would mean the rest of the file.
-                    int _ = (int) ADVISE.invokeExact(descriptor, origin + run.offset(), Math.max(1, run.length()), WILL_NEED);
+                    int _ = (int)
+                            ADVISE.invokeExact(descriptor, origin + run.offset(), Math.max(1, run.length()), WILL_NEED);
                 }
                 int _ = (int) CLOSE.invokeExact(descriptor);
             }

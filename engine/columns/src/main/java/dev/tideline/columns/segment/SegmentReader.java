@@ -1,24 +1,19 @@
 package dev.tideline.columns.segment;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.function.IntFunction;
-import java.util.Optional;
-import java.util.BitSet;
-import dev.tideline.columns.table.ColumnStatistics;
-import dev.tideline.columns.chunk.ChunkFormat;
-import dev.tideline.columns.chunk.Parts;
-import dev.tideline.columns.RowHash;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.Headroom;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.RowHash;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.chunk.ChunkFormat;
+import dev.tideline.columns.chunk.Parts;
 import dev.tideline.columns.chunk.RowMask;
 import dev.tideline.columns.chunk.Slice;
+import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.OlderRows;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.wire.MalformedException;
@@ -26,13 +21,18 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one segment, verifying all that it reads, and throws {@link SegmentUnavailableException} if it is
@@ -144,7 +144,8 @@ public final class SegmentReader {
 
     /** One column of a stripe, the rows from {@code stripe * Chunk.MAX_ROWS}. */
     public Chunk chunk(int stripe, int column) {
-        ChunkCache.Slot<Chunk> slot = column(Objects.checkIndex(column, columns())).slots().get(stripe);
+        ChunkCache.Slot<Chunk> slot =
+                column(Objects.checkIndex(column, columns())).slots().get(stripe);
         Chunk chunk = cached(slot);
         if (chunk == null) {
             chunk = load(stripe, column, null);
@@ -199,7 +200,10 @@ public final class SegmentReader {
         for (int number = 0; number < sections.size(); number++) {
             Directory.Section section = sections.get(number);
             int toRow = section.fromRow() + section.rows();
-            if (section.kind() == BlockIndex.KIND && section.column() == column && section.fromRow() <= row && row < toRow) {
+            if (section.kind() == BlockIndex.KIND
+                    && section.column() == column
+                    && section.fromRow() <= row
+                    && row < toRow) {
                 try {
                     BitSet blocks = BlockIndex.find(section(number, false), section.rows(), hashes);
                     return Optional.of(new Matches(section.fromRow(), toRow, blocks));
@@ -364,7 +368,8 @@ public final class SegmentReader {
         Type.Layout layout = shelf.directory.shape().layouts().get(column);
         int rows = shelf.directory.stripeRows(stripe);
         long bytes = extent.length() + page.decodedBytes(stripe);
-        long wantedRows = wanted == null ? rows : Math.min(rows, (long) Chunk.BLOCK_ROWS * wanted.countOccupiedBlocks());
+        long wantedRows =
+                wanted == null ? rows : Math.min(rows, (long) Chunk.BLOCK_ROWS * wanted.countOccupiedBlocks());
         try {
             return Headroom.call(bytes * wantedRows / rows, () -> {
                 if (!shelf.directory.inBlocks()) {

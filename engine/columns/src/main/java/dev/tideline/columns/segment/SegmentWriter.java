@@ -143,7 +143,8 @@ public final class SegmentWriter {
         for (int column = 0; column < pages.size(); column++) {
             Vector values = all.column(column);
             if (values.layout() != shape.layouts().get(column)) {
-                throw new IllegalArgumentException("Column " + column + " is not laid out as " + shape.layouts().get(column));
+                throw new IllegalArgumentException("Column " + column + " is not laid out as "
+                        + shape.layouts().get(column));
             }
             RowHash.of(List.of(values), all.size(), hashes);
             encodeChunk(column, values, hashes);

@@ -2,14 +2,12 @@ package dev.tideline.columns.segment;
 
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
-import dev.tideline.columns.RowHash;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
-import java.util.List;
 
 /** Gathers the statistics of one column of a segment. */
 final class StatisticsCollector {
@@ -41,7 +39,11 @@ final class StatisticsCollector {
         }
         boolean bounded = bounds.least() != null && bounds.greatest() != null;
         ColumnStatistics own = new ColumnStatistics(
-                bounded ? bounds.least() : null, bounded ? bounds.greatest() : null, vector.size(), vector.size() - count, 0);
+                bounded ? bounds.least() : null,
+                bounded ? bounds.greatest() : null,
+                vector.size(),
+                vector.size() - count,
+                0);
         total = total.merge(own);
         return own;
     }

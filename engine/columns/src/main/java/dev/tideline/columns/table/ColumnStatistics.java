@@ -12,7 +12,14 @@ import dev.tideline.columns.Values;
  * @param textBytes what its compressed strings take once they have been read
  * @param features what all the files have for it, as bits: {@link #IN_BLOCKS} and {@link #INDEXED}
  */
-public record ColumnStatistics(Object minimum, Object maximum, long rows, long nulls, long distinctHint, @Since(6) long textBytes, @Since(6) int features) {
+public record ColumnStatistics(
+        Object minimum,
+        Object maximum,
+        long rows,
+        long nulls,
+        long distinctHint,
+        @Since(6) long textBytes,
+        @Since(6) int features) {
     /** Segment format 2. */
     public static final int IN_BLOCKS = 1;
 
@@ -52,6 +59,12 @@ public record ColumnStatistics(Object minimum, Object maximum, long rows, long n
             greatest = Values.compare(maximum, other.maximum) >= 0 ? maximum : other.maximum;
         }
         return new ColumnStatistics(
-                least, greatest, rows + other.rows, nulls + other.nulls, Math.max(distinctHint, other.distinctHint), textBytes + other.textBytes, rows == 0 ? other.features : other.rows == 0 ? features : features & other.features);
+                least,
+                greatest,
+                rows + other.rows,
+                nulls + other.nulls,
+                Math.max(distinctHint, other.distinctHint),
+                textBytes + other.textBytes,
+                rows == 0 ? other.features : other.rows == 0 ? features : features & other.features);
     }
 }

@@ -72,7 +72,8 @@ public record Segment(
 
     /** Roughly the size that its file would have if its text were not compressed. */
     public long plainBytes() {
-        return bytes + statistics.stream().mapToLong(ColumnStatistics::textBytes).sum();
+        return bytes
+                + statistics.stream().mapToLong(ColumnStatistics::textBytes).sum();
     }
 
     /** Roughly the memory that its rows take as batches. */

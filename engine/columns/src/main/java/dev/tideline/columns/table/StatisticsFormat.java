@@ -88,7 +88,9 @@ public final class StatisticsFormat {
                 read(in, flags >> FORM_BITS & FORM_MASK, before.maximum()),
                 (flags & OTHER_ROWS) == 0 ? rows : in.readSigned(),
                 before.nulls() + ((flags & OTHER_NULLS) == 0 ? 0 : in.readSigned()),
-                before.distinctHint() + in.readSigned(), textBytes, features);
+                before.distinctHint() + in.readSigned(),
+                textBytes,
+                features);
     }
 
     private static int form(Object bound, Object before) {

@@ -25,13 +25,15 @@ class ChunkFormatTest {
     void anyRowsComeBackFromOnlyTheirParts() throws IOException {
         for (int round = 0; round < 60; round++) {
             int rows = 1 + random.nextInt(round % 6 == 0 ? ROWS : 5000);
-            List<Vector> columns = new ArrayList<>(RandomRows.batch(random, rows).columns());
+            List<Vector> columns =
+                    new ArrayList<>(RandomRows.batch(random, rows).columns());
             columns.addAll(List.of(rising(rows), withOutliers(rows), weights(rows), names(rows)));
             for (Vector values : columns) {
                 PartsWriter.Written written = ChunkFormat.encode(values, 1).parts();
                 for (int wanted : new int[] {1, 20, rows}) {
                     RowMask selection = some(rows, wanted);
-                    assertThat(read(decode(written, values, selection), selection)).isEqualTo(pick(values, selection));
+                    assertThat(read(decode(written, values, selection), selection))
+                            .isEqualTo(pick(values, selection));
                 }
             }
         }
@@ -42,10 +44,13 @@ class ChunkFormatTest {
         Vector values = weights(20_000);
         for (int round = 0; round < 200; round++) {
             Object limit = round % 10 == 0 ? (Object) Double.NaN : (Object) (random.nextInt(-100, 2100) / 10.0);
-            ValueSet set = random.nextBoolean() ? ValueSet.above(limit, random.nextBoolean()) : ValueSet.below(limit, true);
+            ValueSet set =
+                    random.nextBoolean() ? ValueSet.above(limit, random.nextBoolean()) : ValueSet.below(limit, true);
             RowMask selection = some(values.size(), round % 2 == 0 ? 30_000 : 300);
-            List<Object> expected = pick(values, selection).stream().filter(set::holds).toList();
-            OrderedChunk chunk = (OrderedChunk) decode(ChunkFormat.encode(values, 1).parts(), values, selection);
+            List<Object> expected =
+                    pick(values, selection).stream().filter(set::holds).toList();
+            OrderedChunk chunk =
+                    (OrderedChunk) decode(ChunkFormat.encode(values, 1).parts(), values, selection);
             chunk.keep(selection, set);
             assertThat(read(chunk, selection)).isEqualTo(expected);
         }
@@ -73,13 +78,15 @@ class ChunkFormatTest {
     void textThatCompressesToNothingStillComesBack() throws IOException {
         Vector values = values(Type.TEXT, 3, row -> "x".repeat(3_000_000 + row));
         RowMask all = some(3, 100);
-        assertThat(read(decode(ChunkFormat.encode(values, 3).parts(), values, all), all).equals(pick(values, all)))
+        assertThat(read(decode(ChunkFormat.encode(values, 3).parts(), values, all), all)
+                        .equals(pick(values, all)))
                 .isTrue();
     }
 
     private Vector rising(int rows) {
         long[] last = {random.nextLong()};
-        return values(Type.BIGINT, rows, _ -> last[0] += random.nextInt(500) == 0 ? -1_000_000 : 1000 + random.nextInt(8));
+        return values(
+                Type.BIGINT, rows, _ -> last[0] += random.nextInt(500) == 0 ? -1_000_000 : 1000 + random.nextInt(8));
     }
 
     private Vector withOutliers(int rows) {
@@ -95,7 +102,10 @@ class ChunkFormatTest {
     }
 
     private Vector names(int rows) {
-        return values(Type.TEXT, rows, _ -> "customer " + Long.toHexString(random.nextInt(rows / 3 + 1) * 0x9E3779B97F4A7C15L));
+        return values(
+                Type.TEXT,
+                rows,
+                _ -> "customer " + Long.toHexString(random.nextInt(rows / 3 + 1) * 0x9E3779B97F4A7C15L));
     }
 
     private static Vector values(Type type, int rows, IntFunction<Object> value) {
@@ -126,7 +136,10 @@ class ChunkFormatTest {
     }
 
     private static List<Object> pick(Vector values, RowMask selection) {
-        return IntStream.range(0, values.size()).filter(selection::has).mapToObj(values::get).toList();
+        return IntStream.range(0, values.size())
+                .filter(selection::has)
+                .mapToObj(values::get)
+                .toList();
     }
 
     private static List<Object> read(Chunk chunk, RowMask selection) {

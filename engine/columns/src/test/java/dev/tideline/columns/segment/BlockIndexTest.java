@@ -22,14 +22,15 @@ class BlockIndexTest {
     @Test
     void findsEveryBlockOfAValueAndFewOthersInEachSection() {
         for (long distinct : new long[] {1, 50, 20_000, Long.MAX_VALUE}) {
-            long[] values = random.longs(BlockIndex.SECTION_ROWS + 70_001, 0, distinct).toArray();
+            long[] values =
+                    random.longs(BlockIndex.SECTION_ROWS + 70_001, 0, distinct).toArray();
             EncodedSegment file = encode(values, INDEXED);
             SegmentReader reader = SegmentReader.of(file.bytes(), file.checksum());
             int strays = 0;
             for (int search = 0; search < 100; search++) {
                 int row = search % 2 == 0 ? random.nextInt(values.length) : values.length - search;
-                SegmentReader.Matches found =
-                        reader.search(0, row, new long[] {RowHash.of(values[row])}).orElseThrow();
+                SegmentReader.Matches found = reader.search(0, row, new long[] {RowHash.of(values[row])})
+                        .orElseThrow();
                 BitSet expected = new BitSet();
                 for (int other = found.fromRow(); other < found.toRow(); other++) {
                     if (values[other] == values[row]) {
@@ -57,7 +58,8 @@ class BlockIndexTest {
 
     @Test
     void damageToAnyByteOfItIsNoticed() {
-        EncodedSegment file = encode(LongStream.range(0, 9000).map(row -> row / 10).toArray(), INDEXED);
+        EncodedSegment file =
+                encode(LongStream.range(0, 9000).map(row -> row / 10).toArray(), INDEXED);
         for (int at = 0; at < file.bytes().length; at++) {
             byte[] damaged = file.bytes().clone();
             damaged[at] ^= 4;

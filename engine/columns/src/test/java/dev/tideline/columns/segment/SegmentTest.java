@@ -140,7 +140,7 @@ class SegmentTest {
         LittleEndian.putLong(longerDirectory, Long.BYTES, length + 1);
         for (byte[] later : List.of(laterVersion, longerDirectory)) {
             Directory.seal(later);
- long checksum = numbers(1, 2, 3).checksum();
+            long checksum = numbers(1, 2, 3).checksum();
             Path file = Files.write(folder.resolve("segment"), later);
             AtomicInteger reports = new AtomicInteger();
             assertThatThrownBy(() -> SegmentReader.open(file, checksum, new ChunkCache(0), reports::incrementAndGet))
@@ -163,7 +163,9 @@ class SegmentTest {
         List<Batch> batches = List.of(Batch.ofRows(TYPES, rows));
         EncodedSegment first = SegmentWriter.encode(TYPES, SegmentFormat.UNCOMPRESSED, batches);
         assertThat(first.checksum()).isEqualTo(7084269563702403529L);
-        assertThat(rows(SegmentReader.of(first.bytes(), first.checksum()).readAll()).equals(rows)).isTrue();
+        assertThat(rows(SegmentReader.of(first.bytes(), first.checksum()).readAll())
+                        .equals(rows))
+                .isTrue();
         assertThat(SegmentWriter.encode(TYPES, batches).checksum()).isEqualTo(700876126676028029L);
     }
 

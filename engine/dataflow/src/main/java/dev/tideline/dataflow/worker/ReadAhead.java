@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import java.util.function.IntFunction;
-import dev.tideline.operators.scan.Scanner;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
@@ -10,6 +8,7 @@ import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.segment.TileIndex;
 import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.operators.scan.Scanner;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 
 /**
  * Once a job has had to wait for the disk, reads its next morsels on other threads. The disk then works while the core does, and the core is

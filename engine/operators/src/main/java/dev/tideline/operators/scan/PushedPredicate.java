@@ -1,18 +1,18 @@
 package dev.tideline.operators.scan;
 
-import org.jspecify.annotations.Nullable;
-import dev.tideline.plan.estimate.Ranges;
-import dev.tideline.plan.estimate.Range;
-import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.chunk.LongChunk;
 import dev.tideline.columns.chunk.OrderedChunk;
 import dev.tideline.columns.chunk.Slice;
 import dev.tideline.columns.chunk.ValueSet;
+import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
+import dev.tideline.plan.estimate.Range;
+import dev.tideline.plan.estimate.Ranges;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One way of dropping rows from a stripe's selection. */
 abstract sealed class PushedPredicate {
@@ -25,7 +25,8 @@ abstract sealed class PushedPredicate {
 
     /** A stripe's, by the scan's columns. */
     interface Statistics {
-        @Nullable ColumnStatistics of(int column);
+        @Nullable
+        ColumnStatistics of(int column);
     }
 
     /** For the stripe at hand. */
@@ -84,7 +85,10 @@ abstract sealed class PushedPredicate {
 
         @Override
         Outcome foresee(Statistics statistics) {
-            return PushedPredicate.foresee(statistics.of(test.column()), test.whenTrue(), test.whenTrue().complement());
+            return PushedPredicate.foresee(
+                    statistics.of(test.column()),
+                    test.whenTrue(),
+                    test.whenTrue().complement());
         }
 
         Packed and(Packed other) {
@@ -155,11 +159,14 @@ abstract sealed class PushedPredicate {
         @Override
         Outcome foresee(Statistics statistics) {
             Range truth = Ranges.of(
-                    condition, column -> statistics.of(column) instanceof ColumnStatistics known ? Range.of(known) : Range.ANY);
+                    condition,
+                    column -> statistics.of(column) instanceof ColumnStatistics known ? Range.of(known) : Range.ANY);
             if (truth.mayFail()) {
                 return Outcome.UNKNOWN;
             }
-            return !truth.mayBeTrue() ? Outcome.NONE : truth.mayBeFalse() || truth.nullable() ? Outcome.UNKNOWN : Outcome.ALL;
+            return !truth.mayBeTrue()
+                    ? Outcome.NONE
+                    : truth.mayBeFalse() || truth.nullable() ? Outcome.UNKNOWN : Outcome.ALL;
         }
 
         @Override

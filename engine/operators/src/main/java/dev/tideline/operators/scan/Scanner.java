@@ -141,8 +141,8 @@ public final class Scanner {
         List<PushedPredicate> tests = List.copyOf(sieves);
         return (segment, number) -> fetched.isEmpty()
                         || tests.stream()
-                                .anyMatch(test ->
-                                        test.foresee(stripe.statistics(segment, number)) == PushedPredicate.Outcome.NONE)
+                                .anyMatch(test -> test.foresee(stripe.statistics(segment, number))
+                                        == PushedPredicate.Outcome.NONE)
                 ? List.of()
                 : fetched;
     }

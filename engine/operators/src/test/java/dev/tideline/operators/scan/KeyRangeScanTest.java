@@ -1,6 +1,5 @@
 package dev.tideline.operators.scan;
 
-import dev.tideline.columns.segment.SegmentFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
@@ -9,6 +8,7 @@ import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.segment.SegmentFormat;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.segment.TileIndex;
@@ -88,7 +88,9 @@ class KeyRangeScanTest {
             for (int from = 0; from < size; from += Chunk.MAX_ROWS) {
                 Scanner fresh = new Scanner(scan, condition, List.of(0), List.of());
                 fresh.scan(1, segment, from, from + Chunk.MAX_ROWS, into(found));
-                looked += fresh.forecast().ordinals(segment, from / Chunk.MAX_ROWS).size();
+                looked += fresh.forecast()
+                        .ordinals(segment, from / Chunk.MAX_ROWS)
+                        .size();
             }
             assertThat(looked).isBetween(1, 4);
         }
@@ -114,7 +116,8 @@ class KeyRangeScanTest {
         int[] rowsOfTile = new int[tiles];
         LongStream.of(positions).forEach(position -> rowsOfTile[TileIndex.tileOf(position, tiles)]++);
         ByteArrayOutputStream chunks = new ByteArrayOutputStream();
-        SegmentWriter writer = new SegmentWriter(RandomTable.TYPES, new TileIndex(rowsOfTile), false, SegmentFormat.UNINDEXED, chunks::writeBytes);
+        SegmentWriter writer = new SegmentWriter(
+                RandomTable.TYPES, new TileIndex(rowsOfTile), false, SegmentFormat.UNINDEXED, chunks::writeBytes);
         writer.add(rows.gather(inTileOrder(positions, tiles), rows.size()));
         SegmentWriter.Head head = writer.finish();
         ByteArrayOutputStream file = new ByteArrayOutputStream();

@@ -1,6 +1,5 @@
 package dev.tideline.acceptance.upkeep;
 
-import dev.tideline.columns.segment.SegmentFormat;
 import static dev.tideline.acceptance.Finished.tideline;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import dev.tideline.acceptance.TestCluster;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.segment.SegmentFormat;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.segment.TileIndex;
@@ -95,7 +95,8 @@ class SalvageCommandTest {
         }
         int rows = batches.stream().mapToInt(Batch::size).sum();
         var chunks = new ByteArrayOutputStream();
-        var writer = new SegmentWriter(TYPES, new TileIndex(rows / 2, rows - rows / 2), false, SegmentFormat.UNINDEXED, chunks::writeBytes);
+        var writer = new SegmentWriter(
+                TYPES, new TileIndex(rows / 2, rows - rows / 2), false, SegmentFormat.UNINDEXED, chunks::writeBytes);
         batches.forEach(writer::add);
         SegmentWriter.Head head = writer.finish();
         Path file = Files.createDirectories(cluster.local().dataDirectory(node).resolve("storage/set-aside"))

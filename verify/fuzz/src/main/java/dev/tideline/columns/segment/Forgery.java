@@ -1,17 +1,16 @@
 package dev.tideline.columns.segment;
 
-import dev.tideline.columns.wire.MalformedException;
-import dev.tideline.columns.wire.WireWriter;
-import dev.tideline.columns.wire.WireReader;
-import dev.tideline.columns.table.ColumnStatistics;
-import dev.tideline.columns.chunk.PartsWriter;
-import dev.tideline.columns.chunk.Parts;
-import dev.tideline.columns.RowHash;
-import dev.tideline.columns.Vector;
-import java.io.ByteArrayOutputStream;
 import dev.tideline.columns.LittleEndian;
+import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
-import java.nio.ByteBuffer;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.chunk.Parts;
+import dev.tideline.columns.chunk.PartsWriter;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.wire.MalformedException;
+import dev.tideline.columns.wire.WireReader;
+import dev.tideline.columns.wire.WireWriter;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
 
@@ -68,7 +67,8 @@ public record Forgery(byte[] bytes, long checksum) {
         Directory.Encoded directory = Directory.encode(
                 shape(type, rows),
                 0,
-                List.of(new ColumnPage(List.of(Extent.of(0, parts)), List.of(new ColumnStatistics(null, null, rows, 0, 0)))),
+                List.of(new ColumnPage(
+                        List.of(Extent.of(0, parts)), List.of(new ColumnStatistics(null, null, rows, 0, 0)))),
                 List.of(new Directory.Section(BlockIndex.KIND, 0, 0, rows, Extent.of(length, parts))),
                 2L * length);
         return joined(directory, parts.bytes(), parts.bytes());
@@ -77,7 +77,8 @@ public record Forgery(byte[] bytes, long checksum) {
     /** In format 1. */
     public static Forgery ofChunk(Type type, int rows, byte[] chunk) {
         Extent extent = Extent.of(0, new PartsWriter.Written(chunk, chunk.length));
-        return joined(FirstDirectory.encode(shape(type, rows), List.of(new ColumnPage(List.of(extent), List.of()))), chunk);
+        return joined(
+                FirstDirectory.encode(shape(type, rows), List.of(new ColumnPage(List.of(extent), List.of()))), chunk);
     }
 
     private static Directory.Shape shape(Type type, int rows) {
