@@ -1,5 +1,6 @@
 package dev.tideline.storage;
 
+import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
@@ -108,25 +109,33 @@ public final class WriteSet implements AutoCloseable {
         Preview last = preview.get();
         Preview from = last != null && last.base() == committed ? last : new Preview(committed, 0, committed);
         try {
-            CatalogState state = from.state().preview(steps.subList(from.steps(), steps.size()));
+            CatalogState state = from.state().preview(steps.subList(from.steps(), steps.size()), asker());
             preview = new WeakReference<>(new Preview(committed, steps.size(), state));
             return state;
         } catch (Refusal refusal) {
-            throw conflict(refusal.getMessage());
+            throw refusal.state() == SqlState.NO_PRIVILEGE ? refusal : conflict(refusal.getMessage());
         }
     }
 
     /** Adds a CREATE, a DROP or a change of users, or throws what the catalog would refuse it with. */
     public void define(Command command, CatalogState committed) {
+        if (command instanceof Command.ChangeObjects) {
+            // Waiting rows are known by their table's name and columns, which may be about to change.
+            stage(_ -> true);
+            closeWrites();
+        }
         CatalogState before = over(committed);
         Define step = Define.of(command, before, staging::nextObjectId);
         long bytes = definitionBytes + Footprint.of(step);
         Budget.seenFromHere(committed).checkTransaction(definitions + 1, bytes);
-        CatalogState after = before.preview(List.of(step));
+        CatalogState after = before.preview(List.of(step), asker());
         steps.add(step);
         definitions++;
         definitionBytes = bytes;
         preview = new WeakReference<>(new Preview(committed, steps.size(), after));
+        if (command instanceof Command.ChangeObjects(ObjectChange.Rename _)) {
+            staged = renamed(staged, before, after);
+        }
         if (command instanceof Command.DropTable drop) {
             staged = staged.minusAll(drop.names());
             for (long table : List.copyOf(open.keySet())) {
@@ -137,8 +146,26 @@ public final class WriteSet implements AutoCloseable {
         }
     }
 
+    private Rights asker() {
+        return rights == null ? Rights.OPERATOR : rights;
+    }
+
+    private static PMap<String, RowChecksum> renamed(PMap<String, RowChecksum> sums, CatalogState before, CatalogState after) {
+        Map<String, RowChecksum> renamed = new HashMap<>();
+        sums.forEach((name, rows) -> renamed.merge(
+                before.table(name).flatMap(old -> after.table(old.table().id())).map(now -> now.table().name()).orElse(name),
+                rows,
+                RowChecksum::plus));
+        return HashTreePMap.from(renamed);
+    }
+
     /** Where to put rows for a table. */
     public Write write(TableSnapshot content) {
+        if (open.get(content.table().id()) instanceof Write earlier && !earlier.table().equals(content.table())) {
+            // Another transaction has altered the table, and one file cannot hold rows of two shapes.
+            stage(List.of(earlier));
+            open.remove(content.table().id()).close();
+        }
         if (open.size() == MOST_OPEN_WRITES && !open.containsKey(content.table().id())) {
             stage(_ -> true);
             closeWrites();

@@ -72,6 +72,16 @@ public enum SqlState {
     READ_ONLY_TRANSACTION("25006"),
     NO_ACTIVE_TRANSACTION("25P01"),
     IDLE_IN_TRANSACTION("25P03"),
+    @Since(6)
+    INVALID_GRANT("0LP01"),
+    @Since(6)
+    UNDEFINED_SCHEMA("3F000"),
+    @Since(6)
+    RESERVED_NAME("42939"),
+    @Since(6)
+    DUPLICATE_SCHEMA("42P06"),
+    @Since(6)
+    AMBIGUOUS_ALIAS("42P09"),
     UNKNOWN_SAVEPOINT("3B001");
 
     private final String code;

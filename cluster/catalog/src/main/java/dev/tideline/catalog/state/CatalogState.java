@@ -24,7 +24,7 @@ public final class CatalogState {
             LoadIds.EMPTY,
             SavedLoads.EMPTY,
             Views.EMPTY,
-            Users.NONE);
+            Users.NONE, Registry.EMPTY);
 
     /** A state, and the outcome of the command that led to it. */
     public record Step(CatalogState state, Outcome outcome) {}
@@ -39,7 +39,8 @@ public final class CatalogState {
     final Tables tables;
     final Views views;
     private final Users users;
-    final LoadIds loads;
+    final Registry registry;
+final LoadIds loads;
     final SavedLoads savedLoads;
 
     private volatile Snapshot snapshot;
@@ -55,7 +56,7 @@ public final class CatalogState {
             LoadIds loads,
             SavedLoads savedLoads,
             Views views,
-            Users users) {
+            Users users, Registry registry) {
         this.identity = identity;
         this.version = version;
         this.clockMillis = clockMillis;
@@ -68,6 +69,7 @@ public final class CatalogState {
         this.savedLoads = savedLoads;
         this.views = views;
         this.users = users;
+this.registry = registry;
     }
 
     /** The next version. The same on every node, since it depends on nothing but its arguments. */
@@ -79,8 +81,8 @@ public final class CatalogState {
      * This state as a transaction sees it that has taken these steps, under the same version. The rules are those of the
      * commit, and throw what it would be refused with.
      */
-    public CatalogState preview(List<TransactionStep> steps) {
-        return steps.isEmpty() ? this : CommandRules.preview(this, steps);
+    public CatalogState preview(List<TransactionStep> steps, Rights rights) {
+        return steps.isEmpty() ? this : CommandRules.preview(this, steps, rights);
     }
 
     /** Drawn at the founding. It tells this catalog from any other that was founded at the same addresses. */
@@ -136,7 +138,11 @@ public final class CatalogState {
         return views.byName();
     }
 
-    public Users users() {
+    public Directory directory() {
+return new Directory(tables, views, registry, users);
+}
+
+public Users users() {
         return users;
     }
 

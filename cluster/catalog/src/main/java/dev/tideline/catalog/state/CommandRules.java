@@ -1,5 +1,7 @@
 package dev.tideline.catalog.state;
 
+import java.util.stream.Collectors;
+import java.util.TreeSet;
 import dev.tideline.catalog.state.Command.AbortUpload;
 import dev.tideline.catalog.state.Command.BeginUpload;
 import dev.tideline.catalog.state.Command.ChangeReplicas;
@@ -43,10 +45,14 @@ final class CommandRules {
     private Tables tables;
     private Views views;
     private Users users;
+private Registry registry;
     private PSortedMap<String, byte[]> aggregates;
     private PSortedMap<Long, Upload> uploads;
     private LoadIds loads;
     private SavedLoads savedLoads;
+
+/** Whose command it is. The cluster's own commands are as the operator's of an earlier release. */
+private Rights rights = Rights.OPERATOR;
 
     private CommandRules(CatalogState before, long clockMillis) {
         this(before, before.version() + 1, clockMillis);
@@ -60,6 +66,7 @@ final class CommandRules {
         this.tables = before.tables;
         this.views = before.views;
         this.users = before.users();
+this.registry = before.registry;
         this.aggregates = before.aggregates();
         this.uploads = before.uploads();
         this.loads = before.loads.forgetBefore(this.clockMillis - LOAD_IDS_KEPT.toMillis());
@@ -91,9 +98,10 @@ final class CommandRules {
                 || failure.getCause() != null && isThisNodesTrouble(failure.getCause());
     }
 
-    static CatalogState preview(CatalogState before, List<TransactionStep> steps) {
+    static CatalogState preview(CatalogState before, List<TransactionStep> steps, Rights rights) {
         CommandRules rules = new CommandRules(before, before.version(), before.clockMillis());
-        steps.forEach(rules::take);
+        rules.rights = rights;
+steps.forEach(rules::take);
         return rules.state();
     }
 
@@ -103,7 +111,7 @@ final class CommandRules {
 
     private CatalogState state() {
         return new CatalogState(
-                identity, version, clockMillis, members, tables, aggregates, uploads, loads, savedLoads, views, users);
+                identity, version, clockMillis, members, tables, aggregates, uploads, loads, savedLoads, views, users, registry);
     }
 
     private Outcome run(Command command) {
@@ -141,22 +149,27 @@ final class CommandRules {
             case ChangeVoter change -> changeVoter(change);
             case CreateAggregate(String name, byte[] definition) -> createAggregate(name, definition);
             case Command.ChangeUsers(Users.Change change) -> {
-                users = users.apply(change, version);
+                changeUsers(change, version);
+                yield saved(0);
+            }
+            case Command.ChangeObjects(ObjectChange change) -> {
+                changeObjects(change, version);
                 yield saved(0);
             }
             case DropAggregate(String name, boolean ifExists) -> dropAggregate(name, ifExists);
-            case Command.CreateView create -> createView(create);
+            case Command.CreateView create -> createView(create, version);
             case Command.DropView drop -> dropViews(drop);
             case Command.CommitTransaction commit
             when isRepeat(commit) || isKnown(commit.loadId()) -> repeat(commit.upload());
             case Command.CommitTransaction commit -> commit(commit);
-            case Command.OnBehalf(Rights rights, Command change) -> onBehalf(rights, change);
+            case Command.OnBehalf(Rights asker, Command change) -> onBehalf(asker, change);
         };
     }
 
-    private Outcome onBehalf(Rights rights, Command change) {
-        rights.check(users);
-        CatalogState before = state();
+    private Outcome onBehalf(Rights asker, Command change) {
+CatalogState before = state();
+asker.check(before);
+rights = asker;
         Outcome outcome = run(change);
         Budget.of(members).checkGrowth(before, state());
         return outcome;
@@ -174,7 +187,7 @@ final class CommandRules {
                         .toList());
         commit.steps().forEach(this::take);
         remember(commit.loadId());
-        commit.load().ifPresent(this::keep);
+        commit.load().ifPresent(load -> keep(load, commit.steps()));
         return saved(0);
     }
 
@@ -182,9 +195,20 @@ final class CommandRules {
         return commit.load().isPresent() && new LoadRules(commit.load().get(), commit.steps(), state()).isRepeat();
     }
 
-    private void keep(Load load) {
+    private void keep(Load load, List<TransactionStep> steps) {
+        for (TransactionStep step : steps) {
+            if (step instanceof Append append
+                    && !append.segments().isEmpty()
+                    && rights.heedsOwners()
+                    && tables.byId().get(append.table()) instanceof StoredTable target
+                    && !load.rows().containsKey(target.table().name())) {
+                throw new Refusal(SqlState.CONCURRENT_CHANGE, "a table was renamed to \"" + target.table().name() + "\"");
+            }
+        }
         new TreeMap<>(load.rows()).forEach((name, rows) -> {
-            require(tables.ids().containsKey(name), "a load's table is missing");
+            if (!tables.ids().containsKey(name)) {
+throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + name + "\" was renamed");
+}
             savedLoads = savedLoads.plus(load.id(), tables.ids().get(name), rows, load.user(), clockMillis);
         });
         Budget.of(members).checkShare(state(), load.user());
@@ -215,10 +239,11 @@ final class CommandRules {
                 require(!tables.byId().containsKey(id), "a table's id is not its own");
                 create(create, id);
             }
-            case Command.ChangeUsers(Users.Change change) -> users = users.apply(change, id);
+            case Command.ChangeUsers(Users.Change change) -> changeUsers(change, id);
+            case Command.ChangeObjects(ObjectChange change) -> changeObjects(change, id);
+            case Command.CreateView create -> createView(create, id == 0 ? version : id);
             case DropTable _,
                     Command.DeclareScale _,
-                    Command.CreateView _,
                     Command.DropView _,
                     CreateAggregate _,
                     DropAggregate _ -> run(command);
@@ -226,7 +251,57 @@ final class CommandRules {
         }
     }
 
+    private ObjectRules objectRules() {
+        return new ObjectRules(directory(), rights.id(), version);
+    }
+
+    private Directory directory() {
+        return new Directory(tables, views, registry, users);
+    }
+
+    private void changeObjects(ObjectChange change, long newId) {
+        Directory after = objectRules().apply(change, newId);
+        tables = after.tables;
+        registry = after.registry;
+        setViews(after.views);
+    }
+
+    private void changeUsers(Users.Change change, long newId) {
+        Users after = users.apply(change, newId, rights.heedsOwners());
+        if (change instanceof Users.Drop) {
+            Set<Long> dropped = new TreeSet<>(users.ids());
+            dropped.removeAll(after.ids());
+            registry = objectRules().withoutUsers(dropped).registry;
+            boolean mayHaveOldLoads = rights.heedsOwners() && !loads.isEmpty();
+            after = after.withDropped(mayHaveOldLoads ? Stream.concat(users.dropped().stream(), dropped.stream()).toList() : List.of());
+        }
+        users = after;
+    }
+
+    /** The details of any that are gone go too. */
+    private void setViews(Views after) {
+        if (after.byName().size() < views.byName().size()) {
+            Set<Long> gone = views.byName().values().stream().map(StoredView::id).collect(Collectors.toSet());
+            after.byName().values().forEach(view -> gone.remove(view.id()));
+            registry = registry.without(gone);
+        }
+        views = after;
+    }
+
+    private void giveOwner(CatalogObject relation) {
+        if (rights.heedsOwners()) {
+            registry = registry.with(relation.id(), objectRules().detailsOfNew(relation));
+        }
+    }
+
+    private void checkDrop(List<String> relations) {
+        if (rights.heedsOwners()) {
+            objectRules().checkDrop(relations);
+        }
+    }
+
     private long create(CreateTable create, long id) {
+        giveOwner(new CatalogObject(CatalogObject.Kind.TABLE, id, create.name()));
         if (tables.ids().containsKey(create.name()) || views.byName().containsKey(create.name())) {
             throw new Refusal(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
         }
@@ -243,32 +318,44 @@ final class CommandRules {
     }
 
     private Outcome drop(List<String> names, boolean ifExists, boolean cascade) {
+checkDrop(names);
         for (String name : names.stream().distinct().toList()) {
             Long table = tables.ids().get(name);
             if (table != null) {
                 tables = tables.drop(table);
+registry = registry.without(List.of(table));
             } else if (views.byName().containsKey(name)) {
                 throw new Refusal(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table. Use DROP VIEW.");
             } else if (!ifExists) {
                 throw new Refusal(SqlState.UNDEFINED_TABLE, "table \"" + name + "\" does not exist");
             }
         }
-        views = views.dropRelations(names, cascade, version);
+        setViews(views.dropRelations(names, cascade, version));
         return saved(0);
     }
 
-    private Outcome createView(Command.CreateView create) {
+    private Outcome createView(Command.CreateView create, long newId) {
         String name = create.view().name();
         if (tables.ids().containsKey(name)) {
             throw new Refusal(
                     create.replace() ? SqlState.WRONG_OBJECT_TYPE : SqlState.DUPLICATE_TABLE,
                     "table \"" + name + "\" already exists");
         }
-        views = views.create(create, version);
+        StoredView view = create.view();
+        StoredView old = views.byName().get(name);
+        if (old == null || !create.replace()) {
+            giveOwner(new CatalogObject(CatalogObject.Kind.VIEW, newId, name));
+        }
+        if (rights.heedsOwners()) {
+            ViewSources.check(view, directory());
+            view = view.withId(old == null || !create.replace() ? newId : objectRules().owned(old.id()).id());
+        }
+        views = views.create(new Command.CreateView(view, create.replace(), create.checkedAt()), version);
         return saved(0);
     }
 
     private Outcome dropViews(Command.DropView drop) {
+checkDrop(drop.names());
         for (String name : drop.names()) {
             if (tables.ids().containsKey(name)) {
                 throw new Refusal(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a view. Use DROP TABLE.");
@@ -277,7 +364,7 @@ final class CommandRules {
                 throw new Refusal(SqlState.UNDEFINED_TABLE, "view \"" + name + "\" does not exist");
             }
         }
-        views = views.dropRelations(drop.names(), drop.cascade(), version);
+        setViews(views.dropRelations(drop.names(), drop.cascade(), version));
         return saved(0);
     }
 

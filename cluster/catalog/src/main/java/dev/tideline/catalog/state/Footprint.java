@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.table.Alteration;
 import static java.util.function.Predicate.not;
 
 import dev.tideline.catalog.state.TransactionStep.Append;
@@ -21,7 +22,8 @@ public final class Footprint {
     private static final long OBJECT = 2048;
 
     private static final long COLUMN = 128;
-    private static final long PARTITION = 8;
+    private static final long GRANT = 32;
+private static final long PARTITION = 8;
     private static final long PAGE = 192;
     private static final long INDEXED_SEGMENT = 12;
     /** Of one column in one page. */
@@ -57,6 +59,8 @@ public final class Footprint {
                 OBJECT + texts(grant.names()) + CHARACTER * grant.roles().size();
             case Command.ChangeUsers(Users.Create create) ->
                 OBJECT + CHARACTER * create.roles().size();
+            case Command.ChangeUsers(Users.Join join) -> OBJECT + texts(join.names()) + texts(join.groups());
+            case Command.ChangeObjects _ -> OBJECT + CHARACTER * Entry.COMMANDS.encode(command).length;
             default -> OBJECT;
         };
     }
@@ -71,7 +75,10 @@ public final class Footprint {
     }
 
     static long of(Table table) {
-        return table(table.name(), table.columns(), table.partitions());
+        return table(table.name(), table.columns(), table.partitions())
+                + table.alterations().stream()
+                        .mapToLong(change -> change instanceof Alteration.Added added && added.value() instanceof String value ? text(value) : 0)
+                        .sum();
     }
 
     static long definitions(CatalogState state) {
@@ -80,7 +87,16 @@ public final class Footprint {
                 + state.aggregates().entrySet().stream()
                         .mapToLong(saved -> aggregate(saved.getKey(), saved.getValue()))
                         .sum()
-                + OBJECT * state.users().byName().size();
+                + OBJECT * state.users().byName().size()
+                + GRANT * state.users().byName().values().stream().mapToLong(user -> user.groups().size()).sum()
+                + OBJECT * state.registry.schemas().size()
+                + state.registry.details().values().stream().mapToLong(Footprint::of).sum();
+    }
+
+    private static long of(Details details) {
+        return GRANT * (details.grants().size() + details.futureGrants().size())
+                + texts(List.copyOf(details.comments().values()))
+                + texts(details.defaults().values().stream().map(Details.ColumnDefault::text).toList());
     }
 
     static long segmentLists(CatalogState state) {
@@ -174,7 +190,10 @@ public final class Footprint {
                 + text(view.query())
                 + columns(view.columns())
                 + texts(view.relations())
-                + texts(view.aggregates());
+                + texts(view.aggregates())
+                + view.sources().stream()
+                        .mapToLong(source -> texts(source.columns().stream().map(ViewSource.SourceColumn::name).toList()))
+                        .sum();
     }
 
     private static long table(String name, List<Column> columns, int partitions) {

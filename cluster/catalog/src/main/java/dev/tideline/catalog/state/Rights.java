@@ -1,5 +1,8 @@
 package dev.tideline.catalog.state;
 
+import java.util.List;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.Since;
 import dev.tideline.catalog.state.User.Role;
 import dev.tideline.columns.SqlState;
 import java.util.Comparator;
@@ -11,29 +14,49 @@ import java.util.stream.Stream;
  * Who asks for something, and what they must be to get it.
  *
  * @param id tells the user from any later one of that name
- * @param role empty if it is enough to be a user
+ * @param role empty if it is enough to be a user. A grant or an object of their own does for the role reader.
+ * @param heedsOwners false in the logs of earlier releases, in which nothing had an owner
+ * @param needs the privileges that writes relied on
  */
-public record Rights(String user, long id, Optional<Role> role) {
+public record Rights(String user, long id, Optional<Role> role, @Since(6) boolean heedsOwners, @Since(6) List<Need> needs) {
+public record Need(long table, Privilege privilege) {}
+
     /** The built-in admin's, who is in no catalog and may do anything. */
     public static final Rights OPERATOR = new Rights("", 0, Optional.empty());
+
+    public Rights(String user, long id, Optional<Role> role) {
+        this(user, id, role, false, List.of());
+    }
 
     /** What one user needs for both of two things. */
     public Rights and(Rights more) {
         return new Rights(
                 more.user,
                 more.id,
-                Stream.concat(role.stream(), more.role.stream()).max(Comparator.naturalOrder()));
+                Stream.concat(role.stream(), more.role.stream()).max(Comparator.naturalOrder()),
+                more.heedsOwners,
+                Stream.concat(needs.stream(), more.needs.stream()).distinct().toList());
     }
 
-    /** Throws a {@link Refusal} unless these users include this one, with the role. */
-    public void check(Users users) {
-        if (equals(OPERATOR)) {
+    public Rights needing(long table, Privilege privilege) {
+        return and(new Rights(user, id, role, heedsOwners, List.of(new Need(table, privilege))));
+    }
+
+    /** Throws a {@link Refusal} unless the state has this user, with the role and the privileges. */
+    public void check(CatalogState state) {
+        if (id == Grantees.BUILT_IN) {
             return;
         }
-        User found = users.find(user).filter(named -> named.id() == id).orElseThrow(() -> denied("has been dropped"));
-        if (role.isPresent() && !found.has(role.get())) {
+        if (state.users().find(user).filter(named -> named.id() == id).isEmpty()) {
+            throw denied("has been dropped");
+        }
+        Directory directory = state.directory();
+        Permissions permissions = directory.permissionsOf(id);
+        if (role.isPresent() && !(role.get() == Role.READER ? permissions.isAdmitted() : permissions.has(role.get()))) {
             throw denied("needs the role " + role.get().name().toLowerCase(Locale.ROOT));
         }
+        // A table that is missing is the transaction's own, or has been dropped, which the commit finds out.
+        needs.forEach(need -> directory.find(need.table()).ifPresent(table -> permissions.require(need.privilege(), table)));
     }
 
     private Refusal denied(String why) {

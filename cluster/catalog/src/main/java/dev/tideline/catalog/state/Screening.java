@@ -15,7 +15,7 @@ public final class Screening {
         if (!(command instanceof Command.OnBehalf(Rights rights, Command change))) {
             return readable(command, fresh);
         }
-        rights.check(fresh.users());
+        rights.check(fresh);
         if (change instanceof Command.CommitTransaction commit) {
             commit.load().ifPresent(load -> new LoadRules(load, commit.steps(), fresh).refuseIdWithoutChecksum());
         }

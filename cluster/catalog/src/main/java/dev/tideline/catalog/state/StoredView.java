@@ -1,5 +1,8 @@
 package dev.tideline.catalog.state;
 
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Since;
 import java.util.List;
@@ -8,10 +11,12 @@ import java.util.Optional;
 /**
  * A named query. The catalog keeps its text without reading it.
  *
- * @param relations the tables and views that the text names, which may not be dropped from under it
+ * @param relations the tables and views that the text names, by their present names, which may not be dropped from under it
  * @param aggregates likewise, the aggregates from CREATE AGGREGATE
  * @param dialect says what the text meant when it was saved. A release that changes a type or a meaning adds one.
  * @param timeZone the setting under which its quoted times were written. Empty for a view from before TIMESTAMPTZ.
+ * @param id outlives a rename or a replacement
+ * @param sources empty for a view of an earlier release, until something that it reads is altered
  */
 public record StoredView(
         String name,
@@ -20,9 +25,45 @@ public record StoredView(
         List<String> relations,
         List<String> aggregates,
         @Since(5) int dialect,
-        @Since(5) Optional<String> timeZone) {
+        @Since(5) Optional<String> timeZone,
+        @Since(6) long id,
+        @Since(6) List<ViewSource> sources) {
+    /** Earlier releases gave views no id. One made of the name is the same on every node, whenever it took its last snapshot. */
+    public StoredView {
+        if (id == 0 && name != null) {
+            id = Long.MIN_VALUE | UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+        }
+    }
+
+    public StoredView(String name, String query, List<Column> columns, List<String> relations, List<String> aggregates, int dialect, Optional<String> timeZone) {
+        this(name, query, columns, relations, aggregates, dialect, timeZone, 0, List.of());
+    }
+
+    public StoredView withSources(List<ViewSource> noted) {
+        return new StoredView(name, query, columns, relations, aggregates, dialect, timeZone, id, noted);
+    }
 
     StoredView withDialect(int known) {
-        return new StoredView(name, query, columns, relations, aggregates, known, timeZone);
+        return new StoredView(name, query, columns, relations, aggregates, known, timeZone, id, sources);
+    }
+
+    StoredView withId(long given) {
+        return new StoredView(name, query, columns, relations, aggregates, dialect, timeZone, given, sources);
+    }
+
+    StoredView withColumns(List<Column> renamed) {
+        return new StoredView(name, query, renamed, relations, aggregates, dialect, timeZone, id, sources);
+    }
+
+    StoredView withNames(UnaryOperator<String> renamed) {
+        List<String> read = relations.stream().map(renamed).toList();
+        return new StoredView(renamed.apply(name), query, columns, read, aggregates, dialect, timeZone, id, sources);
+    }
+
+    boolean reads(long relation, int ordinal) {
+        return sources.stream()
+                .filter(source -> source.id() == relation)
+                .flatMap(source -> source.columns().stream())
+                .anyMatch(column -> column.ordinal() == ordinal && column.readAs().isPresent());
     }
 }

@@ -29,15 +29,24 @@ record Tables(PSortedMap<Long, StoredTable> byId, PSortedMap<String, Long> ids, 
         return new Tables(byId.plus(table.id(), stored), ids.plus(table.name(), table.id()), definitionBytes + added);
     }
 
-    /** The new columns must have the names and types of the old. */
-    Tables withColumns(long id, List<Column> columns) {
-        StoredTable stored = byId.get(id);
+    /** Gives the table of that id another name, or other columns. */
+    Tables redefine(Table table) {
+        StoredTable stored = byId.get(table.id());
         Table old = stored.table();
-        Table table = old.withColumns(columns);
-        TableSnapshot rows = stored.snapshot();
         return table.equals(old)
                 ? this
-                : with(new StoredTable(TableSnapshot.of(table, rows.pageList(), rows.arrivals()), stored.index()));
+                : new Tables(
+                        byId.plus(table.id(), new StoredTable(stored.snapshot().as(table), stored.index())),
+                        ids.minus(old.name()).plus(table.name(), table.id()),
+                        definitionBytes - Footprint.of(old) + Footprint.of(table));
+    }
+
+    Tables withColumns(long id, List<Column> columns) {
+        return redefine(byId.get(id).table().withColumns(columns));
+    }
+
+    boolean hasSegments(long table) {
+        return byId.get(table).snapshot().segmentCount() > 0;
     }
 
     Tables declareScale(Command.DeclareScale command) {
@@ -80,6 +89,7 @@ record Tables(PSortedMap<Long, StoredTable> byId, PSortedMap<String, Long> ids, 
     }
 
     Tables append(long table, List<Segment> added) {
+ColumnRules.checkOlderRows(byId.get(table).table(), added);
         return added.isEmpty() ? this : with(byId.get(table).append(added));
     }
 }

@@ -1,16 +1,20 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.Since;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Someone who may log in.
+ * Someone who may log in, or a group of others. As in PostgreSQL, the two are one kind of thing.
  *
  * @param id never reused, so a name that is used again is someone else's
  * @param verifier what is kept of the password. The catalog does not read it. Without one, nobody can log in
  * @param roles in the order of {@link Role}
+ * @param groups the ids of those whose rights it has too
+ * @param heedsOwners false if it has been a writer since before there were owners
  */
-public record User(long id, String name, Optional<String> verifier, List<Role> roles) {
+public record User(long id, String name, Optional<String> verifier, List<Role> roles, @Since(6) List<Long> groups, @Since(6) boolean heedsOwners) {
     /** Each includes those before it. */
     public enum Role {
         READER,
@@ -18,7 +22,30 @@ public record User(long id, String name, Optional<String> verifier, List<Role> r
         ADMIN
     }
 
-    public boolean has(Role needed) {
+    public User(long id, String name, Optional<String> verifier, List<Role> roles) {
+        this(id, name, verifier, roles, List.of(), true);
+    }
+
+    /** Whether it keeps what a writer once could do: anything, to any table or view in the schema public. */
+    public boolean ownsPublic() {
+        return !heedsOwners && has(Role.WRITER);
+    }
+
+    User withVerifier(Optional<String> changed) {
+        return new User(id, name, changed, roles, groups, heedsOwners);
+    }
+
+    /** Whoever becomes a writer under today's rules heeds owners. */
+    User withRoles(List<Role> changed, boolean underOwners) {
+        return new User(id, name, verifier, changed, groups, heedsOwners || (underOwners && !has(Role.WRITER)));
+    }
+
+    User withGroups(Stream<Long> changed) {
+        return new User(id, name, verifier, roles, changed.distinct().toList(), heedsOwners);
+    }
+
+    /** By its own roles. {@link Permissions} counts its groups' too. */
+    private boolean has(Role needed) {
         return roles.stream().anyMatch(role -> role.compareTo(needed) >= 0);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.Since;
 import dev.tideline.catalog.state.User.Role;
 import dev.tideline.columns.SqlState;
 import java.util.ArrayList;
@@ -14,9 +15,17 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** All users, by name, the limits on their queries, and the rules for changing them. */
-public record Users(Map<String, User> byName, List<Limit> limits) {
+/**
+ * All users, by name, the limits on their queries, and the rules for changing them.
+ *
+ * @param dropped the ids of former users, while load ids that an earlier release kept by user may be theirs
+ */
+public record Users(Map<String, User> byName, List<Limit> limits, @Since(6) List<Long> dropped) {
     static final Users NONE = new Users(Map.of(), List.of());
+
+public Users(Map<String, User> byName, List<Limit> limits) {
+this(byName, limits, List.of());
+}
 
     public sealed interface Change {}
 
@@ -28,6 +37,10 @@ public record Users(Map<String, User> byName, List<Limit> limits) {
 
     /** A revocation, unless {@code granted}. */
     public record Grant(List<String> names, List<Role> roles, boolean granted) implements Change {}
+
+    /** Makes users members of groups, or with {@code granted} false, no longer. */
+    @Since(6)
+    public record Join(List<String> names, List<String> groups, boolean granted) implements Change {}
 
     /** Without a name it is for everyone, and without a value it goes back to the default. */
     public record SetLimit(Limit.Kind kind, Optional<String> name, Optional<Integer> value) implements Change {}
@@ -48,7 +61,20 @@ public record Users(Map<String, User> byName, List<Limit> limits) {
         return Optional.ofNullable(byName.get(name));
     }
 
-    Users apply(Change change, long newId) {
+    public Optional<User> find(long id) {
+        return byName.values().stream().filter(user -> user.id() == id).findFirst();
+    }
+
+    Set<Long> ids() {
+        return byName.values().stream().map(User::id).collect(Collectors.toSet());
+    }
+
+    Users withDropped(List<Long> changed) {
+        return new Users(byName, limits, changed);
+    }
+
+    /** @param underOwners see {@link Rights#heedsOwners} */
+    Users apply(Change change, long newId, boolean underOwners) {
         Map<String, User> next = new TreeMap<>(byName);
         List<Limit> nextLimits = new ArrayList<>(limits);
         switch (change) {
@@ -58,7 +84,7 @@ public record Users(Map<String, User> byName, List<Limit> limits) {
                 value.ifPresent(most -> nextLimits.add(new Limit(kind, user, Math.max(most, 0))));
             }
             case Create(String name, Optional<String> verifier, List<Role> roles) -> {
-                if (next.put(name, new User(newId, name, verifier, rolesWhere(roles::contains))) != null) {
+                if (next.put(name, new User(newId, name, verifier, rolesWhere(roles::contains), List.of(), underOwners)) != null) {
                     throw new Refusal(SqlState.DUPLICATE_OBJECT, "user \"" + name + "\" already exists");
                 }
             }
@@ -66,25 +92,33 @@ public record Users(Map<String, User> byName, List<Limit> limits) {
                 names.forEach(
                         name -> next.remove(ifExists ? name : existing(name).name()));
             case SetPassword(String name, Optional<String> verifier) ->
-                next.put(
-                        name,
-                        new User(
-                                existing(name).id(),
-                                name,
-                                verifier,
-                                existing(name).roles()));
+                next.put(name, existing(name).withVerifier(verifier));
+            case Join(List<String> names, List<String> groups, boolean granted) ->
+                names.forEach(name -> next.put(name, joined(existing(name), groups, granted)));
             case Grant(List<String> names, List<Role> roles, boolean granted) -> {
                 for (String name : names) {
                     User old = existing(name);
                     List<Role> held = rolesWhere(
                             role -> roles.contains(role) ? granted : old.roles().contains(role));
-                    next.put(name, new User(old.id(), name, old.verifier(), held));
+                    next.put(name, old.withRoles(held, underOwners));
                 }
             }
         }
         Set<Long> ids = next.values().stream().map(User::id).collect(Collectors.toSet());
         nextLimits.removeIf(limit -> limit.user() != Limit.EVERYONE && !ids.contains(limit.user()));
-        return new Users(Collections.unmodifiableMap(next), List.copyOf(nextLimits));
+        next.replaceAll((_, user) -> ids.containsAll(user.groups()) ? user : user.withGroups(user.groups().stream().filter(ids::contains)));
+        return new Users(Collections.unmodifiableMap(next), List.copyOf(nextLimits), dropped);
+    }
+
+    private User joined(User member, List<String> groups, boolean granted) {
+        List<Long> ids = groups.stream().map(group -> existing(group).id()).toList();
+        if (!granted) {
+            return member.withGroups(member.groups().stream().filter(group -> !ids.contains(group)));
+        }
+        if (ids.stream().anyMatch(group -> Grantees.including(group, this).contains(member.id()))) {
+            throw new Refusal(SqlState.INVALID_GRANT, "role \"" + member.name() + "\" would be a member of itself");
+        }
+        return member.withGroups(Stream.concat(member.groups().stream(), ids.stream()));
     }
 
     private User existing(String name) {

@@ -15,9 +15,9 @@ import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
 
 /**
- * Every view. Whatever a view names exists, with the columns that it had when the view was made. Immutable.
+ * Every view. Whatever a view names exists, with the columns that the view reads. Immutable.
  *
- * @param lastLoss the version that last dropped or replaced anything that a view can name
+ * @param lastLoss the version that last dropped, altered or replaced anything that a view can name
  */
 record Views(Map<String, StoredView> byName, long lastLoss) {
     static final Views EMPTY = new Views(TreePMap.empty(), 0);
@@ -35,6 +35,26 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
             checkReplacement(old, view);
         }
         return new Views(sorted().plus(view.name(), view), old == null ? lastLoss : version);
+    }
+
+    Views with(StoredView view) {
+        return new Views(sorted().plus(view.name(), view), lastLoss);
+    }
+
+    Views withLossAt(long version) {
+        return new Views(byName, version);
+    }
+
+    /** Takes the new name of each table or view that gets one. */
+    Views renamed(Map<String, String> names, long version) {
+        PSortedMap<String, StoredView> renamed = sorted().minusAll(names.keySet());
+        for (StoredView view : byName.values()) {
+            if (names.containsKey(view.name()) || view.relations().stream().anyMatch(names::containsKey)) {
+                StoredView successor = view.withNames(name -> names.getOrDefault(name, name));
+                renamed = renamed.plus(successor.name(), successor);
+            }
+        }
+        return new Views(renamed, version);
     }
 
     private void checkReplacement(StoredView old, StoredView view) {
@@ -83,7 +103,7 @@ record Views(Map<String, StoredView> byName, long lastLoss) {
     }
 
     /** @param refusedFor what is being dropped, if its users must stop that; null if they go too, and theirs */
-    private Views withoutUsers(Predicate<StoredView> uses, String refusedFor, long version) {
+    Views withoutUsers(Predicate<StoredView> uses, String refusedFor, long version) {
         PSortedMap<String, StoredView> left = sorted();
         Deque<StoredView> users =
                 new ArrayDeque<>(left.values().stream().filter(uses).toList());

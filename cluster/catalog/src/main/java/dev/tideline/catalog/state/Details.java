@@ -1,0 +1,92 @@
+package dev.tideline.catalog.state;
+
+import org.pcollections.PSortedMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import dev.tideline.columns.table.Privilege;
+import java.util.Set;
+import org.pcollections.TreePMap;
+/**
+ * What the catalog knows of an object beyond its name and its columns. No plan carries any of it.
+ *
+ * @param owner may alter, drop and grant it. What the owner may do with its rows is among the grants.
+ * @param comments by column ordinal, or {@link #WHOLE}
+ * @param defaults by column ordinal
+ * @param futureGrants a schema's, for the relations that are yet to be made in it
+ */
+public record Details(long owner, List<Grant> grants, Map<Integer, String> comments, Map<Integer, ColumnDefault> defaults, List<FutureGrant> futureGrants) {
+    /** In place of an ordinal, the object itself. */
+    public static final int WHOLE = -1;
+
+    /** The grantee is one of {@link Grantees}. */
+    public record Grant(long grantee, Privilege privilege) {}
+
+    /** The creator may be {@link Grantees#PUBLIC}, for anyone. */
+    public record FutureGrant(long creator, Grant grant) {}
+
+    /** An expression, with the dialect and the time zone that it was written in, as for a view. */
+    public record ColumnDefault(String text, int dialect, String timeZone) {}
+
+    private static final Grant FOR_READERS = new Grant(Grantees.of(User.Role.READER), Privilege.SELECT);
+
+    /** Of a relation from before there were owners. */
+    static final Details UNOWNED = of(Grantees.BUILT_IN, List.of(FOR_READERS));
+
+    /** Of the schema public, until someone changes them. */
+    static final Details OF_PUBLIC = of(
+                    Grantees.BUILT_IN,
+                    List.of(new Grant(Grantees.PUBLIC, Privilege.USAGE), new Grant(Grantees.of(User.Role.WRITER), Privilege.CREATE)))
+            .withFutureGrants(List.of(new FutureGrant(Grantees.PUBLIC, FOR_READERS)));
+
+    static Details of(long owner, List<Grant> grants) {
+        return new Details(owner, grants, Map.of(), Map.of(), List.of());
+    }
+
+    /** The new owner gets what the old one had been granted. */
+    Details withOwner(long successor) {
+        List<Grant> handed = grants.stream()
+                .map(grant -> grant.grantee() == owner ? new Grant(successor, grant.privilege()) : grant)
+                .distinct()
+                .toList();
+        return new Details(successor, handed, comments, defaults, futureGrants);
+    }
+
+    Details withGrants(List<Grant> changed) {
+        return new Details(owner, changed, comments, defaults, futureGrants);
+    }
+
+    Details withFutureGrants(List<FutureGrant> changed) {
+        return new Details(owner, grants, comments, defaults, changed);
+    }
+
+    Details withComment(int column, Optional<String> text) {
+        return new Details(owner, grants, with(comments, column, text), defaults, futureGrants);
+    }
+
+    Details withDefault(int column, Optional<ColumnDefault> value) {
+        return new Details(owner, grants, comments, with(defaults, column, value), futureGrants);
+    }
+
+    Details withoutColumn(int column) {
+        return withComment(column, Optional.empty()).withDefault(column, Optional.empty());
+    }
+
+    Details withColumnMoved(int from, int to) {
+        return withComment(to, Optional.ofNullable(comments.get(from)))
+                .withDefault(to, Optional.ofNullable(defaults.get(from)))
+                .withoutColumn(from);
+    }
+
+    Details withoutGrantees(Set<Long> gone) {
+        return withGrants(grants.stream().filter(grant -> !gone.contains(grant.grantee())).toList())
+                .withFutureGrants(futureGrants.stream()
+                        .filter(future -> !gone.contains(future.creator()) && !gone.contains(future.grant().grantee()))
+                        .toList());
+    }
+
+    private static <T> Map<Integer, T> with(Map<Integer, T> old, int column, Optional<T> value) {
+        PSortedMap<Integer, T> sorted = TreePMap.from(old);
+        return value.map(present -> sorted.plus(column, present)).orElseGet(() -> sorted.minus(column));
+    }
+}

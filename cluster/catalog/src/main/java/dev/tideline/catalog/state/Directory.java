@@ -1,0 +1,103 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.columns.Column;
+import java.util.List;
+import java.util.Optional;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.SqlState;
+import java.util.stream.Stream;
+import dev.tideline.columns.table.Table;
+import java.util.function.UnaryOperator;
+import static java.util.Objects.requireNonNull;
+
+/** One state's schemas, tables and views, by name and by id. Immutable. */
+public final class Directory {
+    final Tables tables;
+    final Views views;
+    final Registry registry;
+    final Users users;
+
+    Directory(Tables tables, Views views, Registry registry, Users users) {
+        this.tables = tables;
+        this.views = views;
+        this.registry = registry;
+        this.users = users;
+    }
+
+    public Optional<CatalogObject> schema(String name) {
+        return name.equals(RelationName.PUBLIC)
+                ? Optional.of(CatalogObject.PUBLIC)
+                : Optional.ofNullable(registry.schemas().get(name)).map(id -> new CatalogObject(CatalogObject.Kind.SCHEMA, id, name));
+    }
+
+    /** Fails with 3F000 if there is none. */
+    public CatalogObject existingSchema(String name) {
+        return schema(name).orElseThrow(() -> new Refusal(SqlState.UNDEFINED_SCHEMA, "schema \"" + name + "\" does not exist"));
+    }
+
+    /** Without the temporary ones. */
+    public Stream<CatalogObject> schemas() {
+        return Stream.concat(Stream.of(RelationName.PUBLIC), registry.schemas().keySet().stream()).map(this::existingSchema);
+    }
+
+    public Optional<CatalogObject> relation(String key) {
+        return Optional.ofNullable(tables.ids().get(key))
+                .map(id -> new CatalogObject(CatalogObject.Kind.TABLE, id, key))
+                .or(() -> Optional.ofNullable(views.byName().get(key)).map(CatalogObject::of));
+    }
+
+    /** The tables, and then the views. */
+    public Stream<CatalogObject> relations() {
+        return Stream.concat(
+                tables.ids().entrySet().stream().map(table -> new CatalogObject(CatalogObject.Kind.TABLE, table.getValue(), table.getKey())),
+                views.byName().values().stream().map(CatalogObject::of));
+    }
+
+    public List<CatalogObject> relationsIn(String schema) {
+        return relations().filter(relation -> relation.schema().equals(schema)).toList();
+    }
+
+    public Optional<CatalogObject> find(long id) {
+        return Optional.ofNullable(tables.byId().get(id))
+                .map(stored -> CatalogObject.of(stored.table()))
+                .or(() -> views.byName().values().stream().filter(view -> view.id() == id).findFirst().map(CatalogObject::of))
+                .or(() -> schemas().filter(schema -> schema.id() == id).findFirst());
+    }
+
+    /** A view's is made up: it has the view's id, name and columns. */
+    public Table definition(CatalogObject relation) {
+        StoredView view = views.byName().get(relation.name());
+        return view == null
+                ? requireNonNull(tables.byId().get(relation.id())).table()
+                : new Table(view.id(), view.name(), view.columns().stream().map(Column::orNull).toList(), List.of(), 1);
+    }
+
+    public Details details(CatalogObject object) {
+        return registry.of(object.id());
+    }
+
+    /** Takes one of {@link Grantees}. */
+    public Permissions permissionsOf(long grantee) {
+        return new Permissions(this, grantee);
+    }
+
+    CatalogObject existing(long id) {
+        return find(id).orElseThrow(() -> new Refusal(SqlState.CONCURRENT_CHANGE, "something that the statement names has been dropped"));
+    }
+
+    Directory with(Tables changed) {
+        return new Directory(changed, views, registry, users);
+    }
+
+    Directory with(Views changed) {
+        return new Directory(tables, changed, registry, users);
+    }
+
+    Directory with(Registry changed) {
+        return new Directory(tables, views, changed, users);
+    }
+
+    Directory withDetails(long object, UnaryOperator<Details> change) {
+        return with(registry.with(object, change.apply(registry.of(object))));
+    }
+}

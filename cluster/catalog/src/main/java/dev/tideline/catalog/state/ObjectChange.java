@@ -1,0 +1,58 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.columns.Column;
+import java.util.List;
+import java.util.Optional;
+import dev.tideline.columns.Type;
+/** A change to schemas, owners, grants, names or columns. It goes by ids, so it means the same whatever is renamed meanwhile. */
+public sealed interface ObjectChange {
+    record CreateSchema(String name, long owner) implements ObjectChange {}
+
+    /** It must be empty. */
+    record DropSchema(long schema) implements ObjectChange {}
+
+    /** A relation's new name is a {@link RelationName#key}, and may be in another schema. */
+    record Rename(long object, String name) implements ObjectChange {}
+
+    record SetOwner(long object, long owner) implements ObjectChange {}
+
+    record ReassignOwned(long from, long to) implements ObjectChange {}
+
+    /** A revocation, unless {@code granted}. */
+    record SetGrants(List<Long> objects, List<Details.Grant> grants, boolean granted) implements ObjectChange {}
+
+    record SetFutureGrants(long schema, long creator, List<Details.Grant> grants, boolean granted) implements ObjectChange {}
+
+    /** The column may be {@link Details#WHOLE}. */
+    record Comment(long object, int column, Optional<String> text) implements ObjectChange {}
+
+    /** {@link ColumnRules} has the rules. */
+    sealed interface ColumnChange extends ObjectChange {
+        long relation();
+    }
+
+    /**
+     * Adds a column at the end.
+     *
+     * @param ordinal the one that it must get, since the transaction's later files have it there
+     * @param value what the rows from before have in it
+     */
+    record AddColumn(long relation, int ordinal, Column column, Optional<Object> value) implements ColumnChange {}
+
+    /** With {@code cascade}, the views that read it go too. */
+    record DropColumn(long relation, int ordinal, boolean cascade) implements ColumnChange {}
+
+    record RenameColumn(long relation, int ordinal, String name) implements ColumnChange {}
+
+    /**
+     * Widens a column. It is refused unless the table is still as the statement saw it.
+     *
+     * @param longest as in {@link Column}
+     * @param width how many columns the table had
+     */
+    record WidenColumn(long relation, int ordinal, Type from, Type to, int longest, int width) implements ColumnChange {}
+
+    record AllowNulls(long relation, int ordinal) implements ColumnChange {}
+
+    record SetDefault(long relation, int ordinal, Optional<Details.ColumnDefault> value) implements ColumnChange {}
+}

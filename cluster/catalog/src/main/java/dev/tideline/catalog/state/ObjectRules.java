@@ -1,0 +1,233 @@
+package dev.tideline.catalog.state;
+
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.RelationName;
+import java.util.Set;
+import dev.tideline.columns.SqlState;
+import java.util.stream.Stream;
+/** What each {@link ObjectChange} does, and who may make it, or create or drop a relation. Each rule gives the directory after it. */
+final class ObjectRules {
+    private final Directory directory;
+    private final long user;
+    private final Permissions permissions;
+    private final long version;
+
+    ObjectRules(Directory directory, long user, long version) {
+        this.directory = directory;
+        this.user = user;
+        this.permissions = directory.permissionsOf(user);
+        this.version = version;
+    }
+
+    Directory apply(ObjectChange change, long newId) {
+        return switch (change) {
+            case ObjectChange.CreateSchema(String name, long owner) -> createSchema(name, owner, newId);
+            case ObjectChange.DropSchema(long schema) -> dropSchema(owned(schema));
+            case ObjectChange.Rename(long object, String name) -> rename(owned(object), name);
+            case ObjectChange.SetOwner(long object, long owner) -> setOwner(owned(object), owner);
+            case ObjectChange.ReassignOwned(long from, long to) -> reassign(from, to);
+            case ObjectChange.SetGrants grants -> setGrants(grants);
+            case ObjectChange.SetFutureGrants grants -> setFutureGrants(grants);
+            case ObjectChange.Comment(long object, int column, Optional<String> text) -> comment(owned(object), column, text);
+            case ObjectChange.ColumnChange column -> new ColumnRules(directory, owned(column.relation()), version).apply(column);
+        };
+    }
+
+    /** For a table or a view that the user is making. */
+    Details detailsOfNew(CatalogObject relation) {
+        Stream<Details.Grant> promised = Stream.empty();
+        if (!relation.isTemporary()) {
+            promised = directory.details(creatableIn(relation.schema())).futureGrants().stream()
+                    .filter(future -> future.creator() == user || future.creator() == Grantees.PUBLIC)
+                    .map(Details.FutureGrant::grant);
+        }
+        return Details.of(user, Stream.concat(everything(user, relation), promised).distinct().toList());
+    }
+
+    /** A schema's owner may drop what is in it. */
+    void checkDrop(List<String> relations) {
+        relations.stream()
+                .flatMap(name -> directory.relation(name).stream())
+                .filter(relation -> directory.schema(relation.schema()).filter(permissions::owns).isEmpty())
+                .forEach(permissions::requireOwner);
+    }
+
+    CatalogObject owned(long id) {
+        CatalogObject object = directory.existing(id);
+        permissions.requireOwner(object);
+        return object;
+    }
+
+    /** Grants go with their users. What they own must be given to someone first, or views would lose the rights that they run with. */
+    Directory withoutUsers(Set<Long> dropped) {
+        Stream.concat(directory.schemas(), directory.relations())
+                .filter(object -> !object.isTemporary() && dropped.contains(directory.details(object).owner()))
+                .findFirst()
+                .ifPresent(object -> {
+                    String owner = Grantees.name(directory.details(object).owner(), directory.users);
+                    throw new Refusal(SqlState.DEPENDENT_OBJECTS,
+                            "user \"%s\" cannot be dropped, being the owner of %s. Run REASSIGN OWNED first.".formatted(owner, object));
+                });
+        return directory.with(directory.registry.withEach(details -> details.withoutGrantees(dropped)));
+    }
+
+    private Directory createSchema(String name, long owner, long id) {
+        requireWriter();
+        requireMayGiveTo(owner);
+        requireFreeSchema(name);
+        CatalogObject schema = new CatalogObject(CatalogObject.Kind.SCHEMA, id, name);
+        return directory.with(directory.registry.withSchema(name, id).with(id, Details.of(owner, everything(owner, schema).toList())));
+    }
+
+    private Directory dropSchema(CatalogObject schema) {
+        requireOrdinarySchema(schema);
+        List<CatalogObject> content = directory.relationsIn(schema.name());
+        if (!content.isEmpty()) {
+            throw new Refusal(SqlState.DEPENDENT_OBJECTS,
+                    "cannot drop %s because %s is in it. Use DROP SCHEMA ... CASCADE.".formatted(schema, content.getFirst()));
+        }
+        return directory.with(directory.registry.withoutSchema(schema.name()).without(List.of(schema.id())));
+    }
+
+    private Directory rename(CatalogObject object, String name) {
+        if (object.kind() == CatalogObject.Kind.SCHEMA) {
+            return renameSchema(object, name);
+        }
+        RelationName target = RelationName.of(name);
+        boolean moves = !target.schema().equals(object.schema());
+        if (moves && (object.isTemporary() || target.isTemporary())) {
+            throw new Refusal(SqlState.NOT_SUPPORTED, "cannot move objects into or out of temporary schemas");
+        }
+        if (!object.isTemporary()) {
+            creatableIn(target.schema());
+        }
+        if (directory.relation(target.key()).isPresent()) {
+            throw new Refusal(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
+        }
+        return renamed(Map.of(object.name(), target.key()));
+    }
+
+    private Directory renameSchema(CatalogObject schema, String name) {
+        requireOrdinarySchema(schema);
+        requireWriter();
+        requireFreeSchema(name);
+        Map<String, String> keys = directory.relationsIn(schema.name()).stream()
+                .map(CatalogObject::name)
+                .collect(Collectors.toMap(key -> key, key -> new RelationName(name, RelationName.of(key).name()).key()));
+        return renamed(keys).with(directory.registry.withoutSchema(schema.name()).withSchema(name, schema.id()));
+    }
+
+    private Directory renamed(Map<String, String> keys) {
+        Tables tables = directory.tables;
+        for (Map.Entry<String, String> key : keys.entrySet()) {
+            CatalogObject relation = directory.relation(key.getKey()).orElseThrow();
+            if (relation.kind() == CatalogObject.Kind.TABLE) {
+                tables = tables.redefine(directory.definition(relation).withName(key.getValue()));
+            }
+        }
+        return directory.with(tables).with(ViewSources.noted(directory, keys.keySet()).renamed(keys, version));
+    }
+
+    private Directory setOwner(CatalogObject object, long owner) {
+        requireMayGiveTo(owner);
+        return directory.withDetails(object.id(), details -> details.withOwner(owner));
+    }
+
+    private Directory reassign(long from, long to) {
+        requireMayGiveTo(from);
+        requireMayGiveTo(to);
+        if (from == Grantees.BUILT_IN) {
+            throw new Refusal(SqlState.DEPENDENT_OBJECTS, "cannot reassign all that the built-in admin owns. Use ALTER ... OWNER TO.");
+        }
+        return directory.with(directory.registry.withEach(details -> details.owner() == from ? details.withOwner(to) : details));
+    }
+
+    private Directory setGrants(ObjectChange.SetGrants change) {
+        Directory changed = directory;
+        for (long id : change.objects()) {
+            CatalogObject object = owned(id);
+            checkGrants(change.grants(), object.kind() == CatalogObject.Kind.SCHEMA);
+            changed = changed.withDetails(id, details -> details.withGrants(updated(details.grants(), change.grants(), change.granted())));
+        }
+        return changed;
+    }
+
+    private Directory setFutureGrants(ObjectChange.SetFutureGrants change) {
+        CommandRules.require(directory.existing(change.schema()).kind() == CatalogObject.Kind.SCHEMA, "not a schema");
+        if (change.creator() == Grantees.PUBLIC) {
+            owned(change.schema());
+        } else {
+            requireMayGiveTo(change.creator());
+        }
+        checkGrants(change.grants(), false);
+        List<Details.FutureGrant> listed = change.grants().stream().map(grant -> new Details.FutureGrant(change.creator(), grant)).toList();
+        return directory.withDetails(change.schema(), details -> details.withFutureGrants(updated(details.futureGrants(), listed, change.granted())));
+    }
+
+    private void checkGrants(List<Details.Grant> grants, boolean onSchema) {
+        for (Details.Grant grant : grants) {
+            Grantees.require(grant.grantee(), directory.users);
+            if (grant.privilege().isForSchemas() != onSchema) {
+                throw new Refusal(SqlState.INVALID_GRANT,
+                        "invalid privilege type %s for %s".formatted(grant.privilege(), onSchema ? "schema" : "relation"));
+            }
+        }
+    }
+
+    private Directory comment(CatalogObject object, int column, Optional<String> text) {
+        if (column != Details.WHOLE) {
+            ColumnRules.requireVisible(directory.definition(object), column);
+        }
+        return directory.withDetails(object.id(), details -> details.withComment(column, text));
+    }
+
+    private CatalogObject creatableIn(String name) {
+        CatalogObject schema = directory.existingSchema(name);
+        permissions.require(Privilege.CREATE, schema);
+        return schema;
+    }
+
+    private void requireWriter() {
+        if (!permissions.has(User.Role.WRITER)) {
+            throw new Refusal(SqlState.NO_PRIVILEGE, "permission denied: naming a schema needs the role writer");
+        }
+    }
+
+    /** A view runs with its owner's rights, so nobody may give one to somebody who has more. */
+    private void requireMayGiveTo(long owner) {
+        Grantees.require(owner, directory.users);
+        if (owner == Grantees.PUBLIC) {
+            throw new Refusal(SqlState.UNDEFINED_OBJECT, "role \"public\" does not exist");
+        }
+        if (!permissions.actsAs(owner)) {
+            throw new Refusal(SqlState.NO_PRIVILEGE, "must be member of role \"" + Grantees.name(owner, directory.users) + "\"");
+        }
+    }
+
+    private void requireFreeSchema(String name) {
+        if (directory.schema(name).isPresent()) {
+            throw new Refusal(SqlState.DUPLICATE_SCHEMA, "schema \"" + name + "\" already exists");
+        }
+    }
+
+    private static void requireOrdinarySchema(CatalogObject schema) {
+        CommandRules.require(schema.kind() == CatalogObject.Kind.SCHEMA, "not a schema");
+        if (schema.equals(CatalogObject.PUBLIC)) {
+            throw new Refusal(SqlState.NOT_SUPPORTED, "Dropping or renaming the schema public is not supported");
+        }
+    }
+
+    private static Stream<Details.Grant> everything(long grantee, CatalogObject object) {
+        return object.privileges().stream().map(privilege -> new Details.Grant(grantee, privilege));
+    }
+
+    private static <T> List<T> updated(List<T> old, List<T> listed, boolean added) {
+        return added
+                ? Stream.concat(old.stream(), listed.stream()).distinct().toList()
+                : old.stream().filter(each -> !listed.contains(each)).toList();
+    }
+}

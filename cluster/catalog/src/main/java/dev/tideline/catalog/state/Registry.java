@@ -1,0 +1,54 @@
+package dev.tideline.catalog.state;
+
+import org.pcollections.PSortedMap;
+import java.util.Collection;
+import java.util.Map;
+import org.pcollections.TreePMap;
+import java.util.function.UnaryOperator;
+/**
+ * The schemas, and every object's {@link Details}. Immutable.
+ *
+ * @param schemas their ids by name. Neither public nor the temporary ones are listed.
+ * @param details by object. One that has none here has those that it had before there were any.
+ */
+record Registry(Map<String, Long> schemas, Map<Long, Details> details) {
+    static final Registry EMPTY = new Registry(Map.of(), Map.of());
+
+    Registry {
+        schemas = sorted(schemas);
+        details = sorted(details);
+    }
+
+    Details of(long object) {
+        return details.getOrDefault(object, object == CatalogObject.PUBLIC.id() ? Details.OF_PUBLIC : Details.UNOWNED);
+    }
+
+    Registry with(long object, Details changed) {
+        return new Registry(schemas, sorted(details).plus(object, changed));
+    }
+
+    Registry without(Collection<Long> objects) {
+        return new Registry(schemas, sorted(details).minusAll(objects));
+    }
+
+    Registry withSchema(String name, long id) {
+        return new Registry(sorted(schemas).plus(name, id), details);
+    }
+
+    Registry withoutSchema(String name) {
+        return new Registry(sorted(schemas).minus(name), details);
+    }
+
+    Registry withEach(UnaryOperator<Details> change) {
+        Registry changed = this;
+        for (Map.Entry<Long, Details> entry : details.entrySet()) {
+            Details after = change.apply(entry.getValue());
+            changed = after.equals(entry.getValue()) ? changed : changed.with(entry.getKey(), after);
+        }
+        return changed;
+    }
+
+    private static <K extends Comparable<? super K>, V> PSortedMap<K, V> sorted(Map<K, V> map) {
+        return map instanceof PSortedMap<K, V> sorted ? sorted : TreePMap.from(map);
+    }
+}

@@ -1,0 +1,49 @@
+package dev.tideline.catalog.state;
+
+import dev.tideline.columns.table.RelationName;
+import java.util.Set;
+import dev.tideline.columns.SqlState;
+import java.util.stream.Stream;
+import dev.tideline.columns.table.Table;
+/** Keeps views tied to what they read. */
+final class ViewSources {
+    private ViewSources() {}
+
+    /**
+     * The views, before these relations are altered. One of an earlier release has no sources: its names mean what they mean
+     * now, so they are noted now. Nothing says which columns it reads, so it is taken to read all.
+     */
+    static Views noted(Directory directory, Set<String> relations) {
+        Views views = directory.views;
+        for (StoredView view : directory.views.byName().values()) {
+            if (view.sources().isEmpty() && view.relations().stream().anyMatch(relations::contains)) {
+                views = views.with(view.withSources(view.relations().stream()
+                        .flatMap(name -> directory.relation(name).stream())
+                        .flatMap(relation -> Stream.of(relation.name(), RelationName.of(relation.name()).qualified())
+                                .map(written -> ViewSource.of(written, relation.id(), directory.definition(relation), _ -> true)))
+                        .toList()));
+            }
+        }
+        return views;
+    }
+
+    /** Refuses a new view if something that it reads has changed since it was checked. */
+    static void check(StoredView view, Directory directory) {
+        for (ViewSource source : view.sources()) {
+            if (source.id() != ViewSource.BUILT_IN
+                    && directory.relation(source.name())
+                            .filter(relation -> relation.id() == source.id() && hasColumns(directory.definition(relation), source))
+                            .isEmpty()) {
+                throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + source.name() + "\" has changed");
+            }
+        }
+    }
+
+    private static boolean hasColumns(Table relation, ViewSource source) {
+        Set<Integer> visible = Set.copyOf(relation.visibleOrdinals());
+        return source.columns().stream()
+                .allMatch(column -> column.readAs()
+                        .map(type -> visible.contains(column.ordinal()) && relation.columns().get(column.ordinal()).type().equals(type))
+                        .orElse(column.ordinal() < relation.columns().size()));
+    }
+}
