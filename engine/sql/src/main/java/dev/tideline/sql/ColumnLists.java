@@ -37,6 +37,12 @@ public final class ColumnLists {
         return new ArrayList<>(positions);
     }
 
+    /** The ordinals of a table's columns of these names. No names means all that users see. */
+    public static List<Integer> ordinals(List<String> names, Table table) {
+        List<Integer> visible = table.visibleOrdinals();
+        return names.isEmpty() ? visible : positions(names, table.visibleColumns(), table.name()).stream().map(visible::get).toList();
+    }
+
     /** For a new table. */
     public static void checkWidth(List<Column> columns) {
         if (columns.size() > Table.MOST_COLUMNS) {

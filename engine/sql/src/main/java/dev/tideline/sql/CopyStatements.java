@@ -33,7 +33,8 @@ final class CopyStatements {
             tokens.expect(")", "to");
             return new Statement.CopyTo(query, format(tokens, "stdout"));
         }
-        String table = TableNames.of(tokens.dottedName());
+        List<String> path = tokens.dottedName();
+String table = TableNames.of(path);
         List<String> columns = tokens.list(tokens::name);
         if (columns.isEmpty() && tokens.accept("from", "stdin", "(", "format", "batches", ")")) {
             return new Statement.CopyBatches(table);
@@ -42,7 +43,7 @@ final class CopyStatements {
             return new Statement.CopyFrom(table, columns, format(tokens, "stdin"));
         }
         tokens.expect("to");
-        return new Statement.CopyTo(rowsOf(table, columns), format(tokens, "stdout"));
+        return new Statement.CopyTo(rowsOf(path, columns), format(tokens, "stdout"));
     }
 
     private static Statement.CopyFormat format(Tokens tokens, String stream) {
@@ -156,12 +157,12 @@ final class CopyStatements {
     }
 
     /** An empty list of columns means all of them. */
-    private static Statement.Query rowsOf(String table, List<String> columns) {
+    private static Statement.Query rowsOf(List<String> table, List<String> columns) {
         Stream<ExpressionNode> values = columns.isEmpty()
                 ? Stream.of(new Star(List.of(), Span.NONE))
                 : columns.stream().map(name -> new ColumnName(List.of(name), Span.NONE));
         List<SelectItem> items =
                 values.map(value -> new SelectItem(value, null, Span.NONE)).toList();
-        return new Statement.Query(new Select(items, new TableName(List.of(table), Span.NONE), Span.NONE), List.of());
+        return new Statement.Query(new Select(items, new TableName(table, Span.NONE), Span.NONE), List.of());
     }
 }

@@ -1,5 +1,10 @@
 package dev.tideline.sql;
 
+import dev.tideline.sql.bind.Defaults;
+import dev.tideline.sql.bind.Namespace;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.sql.tree.QueryNode;
+import java.util.Set;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
@@ -41,21 +46,7 @@ public final class Planner {
      */
     public record Parameter(Type type, Object value) {}
 
-    /**
-     * A view's query, and the names of its columns.
-     *
-     * @param hasOldGrammar whether an earlier release stored it, whose parser took more than PostgreSQL's
-     */
-    public record View(String query, List<String> columns, boolean hasOldGrammar, Optional<Zone> writtenIn) {
-        public View(String query, List<String> columns) {
-            this(query, columns, false, Optional.empty());
-        }
-
-        private Lookups.View parsed() {
-            Statement statement = hasOldGrammar ? Statements.parseOldView(query) : Statements.parse(query);
-            return new Lookups.View(((Statement.Query) statement).tree(), columns, writtenIn);
-        }
-    }
+    
 
     /**
      * @param now the one moment that now() gives, in every attempt at every piece of the query
@@ -64,8 +55,7 @@ public final class Planner {
      * @param timeZone the session's
      */
     public record Context(
-            java.util.function.Function<String, Optional<Table>> tables,
-            java.util.function.Function<String, Optional<View>> views,
+Namespace names,
             java.util.function.Function<String, Optional<Defined>> aggregates,
             List<Parameter> parameters,
             String user,
@@ -76,9 +66,7 @@ public final class Planner {
         /** Where no views or aggregates have been created. */
         public Context(
                 java.util.function.Function<String, Optional<Table>> tables, List<Parameter> parameters, Instant now) {
-            this(
-                    tables,
-                    _ -> Optional.empty(),
+            this(Namespace.of(tables),
                     _ -> Optional.empty(),
                     parameters,
                     "tideline",
@@ -89,8 +77,12 @@ public final class Planner {
         }
     }
 
-    /** A checked view: its columns, and what its own text names. */
-    public record ViewDescription(List<Column> columns, List<String> relations, List<String> aggregates) {}
+    /**
+     * A checked view: its columns, and what its own text names.
+     *
+     * @param relations each as it is written, with the positions of the columns that are read
+     */
+    public record ViewDescription(List<Column> columns, Map<String, Set<Integer>> relations, List<String> aggregates) {}
 
     public record Description(List<Type> parameterTypes, List<Column> columns) {}
 
@@ -154,6 +146,12 @@ public final class Planner {
                 marking.plan(query, context, new Parameters(query, context.parameters()), Optional.of(scales))));
     }
 
+    /** A default's value for this statement, as an expression of the column's type that reads no row. */
+    public Expression valueOf(Namespace.Default saved, Column column, Context context) {
+        return DeepStack.call(() -> SessionZone.during(context.timeZone(), () -> Defaults.bind(
+                binding(context, _ -> new TypedExpression.Untyped(null), Binding.Purpose.PLAN, Optional.empty(), NaturalOrders.ignored()), saved, column)));
+    }
+
     public ViewDescription describe(Statement.CreateView view, Context context) {
         return DeepStack.call(() -> describeView(view, context));
     }
@@ -191,12 +189,9 @@ public final class Planner {
     }
 
     private Plan plan(Statement.Insert insert, Context context, Parameters parameters) {
-        Table table =
-                binding(context, parameters, NaturalOrders.ignored()).lookups().table(insert.table());
+        Namespace.Target table = binding(context, parameters, NaturalOrders.ignored()).lookups().target(insert.table(), Privilege.INSERT);
         boolean listed = !insert.columns().isEmpty();
-        List<Integer> targets = listed
-                ? ColumnLists.positions(insert.columns(), table.columns(), table.name())
-                : Plans.positions(0, table.columns().size());
+        List<Integer> targets = ColumnLists.ordinals(insert.columns(), table.table());
         Statement.Query source = insert.source();
         return guarded(source, context, () -> {
             settleTypes(
@@ -234,8 +229,7 @@ public final class Planner {
             Binding.Purpose purpose,
             Optional<DeclaredScales> scales,
             NaturalOrders natural) {
-        Lookups lookups = new Lookups(
-                context.tables(), name -> context.views().apply(name).map(View::parsed), context.aggregates());
+        Lookups lookups = new Lookups(context.names(), Planner::stored, context.aggregates());
         return new Binding(
                 lookups,
                 parameters,
@@ -244,6 +238,10 @@ public final class Planner {
                 context.seed(),
                 natural,
                 folder);
+    }
+
+    private static QueryNode stored(String query, boolean hasOldGrammar) {
+        return ((Statement.Query) (hasOldGrammar ? Statements.parseOldView(query) : Statements.parse(query))).tree();
     }
 
     private static Plan guarded(Statement.Query query, Context context, Supplier<Plan> binding) {

@@ -15,10 +15,13 @@ final class SessionStatements {
 
     static Statement set(Tokens tokens) {
         boolean local = !tokens.accept("session") && tokens.accept("local");
+        if (tokens.peek(1).kind() == Token.Kind.STRING && tokens.accept("schema")) {
+            return new Statement.SetSetting("search_path", schema(tokens.string()), local);
+        }
         if (!tokens.peek(1).is("=")
                 && !tokens.peek(1).is("to")
                 && !tokens.peek(1).is(".")) {
-            tokens.refuse("SET %s", "role", "authorization", "session authorization", "schema", "names", "constraints");
+            tokens.refuse("SET %s", "role", "authorization", "session authorization", "names", "constraints");
         }
         String name = settingName(tokens);
         if (!tokens.accept("=") && !tokens.accept("to") && !name.equals("timezone")) {
@@ -34,9 +37,14 @@ final class SessionStatements {
         }
         List<String> values = new ArrayList<>();
         do {
-            values.add(Option.value(tokens));
+            values.add(name.equals("search_path") ? schema(Option.value(tokens)) : Option.value(tokens));
         } while (tokens.accept(","));
         return new Statement.SetSetting(name, String.join(", ", values), local);
+    }
+
+    /** As a search path lists it. */
+    private static String schema(String name) {
+        return name.matches("[a-z_][a-z0-9_]*") ? name : '"' + name.replace("\"", "\"\"") + '"';
     }
 
     static Statement declare(Tokens tokens) {
@@ -89,7 +97,10 @@ final class SessionStatements {
     }
 
     static Statement discard(Tokens tokens) {
-        tokens.refuse("DISCARD %s", "plans", "sequences", "temp", "temporary");
+        tokens.refuse("DISCARD %s", "plans", "sequences");
+if (tokens.accept("temp") || tokens.accept("temporary")) {
+return new Statement.DiscardTemporary();
+}
         tokens.expect("all");
         return new Statement.DiscardAll();
     }

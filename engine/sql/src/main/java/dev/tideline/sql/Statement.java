@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import java.util.Map;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -27,10 +28,10 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
     /** The transaction runs it. A read-only one refuses all of these but CANCEL QUERY. */
     sealed interface Change extends Statement permits WritesRows, Defines, Administers {}
 
-    /** It needs the role writer, and a load id covers it. */
+    /** A load id covers it. */
     sealed interface WritesRows extends Change {}
 
-    /** It makes, alters or drops a table, a view or an aggregate, and needs the role writer. */
+    /** It makes, alters or drops something that queries use, or says who may use it. */
     sealed interface Defines extends Change {}
 
     /** It needs the role admin, except for a user's own password and queries. */
@@ -45,7 +46,11 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
      */
     record Query(QueryNode tree, List<Integer> parameters) implements ReturnsRows {
         static Query read(Tokens tokens) {
-            return new Query(QueryGrammar.query(tokens), tokens.parameters());
+            Query query = new Query(QueryGrammar.query(tokens), tokens.parameters());
+            if (tokens.into().isPresent()) {
+                throw Tokens.Into.misplaced();
+            }
+            return query;
         }
 
         public int parameterCount() {
@@ -61,17 +66,30 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
     /** @param witness whether each barrier is to be shown with rows that make an early result false */
     record Explain(Statement subject, boolean json, boolean analyze, boolean witness) implements ReturnsRows {}
 
-    /** Without a PARTITION BY clause the key is empty and {@code partitions} is zero. */
-    record CreateTable(
-            String name, boolean ifNotExists, List<Column> columns, List<Integer> partitionKey, int partitions)
-            implements Defines {}
+    /**
+     * Without a PARTITION BY clause the key is empty and {@code partitions} is zero. A temporary table, like a temporary
+     * view, is named as one of the schema pg_temp.
+     *
+     * @param defaults their texts, by the names of their columns
+     */
+    record CreateTable(String name, boolean ifNotExists, List<Column> columns, List<Integer> partitionKey, int partitions, Map<String, String> defaults)
+            implements Defines {
+        public CreateTable(String name, boolean ifNotExists, List<Column> columns, List<Integer> partitionKey, int partitions) {
+            this(name, ifNotExists, columns, partitionKey, partitions, Map.of());
+        }
+    }
+
+    /** A CREATE TABLE with LIKE among its columns. {@code rest} has all else but the key, which may name a copied column. */
+    record CreateTableLike(CreateTable rest, List<Like> likes, List<String> partitionKey) implements Defines {
+        /** Stands after so many of the statement's own columns. */
+        public record Like(int position, String table, boolean withDefaults, boolean withComments) {}
+    }
 
     /** As {@link CreateTable}, but the key names columns of the query. */
     record CreateTableAs(String name, boolean ifNotExists, List<String> partitionKey, int partitions, Query query)
             implements WritesRows {}
 
-    /** {@code ALTER TABLE t ALTER c TYPE DECIMAL(p,s)}. */
-    record AlterColumnType(String table, String column, Type type) implements Defines {}
+    record ChangeObjects(ObjectStatement change) implements Defines {}
 
     record DropTable(List<String> names, boolean ifExists, boolean cascade) implements Defines {}
 
@@ -171,6 +189,8 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
 
     record DiscardAll() implements SessionCommand {}
 
+record DiscardTemporary() implements SessionCommand {}
+
     /** A statement about users. ROLE is another word for USER, as in PostgreSQL. */
     sealed interface AboutUsers extends Administers {
         /** Wrapped, so that printing a statement cannot show it. */
@@ -181,7 +201,12 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
             }
         }
 
-        record Create(String name, Optional<Password> password, List<String> roles) implements AboutUsers {}
+        /** The roles may be groups too. With members, it is one itself. */
+        record Create(String name, Optional<Password> password, List<String> roles, List<String> members) implements AboutUsers {
+            public Create(String name, Optional<Password> password, List<String> roles) {
+                this(name, password, roles, List.of());
+            }
+        }
 
         /** Without a name, it means whoever runs it. Without a password, the user can no longer log in. */
         record SetPassword(Optional<String> name, Optional<Password> password) implements AboutUsers {}

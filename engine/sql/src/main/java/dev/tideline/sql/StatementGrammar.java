@@ -18,24 +18,31 @@ final class StatementGrammar {
     }
 
     private static final List<Form> FORMS = List.of(
-            new Form("alter node", StatementGrammar::alterNode),
-            new Form("alter table", TableStatements::alter),
+            new Form("alter default privileges", GrantStatements::alterDefaultPrivileges),
+new Form("alter node", StatementGrammar::alterNode),
+            new Form("alter schema", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.SCHEMA)),
+new Form("alter table", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.TABLE)),
+new Form("alter view", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.VIEW)),
             new Form("close", SessionStatements::close),
-            new Form("copy", CopyStatements::read),
+            new Form("comment on", AlterStatements::comment),
+new Form("copy", CopyStatements::read),
             new Form("create aggregate", AggregateStatements::create),
-            new Form("create or replace view", tokens -> TableStatements.createView(tokens, true)),
-            new Form("create table", TableStatements::create),
-            new Form("create view", tokens -> TableStatements.createView(tokens, false)),
+            new Form("create schema", GrantStatements::createSchema),
+new Form("create", TableStatements::createRelation),
             new Form("deallocate", SessionStatements::deallocate),
             new Form("declare", SessionStatements::declare),
             new Form("discard", SessionStatements::discard),
             new Form("drop aggregate", AggregateStatements::drop),
-            new Form("drop table", tokens -> TableStatements.drop(tokens, false)),
+            new Form("drop schema", GrantStatements::dropSchema),
+new Form("drop table", tokens -> TableStatements.drop(tokens, false)),
             new Form("drop view", tokens -> TableStatements.drop(tokens, true)),
             new Form("explain", StatementGrammar::explain),
             new Form("fetch", SessionStatements::fetch),
-            new Form("insert", TableStatements::insert),
-            new Form("reset", SessionStatements::reset),
+            new Form("grant", tokens -> GrantStatements.grant(tokens, true)),
+new Form("insert", TableStatements::insert),
+            new Form("reassign owned by", GrantStatements::reassignOwned),
+new Form("reset", SessionStatements::reset),
+new Form("revoke", tokens -> GrantStatements.grant(tokens, false)),
             new Form("set", SessionStatements::set),
             new Form("show", SessionStatements::show));
 
@@ -48,7 +55,7 @@ final class StatementGrammar {
 
     static Statement read(Tokens tokens) {
         if (QueryGrammar.startsQuery(tokens.peek())) {
-            return Statement.Query.read(tokens);
+            return TableStatements.queryOrSelectInto(tokens);
         }
         return TransactionStatements.read(tokens)
                 .or(() -> UserStatements.read(tokens))
@@ -65,7 +72,7 @@ final class StatementGrammar {
         if (!first.isOneOf(OTHER_COMMANDS)) {
             throw first.syntaxError();
         }
-        boolean needsObject = first.is("create") || first.is("drop") || first.is("alter");
+        boolean needsObject =  first.is("drop") || first.is("alter");
         throw first.notSupported(
                 needsObject ? first.keyword() + " " + tokens.peek().keyword() : first.keyword());
     }

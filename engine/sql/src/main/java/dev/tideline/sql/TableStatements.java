@@ -1,5 +1,14 @@
 package dev.tideline.sql;
 
+import dev.tideline.sql.tree.ExpressionNode;
+import java.util.HashMap;
+import java.util.Map;
+import dev.tideline.sql.tree.QueryNode;
+import dev.tideline.columns.table.RelationName;
+import java.util.Set;
+import dev.tideline.sql.tree.Span;
+import java.util.stream.Stream;
+import dev.tideline.sql.syntax.Token;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -14,21 +23,70 @@ import java.util.List;
 
 /** Parses INSERT, and CREATE and DROP of tables and views. */
 final class TableStatements {
-    private static final List<String> CONSTRAINTS =
-            List.of("primary", "unique", "check", "references", "foreign", "constraint", "default", "generated");
+    
 
     private TableStatements() {}
 
-    static Statement create(Tokens tokens) {
-        boolean ifNotExists = tokens.accept("if", "not", "exists");
-        String name = TableNames.of(tokens.dottedName());
-        if (name.contains(".")) {
-            throw SqlException.notSupported("A table outside the schema public");
+    /** What follows CREATE, for a table or a view. */
+    static Statement createRelation(Tokens tokens) {
+        boolean replace = tokens.accept("or", "replace");
+        boolean temporary = Stream.of("temporary", "temp", "local temporary", "local temp", "global temporary", "global temp")
+                .anyMatch(words -> tokens.accept(words.split(" ")));
+        if (tokens.accept("view")) {
+            return createView(tokens, replace, temporary);
         }
+        if (!replace && tokens.accept("table")) {
+            return create(tokens, temporary);
+        }
+        throw tokens.peek().notSupported((replace ? "CREATE OR REPLACE " : "CREATE ") + tokens.peek().keyword());
+    }
+
+    static Statement queryOrSelectInto(Tokens tokens) {
+        Statement.Query query = new Statement.Query(QueryGrammar.query(tokens), tokens.parameters());
+        if (!(tokens.into().orElse(null) instanceof Tokens.Into into)) {
+            return query;
+        }
+        if (first(query.tree()).span().start() != into.select()) {
+            throw Tokens.Into.misplaced();
+        }
+        return new Statement.CreateTableAs(newName(into.path(), into.temporary()), false, List.of(), 0, query);
+    }
+
+    private static QueryNode first(QueryNode query) {
+        return switch (query) {
+            case QueryNode.With with -> first(with.body());
+            case QueryNode.Ordered ordered -> first(ordered.query());
+            case QueryNode.Locking locking -> first(locking.query());
+            case QueryNode.SetOperation operation -> first(operation.left());
+            case QueryNode.Select _, QueryNode.ValuesList _ -> query;
+        };
+    }
+
+    private static String newName(List<String> path, boolean temporary) {
+        String name = TableNames.ofNew(path);
+        if (temporary && path.size() > 1 && !RelationName.of(name).isTemporary()) {
+            throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "cannot create temporary relation in non-temporary schema");
+        }
+        return temporary && path.size() == 1 ? new RelationName(RelationName.TEMPORARY, name).key() : name;
+    }
+
+    private static Statement create(Tokens tokens, boolean temporary) {
+        boolean ifNotExists = tokens.accept("if", "not", "exists");
+        String name = newName(tokens.dottedName(), temporary);
         if (tokens.sees("(", ")")) {
             throw SqlException.notSupported("A table without columns");
         }
-        List<Column> columns = tokens.list(() -> column(tokens));
+        List<Column> columns = new ArrayList<>();
+        Map<String, String> defaults = new HashMap<>();
+        List<Statement.CreateTableLike.Like> likes = new ArrayList<>();
+        tokens.list(() -> {
+            if (tokens.accept("like")) {
+                return likes.add(like(tokens, columns.size()));
+            }
+            ColumnDefinition definition = ColumnDefinition.read(tokens);
+            definition.defaultText().ifPresent(text -> defaults.put(definition.column().name(), text));
+            return columns.add(definition.column());
+        });
         refuseTableOptions(tokens);
         List<String> key = List.of();
         int partitions = 0;
@@ -49,6 +107,9 @@ final class TableStatements {
             }
         }
         refuseTableOptions(tokens);
+        if (!likes.isEmpty()) {
+            return new Statement.CreateTableLike(new Statement.CreateTable(name, ifNotExists, columns, List.of(), partitions, defaults), likes, key);
+        }
         if (columns.isEmpty()) {
             tokens.expect("as");
             Statement.Query query = Statement.Query.read(tokens);
@@ -58,37 +119,37 @@ final class TableStatements {
         ColumnLists.checkWidth(columns);
         ColumnLists.positions(columns.stream().map(Column::name).toList(), columns, name);
         return new Statement.CreateTable(
-                name, ifNotExists, columns, ColumnLists.positions(key, columns, name), partitions);
+                name, ifNotExists, columns, ColumnLists.positions(key, columns, name), partitions, defaults);
     }
 
     private static void refuseTableOptions(Tokens tokens) {
-        tokens.refuse("CREATE TABLE ... %s", "with", "inherits", "using", "tablespace", "partition of", "of");
+        tokens.accept("on", "commit", "preserve", "rows");
+tokens.refuse("CREATE TABLE ... %s", "on commit", "with", "inherits", "using", "tablespace", "partition of", "of");
     }
 
-    private static Column column(Tokens tokens) {
-        refuseConstraint(tokens);
-        String name = tokens.name();
-        if (tokens.sees(",") || tokens.sees(")")) {
-            throw SqlException.notSupported("A column's name without its type");
+    /** No table has anything else that could be included. */
+    private static Statement.CreateTableLike.Like like(Tokens tokens, int position) {
+        String table = TableNames.of(tokens.dottedName());
+        boolean defaults = false;
+        boolean comments = false;
+        while (tokens.sees("including") || tokens.sees("excluding")) {
+            boolean included = tokens.next().is("including");
+            Token what = tokens.next();
+            if (!what.isOneOf(Set.of("all comments compression constraints defaults generated identity indexes statistics storage".split(" ")))) {
+                throw what.syntaxError();
+            }
+            defaults = what.is("all") || what.is("defaults") ? included : defaults;
+            comments = what.is("all") || what.is("comments") ? included : comments;
         }
-        TypeName type = TypeGrammar.type(tokens).plain();
-        boolean nullable = tokens.accept("null") || !tokens.accept("not", "null");
-        refuseConstraint(tokens);
-        return new Column(name, type.type(), nullable, type.longest());
+        return new Statement.CreateTableLike.Like(position, table, defaults, comments);
     }
 
-    private static void refuseConstraint(Tokens tokens) {
-        tokens.refuse("%s in CREATE TABLE", "collate", "like");
-        if (CONSTRAINTS.stream().anyMatch(tokens::sees)) {
-            throw SqlException.notSupported("A default, or a constraint other than NOT NULL,");
-        }
-    }
-
-    static Statement createView(Tokens tokens, boolean replace) {
-        String name = TableNames.of(tokens.dottedName());
+    private static Statement createView(Tokens tokens, boolean replace, boolean temporary) {
+        String name = newName(tokens.dottedName(), temporary);
         List<String> columns = tokens.list(tokens::name);
-        if (name.contains(".") || tokens.sees("with")) {
-            throw SqlException.notSupported("A view outside the schema public, or with options,");
+        // Every view is such a barrier.
+        if (!tokens.accept("with", "(", "security_barrier", ")") && !tokens.accept("with", "(", "security_barrier", "=", "true", ")") && tokens.sees("with")) {
+            throw SqlException.notSupported("A view with options");
         }
         tokens.expect("as");
         String text = tokens.rest();
@@ -100,18 +161,8 @@ final class TableStatements {
         return new Statement.CreateView(name, replace, columns, query, text);
     }
 
-    static Statement alter(Tokens tokens) {
-        String table = TableNames.of(tokens.dottedName());
-        if (tokens.accept("alter", "column") || tokens.accept("alter")) {
-            String column = tokens.name();
-            if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
-                TypeName type = TypeGrammar.type(tokens).plain();
-                if (tokens.atEnd()) {
-                    return new Statement.AlterColumnType(table, column, type.type());
-                }
-            }
-        }
-        throw SqlException.notSupported("Any ALTER TABLE but ALTER TABLE t ALTER COLUMN c TYPE DECIMAL(p,s)");
+    static boolean cascades(Tokens tokens) {
+        return !tokens.accept("restrict") && tokens.accept("cascade");
     }
 
     static Statement drop(Tokens tokens, boolean views) {
@@ -120,10 +171,7 @@ final class TableStatements {
         do {
             names.add(TableNames.of(tokens.dottedName()));
         } while (tokens.accept(","));
-        boolean cascade = tokens.accept("cascade");
-        if (!cascade) {
-            tokens.accept("restrict");
-        }
+        boolean cascade = cascades(tokens);
         return views
                 ? new Statement.DropView(names, ifExists, cascade)
                 : new Statement.DropTable(names, ifExists, cascade);
@@ -134,8 +182,10 @@ final class TableStatements {
         String table = TableNames.of(tokens.dottedName());
         tokens.refuse("An alias in INSERT", "as");
         List<String> columns = QueryGrammar.startsQuery(tokens.peek(1)) ? List.of() : tokens.list(tokens::name);
-        tokens.refuse("INSERT ... %s", "overriding", "default values");
-        Statement.Query source = Statement.Query.read(tokens);
+        tokens.refuse("INSERT ... %s", "overriding");
+        Statement.Query source = columns.isEmpty() && tokens.accept("default", "values")
+                ? new Statement.Query(new QueryNode.ValuesList(List.of(List.of(new ExpressionNode.DefaultValue(Span.NONE))), Span.NONE), List.of())
+                : Statement.Query.read(tokens);
         tokens.refuse("INSERT ... %s", "on conflict", "returning");
         return new Statement.Insert(table, columns, source);
     }

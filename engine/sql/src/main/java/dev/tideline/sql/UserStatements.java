@@ -25,8 +25,17 @@ final class UserStatements {
     }
 
     private AboutUsers statement() {
+        if (tokens.accept("alter", "group")) {
+            List<String> group = List.of(tokens.name());
+            boolean joins = tokens.accept("add");
+            if (!joins) {
+                tokens.expect("drop");
+            }
+            tokens.expect("user");
+            return new AboutUsers.Grant(group, names(), joins);
+        }
         if (accept("create")) {
-            return discreetly("CREATE USER name [PASSWORD 'text'] [IN ROLE reader | writer | admin]", this::create);
+            return discreetly("CREATE USER name [PASSWORD 'text'] [IN ROLE role, ...] [USER member, ...]", this::create);
         }
         if (tokens.accept("alter", "system", "set", "seats")) {
             return limit("seats", Optional.empty());
@@ -44,11 +53,14 @@ final class UserStatements {
             tokens.expect("on", "node");
             return new AboutUsers.CancelQuery(query, tokens.integer());
         }
+        if ((tokens.sees("grant") || tokens.sees("revoke")) && GrantStatements.areOfPrivileges(tokens)) {
+            return null;
+        }
         return tokens.accept("grant") ? grant("to", true) : tokens.accept("revoke") ? grant("from", false) : null;
     }
 
     private boolean accept(String verb) {
-        return tokens.accept(verb, "user") || tokens.accept(verb, "role");
+        return tokens.accept(verb, "user") || tokens.accept(verb, "role") || tokens.accept(verb, "group");
     }
 
     /** An ordinary syntax error quotes a token, which here might be the password. */
@@ -86,13 +98,19 @@ final class UserStatements {
         tokens.accept("with");
         Optional<Password> password = Optional.empty();
         List<String> roles = List.of();
-        while (true) {
-            if (tokens.sees("password") || tokens.sees("encrypted")) {
+List<String> members = List.of();
+boolean mayLogIn = true;
+while (true) {
+            if (mayLogIn && (tokens.sees("password") || tokens.sees("encrypted"))) {
                 password = password();
-            } else if (tokens.accept("in", "role")) {
+            } else if (tokens.accept("in", "role") || tokens.accept("in", "group")) {
                 roles = names();
+            } else if (tokens.accept("user") || tokens.accept("role")) {
+                members = names();
+            } else if (password.isEmpty() && tokens.accept("nologin")) {
+                mayLogIn = false;
             } else if (!tokens.accept("login")) {
-                return new AboutUsers.Create(name, password, roles);
+                return new AboutUsers.Create(name, password, roles, members);
             }
         }
     }
@@ -126,10 +144,10 @@ final class UserStatements {
 
     private AboutUsers grant(String preposition, boolean granted) {
         List<String> roles = names();
-        if (!tokens.accept(preposition)) {
-            throw SqlException.notSupported("A privilege other than the roles reader, writer and admin");
-        }
-        return new AboutUsers.Grant(roles, names(), granted);
+        tokens.expect(preposition);
+        List<String> names = names();
+        tokens.refuse("%s", "with admin option", "granted by");
+        return new AboutUsers.Grant(roles, names, granted);
     }
 
     private List<String> names() {

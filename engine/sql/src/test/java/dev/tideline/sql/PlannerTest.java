@@ -139,8 +139,7 @@ class PlannerTest {
             })
     void anAggregateCannotStandInForAWindowFunction(String call) {
         Planner.Context context = new Planner.Context(
-                CONTEXT.tables(),
-                CONTEXT.views(),
+                CONTEXT.names(),
                 name -> fail("It would have called an aggregate named " + name),
                 List.of(),
                 CONTEXT.user(),

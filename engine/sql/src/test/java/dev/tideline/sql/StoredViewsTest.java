@@ -1,5 +1,6 @@
 package dev.tideline.sql;
 
+import dev.tideline.sql.bind.Namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,8 +58,7 @@ class StoredViewsTest {
 
     private static Plan plan(String query, String view) {
         Planner.Context context = new Planner.Context(
-                _ -> Optional.empty(),
-                _ -> Optional.of(new Planner.View(view, List.of("a"), true, Optional.empty())),
+                _ -> Optional.of(new Namespace.View("public.saved", view, List.of("a"), true, Optional.empty(), _ -> Optional.empty())),
                 _ -> Optional.empty(),
                 List.of(),
                 "tideline",

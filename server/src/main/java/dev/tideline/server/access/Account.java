@@ -1,5 +1,7 @@
 package dev.tideline.server.access;
 
+import dev.tideline.catalog.state.Grantees;
+import java.util.List;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.User.Role;
@@ -8,7 +10,7 @@ import java.util.Optional;
 /** Whoever has logged in. Roles are looked up at each use, so a REVOKE or DROP USER reaches open sessions. */
 public final class Account {
     /** An admin who is in no catalog, so that the operator can get in whatever state that is in. */
-    public static final Account BUILT_IN = new Account("tideline", 0, null);
+    public static final Account BUILT_IN = new Account(Grantees.BUILT_IN_NAME, Grantees.BUILT_IN, null);
 
     private final String name;
     private final long id;
@@ -32,11 +34,7 @@ public final class Account {
     /** By this node's copy of the catalog, which is as new as any snapshot that the node has taken. */
     public boolean has(Role role) {
         return this == BUILT_IN
-                || catalog.local()
-                        .users()
-                        .find(name)
-                        .filter(user -> user.id() == id && user.has(role))
-                        .isPresent();
+                || catalog.local().directory().permissionsOf(id).has(role);
     }
 
     /** Whether it may see and cancel the queries of that user. */
@@ -46,7 +44,7 @@ public final class Account {
 
     /** @param role empty if it is enough to be this user still */
     public Rights rights(Optional<Role> role) {
-        return this == BUILT_IN ? Rights.OPERATOR : new Rights(name, id, role);
+        return new Rights(name, id, role, true, List.of());
     }
 
     /** Heeds every GRANT and REVOKE that was acknowledged before the call. Costs a read of the catalog. */
@@ -57,7 +55,7 @@ public final class Account {
     /** Likewise. */
     public void require(Rights rights) {
         if (this != BUILT_IN) {
-            rights.check(catalog.read().users());
+            rights.check(catalog.read());
         }
     }
 }

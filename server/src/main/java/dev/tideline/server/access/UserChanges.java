@@ -18,9 +18,9 @@ import java.util.stream.Stream;
 public final class UserChanges {
     private static final int LONGEST_NAME = 63;
 
-    private final Consumer<Command> transaction;
+    private final Consumer<List<Command>> transaction;
 
-    public UserChanges(Consumer<Command> transaction) {
+    public UserChanges(Consumer<List<Command>> transaction) {
         this.transaction = transaction;
     }
 
@@ -29,10 +29,17 @@ public final class UserChanges {
         if (role(name).isPresent()) {
             throw new SqlException(SqlState.DUPLICATE_OBJECT, "role \"" + name + "\" already exists");
         }
+        if (name.equals("public")) {
+            throw new SqlException(SqlState.RESERVED_NAME, "role name \"public\" is reserved");
+        }
         if (name.isEmpty() || name.length() > LONGEST_NAME || name.contains(":")) {
             throw new SqlException(SqlState.INVALID_PARAMETER, "A user's name has 1 to 63 characters, and no colon.");
         }
-        submit(new Users.Create(name, verifier(create.password()), roles(create.roles())));
+        submit(Stream.of(
+                        Stream.of(new Users.Create(name, verifier(create.password()), roles(create.roles()))),
+                        joining(List.of(name), create.roles(), true),
+                        joining(create.members(), List.of(name), true))
+                .flatMap(changes -> changes));
     }
 
     public void setPassword(AboutUsers.SetPassword change, Account by) {
@@ -47,7 +54,10 @@ public final class UserChanges {
 
     public void grant(AboutUsers.Grant grant) {
         grant.names().forEach(UserChanges::changeable);
-        submit(new Users.Grant(grant.names(), roles(grant.roles()), grant.granted()));
+        List<Role> roles = roles(grant.roles());
+        submit(Stream.concat(
+                roles.isEmpty() ? Stream.empty() : Stream.of(new Users.Grant(grant.names(), roles, grant.granted())),
+                joining(grant.names(), grant.roles(), grant.granted())));
     }
 
     public void setLimit(AboutUsers.SetLimit change) {
@@ -59,7 +69,17 @@ public final class UserChanges {
     }
 
     private void submit(Users.Change change) {
-        transaction.accept(new Command.ChangeUsers(change));
+        submit(Stream.of(change));
+    }
+
+    private void submit(Stream<? extends Users.Change> changes) {
+        transaction.accept(changes.<Command>map(Command.ChangeUsers::new).toList());
+    }
+
+    /** Any role that is not built in is a group. */
+    private static Stream<Users.Change> joining(List<String> members, List<String> roles, boolean granted) {
+        List<String> groups = roles.stream().filter(name -> role(name).isEmpty()).map(UserChanges::changeable).toList();
+        return groups.isEmpty() || members.isEmpty() ? Stream.empty() : Stream.of(new Users.Join(members, groups, granted));
     }
 
     private static String changeable(String name) {
@@ -76,12 +96,7 @@ public final class UserChanges {
     }
 
     private static List<Role> roles(List<String> names) {
-        return names.stream()
-                .map(name -> role(name)
-                        .orElseThrow(() -> new SqlException(
-                                SqlState.UNDEFINED_OBJECT,
-                                "role \"" + name + "\" does not exist. There are reader, writer and admin.")))
-                .toList();
+        return names.stream().flatMap(name -> role(name).stream()).toList();
     }
 
     private static Optional<Role> role(String name) {

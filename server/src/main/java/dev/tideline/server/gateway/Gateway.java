@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.columns.SqlException;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Column;
@@ -167,8 +168,11 @@ public final class Gateway implements Database {
             case Statement.CreateTableAs create -> planner.plan(create.query(), view.context(request));
             default -> planner.plan((Statement.Query) explain.subject(), view.context(request));
         };
+        if (view.names().hidesRows()) {
+            throw new SqlException(SqlState.NO_PRIVILEGE, "permission denied: EXPLAIN tells of all the rows beneath a view, so it needs SELECT on what the view reads");
+        }
         Optional<Table> target = writes.tables().targetOf(explain.subject(), planned, view);
-        Plan plan = queries.filledIn(planned, view, caller);
+        Plan plan = queries.filledIn(planned, view);
         Function<Plan, Certificate> certifier = each -> {
             caller.interruption().check();
             return queries.certify(each, view, caller);

@@ -43,12 +43,12 @@ final class Queries {
     }
 
     /** With the rows of any system tables in it. */
-    Plan filledIn(Plan plan, StatementSnapshot view, Caller caller) {
+    Plan filledIn(Plan plan, StatementSnapshot view) {
         Set<String> scanned = tablesOf(plan);
         view.stageRowsOf(scanned);
         // Only a plan that reads one is walked here, since filling in takes locks and must not run out of stack midway.
         return scanned.stream().anyMatch(name -> SystemTables.find(name).isPresent())
-                ? system.fillIn(plan, view::state, caller.account())
+                ? system.fillIn(plan, view.names().viewer())
                 : plan;
     }
 
@@ -76,7 +76,7 @@ final class Queries {
             StatementSnapshot view,
             Caller caller) {
         QueryOptions options =
-                options(caller.settings(), false, target.map(table -> new QueryOptions.Target(table, 0)));
+                options(caller.settings(), view, false, target.map(table -> new QueryOptions.Target(table, 0)));
         return new Explain(
                 certificate,
                 engine.plan(certificate, view.taken(), options),
@@ -107,7 +107,8 @@ final class Queries {
                         && plan.inputs().stream().allMatch(Queries::isValues);
     }
 
-    private static QueryOptions options(Settings settings, boolean measured, Optional<QueryOptions.Target> target) {
+    /** Bounds come from the statistics of whole segments, so they would tell of rows that a view hides. */
+private static QueryOptions options(Settings settings, StatementSnapshot view, boolean measured, Optional<QueryOptions.Target> target) {
         return new QueryOptions(
                 settings.allBarriers(),
                 settings.hedging(),
@@ -115,12 +116,12 @@ final class Queries {
                 settings.partitionDeadline(),
                 measured,
                 target,
-                settings.showsBounds(),
+                settings.showsBounds() && !view.names().hidesRows(),
                 settings.reuse());
     }
 
     private QueryPlans certify(Plan plan, StatementSnapshot view, Caller caller, boolean measured) {
-        Plan filled = filledIn(plan, view, caller);
+        Plan filled = filledIn(plan, view);
         Snapshot snapshot = view.taken();
         boolean allBarriers = caller.settings().allBarriers();
         return DeepStack.call(() -> QueryPlans.of(filled, snapshot, Repeatable::of, allBarriers, measured));
@@ -145,15 +146,13 @@ final class Queries {
                     caller.settings().waitsForMemory() ? execution::roomFor : MemoryAdmission.AT_ONCE;
             Plan bounded = Horizons.set(plan, steps -> {
                 QueryPlans trial = certify(steps, view, caller, false);
-                QueryOptions plain = options(caller.settings(), false, Optional.empty());
+                QueryOptions plain = options(caller.settings(), view, false, Optional.empty());
                 return execution.onlyRow(engine.start(
                         execution.id(), trial.certificate(), snapshot, plain, admission, trial.fallback()));
             });
             QueryPlans certified = bounded == plan ? whole : certify(bounded, view, caller, measured);
             Certificate certificate = certified.certificate();
-            QueryOptions options = options(
-                    caller.settings(),
-                    measured,
+            QueryOptions options = options(caller.settings(), view, measured,
                     into.map(table ->
                             new QueryOptions.Target(table, view.changes().openUpload())));
             execution.follow(

@@ -1,5 +1,8 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.sql.ColumnLists;
+import dev.tideline.columns.table.Privilege;
+import java.util.function.UnaryOperator;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
@@ -38,15 +41,17 @@ final class RowWrites {
     }
 
     long insert(Statement.Insert insert, Request request, WriteStatement write) throws IOException {
-        TableSnapshot target = target(insert.table(), write.view().state());
+        TableSnapshot target = write.view().names().content(insert.table(), Privilege.INSERT);
         return addResult(target, request, planner.plan(insert, write.view().context(request)), write);
     }
 
-    long copyText(Statement.CopyFrom copy, WriteStatement write) throws IOException {
+    long copyText(Statement.CopyFrom copy, Request request, WriteStatement write) throws IOException {
         write.view().takeUnhurried();
-        TableSnapshot target = target(copy.table(), write.view().state());
+        TableSnapshot target = write.view().names().content(copy.table(), Privilege.INSERT);
         Table table = target.table();
-        ColumnMapping mapping = ColumnMapping.of(table.name(), table.columns(), copy.columns());
+        List<Integer> given = ColumnLists.ordinals(copy.columns(), table);
+        UnaryOperator<Batch> complete = completing(copy.table(), given, request, write);
+        ColumnMapping mapping = ColumnMapping.of(table.name(), given.stream().map(table::column).toList(), List.of());
         return write.addRows(target, out -> {
             InputStream data = data(mapping.given().size(), false, write);
             try (CopyMemory.Grant grant = grantFor(write.caller())) {
@@ -56,22 +61,25 @@ final class RowWrites {
                                 mapping,
                                 "COPY " + table.name(),
                                 write.caller().settings().timeZone(),
-                                grant,
-                                out)
-                        .readAll();
+                                grant, rows -> out.accept(complete.apply(rows))).readAll();
             }
             return WriteStatement.Stored.NONE;
         });
     }
 
-    long copyBatches(String name, WriteStatement write) throws IOException {
+    long copyBatches(String name, Request request, WriteStatement write) throws IOException {
         write.view().takeUnhurried();
-        TableSnapshot target = target(name, write.view().state());
-        List<Column> columns = target.table().columns();
+        TableSnapshot target = write.view().names().content(name, Privilege.INSERT);
+List<Column> columns = target.table().visibleColumns();
+UnaryOperator<Batch> complete = completing(name, target.table().visibleOrdinals(), request, write);
         return write.addRows(target, out -> {
-            BatchFrames.read(data(columns.size(), true, write), columns, grantFor(write.caller()), out);
+            BatchFrames.read(data(columns.size(), true, write), columns, grantFor(write.caller()), rows -> out.accept(complete.apply(rows)));
             return WriteStatement.Stored.NONE;
         });
+    }
+
+    private UnaryOperator<Batch> completing(String table, List<Integer> given, Request request, WriteStatement write) {
+        return new ColumnChanges(planner, request, write).completing(write.view().names().target(table, Privilege.INSERT), given);
     }
 
     private CopyMemory.Grant grantFor(Caller caller) {
@@ -95,14 +103,5 @@ final class RowWrites {
         });
     }
 
-    static TableSnapshot target(String name, CatalogState state) {
-        if (SystemTables.find(name).isPresent()
-                || PostgresCatalog.view(name).isPresent()
-                || state.views().containsKey(name)) {
-            throw SqlException.notSupported("Writing to a system table or a view");
-        }
-        return state.table(name)
-                .orElseThrow(
-                        () -> new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
-    }
+    
 }

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.server.system.Viewer;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
@@ -38,7 +39,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final Catalog catalog;
     private final Storage storage;
     private final Interruption interruption;
-    private final String user;
+    private final StatementNames names;
     private final Rights rights;
     private final WriteSet changes;
     private final Zone timeZone;
@@ -67,7 +68,11 @@ final class StatementSnapshot implements AutoCloseable {
         this.catalog = catalog;
         this.storage = storage;
         this.interruption = caller.interruption();
-        this.user = caller.account().name();
+        boolean mayBeOld = committed != null;
+        this.names = new StatementNames(
+                new Viewer(this::state, caller.account(), caller.settings().searchPath()),
+                () -> mayBeOld ? Optional.of(catalog.local().directory()) : Optional.empty(),
+                (table, privilege) -> changes.require(rights.needing(table, privilege)));
         this.timeZone = caller.settings().timeZone();
     }
 
@@ -75,7 +80,7 @@ final class StatementSnapshot implements AutoCloseable {
     static PinnedSnapshot pin(Storage storage, Interruption interruption, Rights rights) {
         PinnedSnapshot pinned = interruption.whileWatching(storage::pinSnapshot);
         try {
-            rights.check(pinned.state().users());
+            rights.check(pinned.state());
             return pinned;
         } catch (Refusal refusal) {
             pinned.close();
@@ -85,33 +90,24 @@ final class StatementSnapshot implements AutoCloseable {
 
     Planner.Context context(Request request) {
         return new Planner.Context(
-                name -> SystemTables.find(name).or(() -> table(name)),
-                name -> SystemTables.find(name).isPresent()
-                        ? Optional.empty()
-                        : PostgresCatalog.view(name)
-                                .or(() -> storedView(name).map(view -> StoredViews.forPlanner(view, state()))),
+                names,
                 this::aggregate,
-                request.parameters(),
-                user,
+                request.parameters(), names.viewer().account().name(),
                 now,
                 interruption.statementStart(),
                 ThreadLocalRandom.current().nextLong(),
                 timeZone);
     }
 
-    Optional<Table> table(String name) {
-        return state().table(name).map(TableSnapshot::table);
-    }
-
-    Optional<StoredView> storedView(String name) {
-        return Optional.ofNullable(state().views().get(name));
-    }
+    StatementNames names() {
+return names;
+}
 
     /** For a load, which reads no rows and which every node may be starting at once. It keeps no files from deletion. */
     void takeUnhurried() {
         if (committed == null) {
             CatalogState fresh = interruption.whileWatching(catalog::readUnhurried);
-            rights.check(fresh.users());
+            rights.check(fresh);
             hold = holding.apply(fresh);
             committed = fresh;
         }

@@ -1,5 +1,14 @@
 package dev.tideline.server.gateway;
 
+import java.util.ArrayList;
+import dev.tideline.catalog.state.CatalogObject;
+import dev.tideline.catalog.state.Details;
+import java.util.function.LongFunction;
+import dev.tideline.catalog.state.ObjectChange;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.RelationName;
+import java.util.TreeMap;
+import dev.tideline.server.system.Viewer;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Member;
@@ -19,13 +28,58 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 
-/** Runs CREATE TABLE, ALTER TABLE and DROP TABLE. */
-record TableChanges(Catalog catalog, Planner planner, RowWrites rows) {
+/** Runs CREATE TABLE and DROP TABLE. */
+record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporarySchemas temporary) {
     private static final int KEYLESS_PARTITIONS_PER_NODE = 4;
 
-    String create(Statement.CreateTable create, WriteStatement write) {
+    String create(Statement.CreateTable create, Request request, WriteStatement write) {
+        return create(create, List.of(), request, write);
+    }
+
+    String create(Statement.CreateTableLike create, Request request, WriteStatement write) {
+        Statement.CreateTable rest = create.rest();
+        Viewer viewer = write.view().names().viewer();
+        List<Column> columns = new ArrayList<>(rest.columns());
+        List<LongFunction<ObjectChange>> copies = new ArrayList<>();
+        for (Statement.CreateTableLike.Like like : create.likes()) {
+            CatalogObject model = write.view().names().existing(like.table());
+            viewer.permissions().require(Privilege.SELECT, model);
+            Table table = viewer.directory().definition(model);
+            Details details = viewer.directory().details(model);
+            int next = like.position() + columns.size() - rest.columns().size();
+            for (int ordinal : table.visibleOrdinals()) {
+                int copy = next++;
+                columns.add(copy, table.column(ordinal));
+                if (like.withDefaults() && details.defaults().get(ordinal) instanceof Details.ColumnDefault value) {
+                    copies.add(id -> new ObjectChange.SetDefault(id, copy, Optional.of(value)));
+                }
+                if (like.withComments() && details.comments().get(ordinal) instanceof String text) {
+                    copies.add(id -> new ObjectChange.Comment(id, copy, Optional.of(text)));
+                }
+            }
+        }
+        ColumnLists.positions(columns.stream().map(Column::name).toList(), columns, rest.name());
+        List<Integer> key = ColumnLists.positions(create.partitionKey(), columns, rest.name());
+        return create(new Statement.CreateTable(rest.name(), rest.ifNotExists(), columns, key, rest.partitions(), rest.defaults()), copies, request, write);
+    }
+
+    /** @param details further changes, given the table's id */
+    private String create(Statement.CreateTable create, List<LongFunction<ObjectChange>> details, Request request, WriteStatement write) {
+        String name = keyFor(write.view().names().placeFor(create.name()), write);
+        Command.CreateTable definition = definition(name, create.columns(), create.partitionKey(), create.partitions());
         try {
-            write.define(definition(create.name(), create.columns(), create.partitionKey(), create.partitions()));
+            if (create.defaults().isEmpty() && details.isEmpty()) {
+                write.define(definition);
+                return "CREATE TABLE";
+            }
+            write.step(definition);
+            Table made = write.view().state().table(name).orElseThrow().table();
+            new TreeMap<>(create.defaults()).forEach((column, text) -> {
+                int ordinal = ColumnChanges.ordinal(made, column);
+                new ColumnChanges(planner, request, write).setDefault(made.id(), ordinal, made.column(ordinal), Optional.of(text));
+            });
+            details.forEach(change -> write.step(change.apply(made.id())));
+            write.endSteps();
         } catch (SqlException e) {
             if (e.state() != SqlState.DUPLICATE_TABLE || !create.ifNotExists()) {
                 throw e;
@@ -34,69 +88,63 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows) {
         return "CREATE TABLE";
     }
 
+    /** The catalog's key for a new table or view. */
+    String keyFor(RelationName place, WriteStatement write) {
+        return place.isTemporary()
+                ? new RelationName(write.caller().settings().temporarySchema().claim(temporary::lease), place.name()).key()
+                : place.key();
+    }
+
     String create(Statement.CreateTableAs create, Request request, WriteStatement write) throws IOException {
         StatementSnapshot view = write.view();
-        try {
-            if (view.table(create.name()).isPresent()) {
+String name = keyFor(view.names().placeFor(create.name()), write);
+try {
+if (view.state().table(name).isPresent()) {
                 throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
             }
             Plan plan = planner.plan(create.query(), view.context(request));
-            view.changes().define(definition(create, planner.columns(create, view.context(request))), view.committed());
-            return "SELECT " + rows.addResult(view.state().table(create.name()).orElseThrow(), request, plan, write);
+            write.step(definition(name, create, planner.columns(create, view.context(request))));
+            return "SELECT " + rows.addResult(view.state().table(name).orElseThrow(), request, plan, write);
         } catch (SqlException e) {
             if (e.state() == SqlState.DUPLICATE_TABLE && create.ifNotExists()) {
                 // A first try may have made it, so the commit must look for any load id there.
-                view.state()
-                        .table(create.name())
-                        .ifPresent(made -> view.changes().append(made.table(), List.of(), RowChecksum.EMPTY));
+                view.state().table(name).ifPresent(made -> view.changes().append(made.table(), List.of(), RowChecksum.EMPTY));
                 return "CREATE TABLE AS";
             }
             throw e;
         }
     }
 
-    String alter(Statement.AlterColumnType alter, WriteStatement write) {
-        write.define(new Command.DeclareScale(alter.table(), alter.column(), alter.type()));
-        return "ALTER TABLE";
-    }
+    
 
     String drop(Statement.DropTable drop, WriteStatement write) {
-        write.define(new Command.DropTable(drop.names(), drop.ifExists(), drop.cascade()));
+        write.define(new Command.DropTable(write.view().names().keys(drop.names(), drop.ifExists()), drop.ifExists(), drop.cascade()));
         return "DROP TABLE";
     }
 
     /** For EXPLAIN: the table in which a statement would store this plan's rows. It changes nothing. */
     Optional<Table> targetOf(Statement statement, Plan plan, StatementSnapshot view) {
         if (statement instanceof Statement.CreateTableAs create) {
-            Command.CreateTable made = definition(
-                    create, plan.columns().stream().map(Column::orNull).toList());
+            Command.CreateTable made = definition(create.name(), create, plan.columns().stream().map(Column::orNull).toList());
             return Optional.of(new Table(0, made.name(), made.columns(), made.partitionKey(), made.partitions()));
         }
         return statement instanceof Statement.Insert insert
-                ? Optional.of(RowWrites.target(insert.table(), view.state()).table())
+                ? Optional.of(view.names().target(insert.table(), Privilege.INSERT).table())
                 : Optional.empty();
     }
 
-    /** A query would find the catalog's relation, and never this one. */
-    static void checkUnreserved(String name) {
-        if (PostgresCatalog.view(name).isPresent()) {
-            throw SqlException.notSupported("A relation named like the catalog's \"" + name + "\"");
-        }
-    }
+    
 
-    private Command.CreateTable definition(Statement.CreateTableAs create, List<Column> columns) {
+    private Command.CreateTable definition(String name, Statement.CreateTableAs create, List<Column> columns) {
         if (new HashSet<>(columns.stream().map(Column::name).toList()).size() < columns.size()) {
             throw new SqlException(SqlState.DUPLICATE_COLUMN, "the query has two columns of the same name");
         }
         List<Integer> key = ColumnLists.positions(create.partitionKey(), columns, create.name());
-        return definition(create.name(), columns, key, create.partitions());
+        return definition(name, columns, key, create.partitions());
     }
 
     private Command.CreateTable definition(String name, List<Column> columns, List<Integer> key, int partitions) {
-        checkUnreserved(name);
-        if (name.contains(".")) {
-            throw SqlException.notSupported("A table outside the schema public, or with a dot in its name,");
-        }
+        
         ColumnLists.checkWidth(columns);
         int nodes = (int)
                 catalog.local().members().stream().filter(Member::isActive).count();

@@ -1,5 +1,9 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.catalog.state.ViewSource;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.Column;
@@ -13,30 +17,47 @@ import java.util.List;
 import java.util.Optional;
 
 /** Runs CREATE VIEW and DROP VIEW. */
-record ViewChanges(Planner planner) {
+record ViewChanges(Planner planner, TableChanges tables) {
     String create(Statement.CreateView create, Request request, WriteStatement write) {
-        TableChanges.checkUnreserved(create.name());
-        write.define(definition(create, request, write.view()));
+        write.define(definition(create, request, write));
         return "CREATE VIEW";
     }
 
     String drop(Statement.DropView drop, WriteStatement write) {
-        write.define(new Command.DropView(drop.names(), drop.ifExists(), drop.cascade()));
+        write.define(new Command.DropView(write.view().names().keys(drop.names(), drop.ifExists()), drop.ifExists(), drop.cascade()));
         return "DROP VIEW";
     }
 
-    private Command.CreateView definition(Statement.CreateView create, Request request, StatementSnapshot view) {
+    private Command.CreateView definition(Statement.CreateView create, Request request, WriteStatement write) {
+StatementSnapshot view = write.view();
         long version = view.committed().version();
         Planner.ViewDescription checked = planner.describe(create, view.context(request));
+        List<ViewSource> sources = checked.relations().entrySet().stream()
+                .map(named -> view.names().source(named.getKey(), named.getValue()))
+                .toList();
+        String name = tables.keyFor(placeFor(create, sources, write), write);
         StoredView stored = new StoredView(
-                create.name(),
+                name,
                 create.queryText(),
-                asRecorded(checked.columns(), view.storedView(create.name())),
-                checked.relations(),
+                asRecorded(checked.columns(), Optional.ofNullable(view.state().views().get(name))),
+                sources.stream().map(ViewSource::name).distinct().toList(),
                 checked.aggregates(),
                 Dialects.CURRENT,
                 Optional.of(view.context(request).timeZone().name()));
-        return new Command.CreateView(stored, create.replace(), version);
+        return new Command.CreateView(stored.withSources(sources), create.replace(), version);
+    }
+
+    /** As in PostgreSQL, a view of something temporary is temporary too. */
+    private static RelationName placeFor(Statement.CreateView create, List<ViewSource> sources, WriteStatement write) {
+        RelationName place = write.view().names().placeFor(create.name());
+        if (place.isTemporary() || sources.stream().noneMatch(source -> RelationName.of(source.name()).isTemporary())) {
+            return place;
+        }
+        if (create.name().contains(".")) {
+            throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "cannot create temporary relation in non-temporary schema");
+        }
+        write.caller().client().notice("view \"" + create.name() + "\" will be a temporary view");
+        return new RelationName(RelationName.TEMPORARY, place.name());
     }
 
     /** A view that is replaced must keep its types, but the zeros that a NUMERIC is printed with do not count. */

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Outcome;
@@ -44,6 +45,32 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
             submitView(create);
         } else {
             submit(command);
+        }
+    }
+
+    /** Takes all or none. */
+    void define(List<Command> commands) {
+        if (commands.size() == 1) {
+            define(commands.getFirst());
+        } else {
+            commands.forEach(this::step);
+            endSteps();
+        }
+    }
+
+    /** One of several definitions of a statement, each of which sees those before it. */
+    void step(Command command) {
+        view.changes().define(command, view.committed());
+    }
+
+    void step(ObjectChange change) {
+        step(new Command.ChangeObjects(change));
+    }
+
+    void endSteps() {
+        if (alone.getAsBoolean()) {
+            caller.interruption().check();
+            caller.commit(view.changes()).orThrow();
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.sql.ObjectStatement;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SpillSpace;
@@ -19,17 +20,21 @@ import java.util.function.BooleanSupplier;
 /** Hands each statement that changes something to its handler, which adds to the transaction. */
 final class Writes {
     private final Catalog catalog;
-    private final QueryLog log;
+    private final Planner planner;
+private final QueryLog log;
     private final RowWrites rows;
     private final TableChanges tables;
     private final ViewChanges views;
 
     Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log, SpillSpace disk) {
         this.catalog = catalog;
-        this.log = log;
+        this.planner = planner;
+this.log = log;
         this.rows = new RowWrites(planner, queries, disk);
-        this.tables = new TableChanges(catalog, planner, rows);
-        this.views = new ViewChanges(planner);
+        TemporarySchemas temporary = new TemporarySchemas(catalog);
+temporary.start();
+this.tables = new TableChanges(catalog, planner, rows, temporary);
+        this.views = new ViewChanges(planner, tables);
     }
 
     /** Returns the command tag. */
@@ -39,8 +44,8 @@ final class Writes {
             try (StatementSnapshot view = snapshots.next(caller, rights)) {
                 return run(request, new WriteStatement(catalog, view, alone, caller, rights));
             } catch (SqlException e) {
-                // If what a lone view names has changed between its check and its commit, it is checked again.
-                boolean again = request.statement() instanceof Statement.CreateView
+                // If what a lone definition names has changed between its check and its commit, it is checked again.
+boolean again = request.statement() instanceof Statement.Defines
                         && e.state() == SqlState.CONCURRENT_CHANGE
                         && !caller.settings().repeatableRead()
                         && alone.getAsBoolean();
@@ -57,9 +62,10 @@ final class Writes {
 
     private String run(Request request, WriteStatement write) throws IOException {
         return switch ((Statement.Change) request.statement()) {
-            case Statement.CreateTable create -> tables.create(create, write);
+            case Statement.CreateTable create -> tables.create(create, request, write);
+case Statement.CreateTableLike create -> tables.create(create, request, write);
             case Statement.CreateTableAs create -> tables.create(create, request, write);
-            case Statement.AlterColumnType alter -> tables.alter(alter, write);
+            case Statement.ChangeObjects(ObjectStatement change) -> new ObjectChanges(new ColumnChanges(planner, request, write), write).run(change);
             case Statement.DropTable drop -> tables.drop(drop, write);
             case Statement.CreateView create -> views.create(create, request, write);
             case Statement.DropView drop -> views.drop(drop, write);
@@ -67,8 +73,8 @@ final class Writes {
                 AggregateChanges.create(create.definition(), request.text(), write);
             case Statement.DropAggregate drop -> AggregateChanges.drop(drop, write);
             case Statement.Insert insert -> "INSERT 0 " + rows.insert(insert, request, write);
-            case Statement.CopyFrom copy -> "COPY " + rows.copyText(copy, write);
-            case Statement.CopyBatches copy -> "COPY " + rows.copyBatches(copy.table(), write);
+            case Statement.CopyFrom copy -> "COPY " + rows.copyText(copy, request, write);
+            case Statement.CopyBatches copy -> "COPY " + rows.copyBatches(copy.table(), request, write);
             case Statement.AlterNode alter -> new NodeChanges(catalog).run(alter, write);
             case AboutUsers statement ->
                 run(statement, new UserChanges(write::define), write.caller().account());

@@ -152,6 +152,10 @@ public final class Session implements AutoCloseable {
             }
             case Statement.Deallocate(Optional<String> name) -> name.isPresent() ? "DEALLOCATE" : "DEALLOCATE ALL";
             case Statement.DiscardAll _ -> discardAll();
+case Statement.DiscardTemporary _ -> {
+    discardTemporary("DISCARD TEMP");
+    yield "DISCARD TEMP";
+}
             case Statement.CopyTo(Statement.Query query, Statement.CopyFormat format) -> {
                 try (Rows rows = block.read(request.part(query))) {
                     yield "COPY " + caller.client().copyOut(rows, format);
@@ -201,9 +205,10 @@ public final class Session implements AutoCloseable {
     /** Rolls back, and cancels the queries of all cursors. */
     @Override
     public void close() {
-        if (block != null) {
-            end(TransactionBlock::rollBack);
-        }
+settings().temporarySchema().discard();
+if (block != null) {
+end(TransactionBlock::rollBack);
+}
     }
 
     private TransactionBlock block() {
@@ -285,10 +290,15 @@ public final class Session implements AutoCloseable {
         }
     }
 
-    private String discardAll() {
+    private void discardTemporary(String statement) {
         if (block.isExplicit() || block.hasUnsavedChanges()) {
-            throw new SqlException(SqlState.ACTIVE_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+            throw new SqlException(SqlState.ACTIVE_TRANSACTION, statement + " cannot run inside a transaction block");
         }
+        settings().temporarySchema().discard();
+    }
+
+    private String discardAll() {
+        discardTemporary("DISCARD ALL");
         settings().resetAll();
         endImplicitBlock();
         return "DISCARD ALL";

@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import dev.tideline.server.access.SearchPath;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
@@ -91,10 +92,12 @@ enum Setting {
     /** {@link #DEFAULT_DEFERRABLE}, for the current block alone. */
     TRANSACTION_DEFERRABLE("transaction_deferrable", "off", Setting::checkSwitch),
 
-    // Drivers set or read these. Each either changes nothing here, or is held to the one value that is true.
+    SEARCH_PATH("search_path", "\"$user\", public", Setting::checkSearchPath),
+
+// Drivers set or read these. Each either changes nothing here, or is held to the one value that is true.
     CLIENT_MIN_MESSAGES("client_min_messages", "notice", UnaryOperator.identity()),
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", oneOf("1", "2", "3")),
-    SEARCH_PATH("search_path", "public", Setting::checkSearchPath),
+    
     /** Gains nothing, so leave it off: no statement waits for a lock (journal/transactions-without-locks.md). */
     LOCK_TIMEOUT("lock_timeout", "0", Setting::checkDuration),
     PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", oneOf("scram-sha-256")),
@@ -221,16 +224,10 @@ enum Setting {
         return "postgres";
     }
 
-    /** A bare name always means a table in public. As in PostgreSQL, a schema that does not exist is passed over. */
     private static String checkSearchPath(String value) {
-        List<String> schemas = Stream.of(value.split(","))
-                .map(schema -> schema.strip().replace("\"", "").toLowerCase(Locale.ROOT))
-                .toList();
-        if (!schemas.contains("public") || schemas.contains("system") || schemas.contains("information_schema")) {
-            throw SqlException.notSupported("A search_path without public, or with system or information_schema,");
-        }
-        return value;
-    }
+SearchPath.parse(value);
+return value;
+}
 
     private static void require(boolean condition, String otherwise) {
         if (!condition) {

@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import dev.tideline.server.access.SearchPath;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
@@ -29,7 +30,9 @@ public final class Settings {
     /** It has rules of its own, so its value is not among the others. */
     private final LoadIdSetting loadId = new LoadIdSetting();
 
-    Settings(Map<String, String> startup) {
+    private final TemporarySchema temporarySchema = new TemporarySchema();
+
+Settings(Map<String, String> startup) {
         for (Setting setting : Setting.values()) {
             values.put(setting, setting.initial);
         }
@@ -70,6 +73,14 @@ public final class Settings {
 
     public double taskFailureRate() {
         return Double.parseDouble(values.get(Setting.TASK_FAILURE_RATE));
+    }
+
+    public SearchPath searchPath() {
+        return new SearchPath(SearchPath.parse(values.get(Setting.SEARCH_PATH)), temporarySchema.name());
+    }
+
+    public TemporarySchema temporarySchema() {
+        return temporarySchema;
     }
 
     public Zone timeZone() {

@@ -24,31 +24,29 @@ public final class DriverQueries {
     private static final String CALL = "(?:pg_catalog\\.)?";
     private static final String PRIVILEGE = "(?:SELECT|INSERT|UPDATE|DELETE|TRUNCATE|REFERENCES|TRIGGER|RULE)";
 
-    /** Whether the user has any of a list of privileges. Whoever may read pg_class may read every table, and a writer may change it. */
+    /** Whether the user has any of a list of privileges. */
     private static final String TABLE_PRIVILEGE = """
-            CASE WHEN $1 IN (SELECT oid FROM pg_catalog.pg_class) THEN upper($2) ~ '(^|,) *SELECT *(,|\\$)'
-                OR $1 IN (SELECT oid FROM pg_catalog.pg_class WHERE relkind = 'r')
-                AND upper($2) ~ '(^|,) *%s *(,|\\$)'
-                AND current_user IN (SELECT user_name FROM system.users WHERE roles ~ 'writer|admin' UNION ALL SELECT 'tideline')
-            END""".formatted(PRIVILEGE);
+            CASE WHEN $1 IN (SELECT relation_id FROM system.relations) THEN $1 IN (SELECT relation_id FROM system.relations
+                WHERE upper($2) ~ ('(^|,) *(' || replace(privileges, ', ', '|') || ') *(,|\\$)'))
+            END""";
 
     private static final List<Phrase> PHRASES = List.of(
             new Phrase("OPERATOR\\(pg_catalog\\.~~\\)", "LIKE"),
             new Phrase("OPERATOR\\(pg_catalog\\.(=|<>|!?~)\\)", "$1"),
-            new Phrase("(?<== ?)'pg_class'::regclass", String.valueOf(PostgresCatalog.oid("pg_catalog.pg_class"))),
+            new Phrase("(?<== ?)'pg_class'::regclass", "1259"),
             new Phrase("(?<=array_in')::regproc\\b", ""),
             new Phrase("\\(pg_catalog\\.current_schemas\\(true\\)\\)\\[1]", "'pg_catalog'"),
             new Phrase(
                     CALL + "pg_table_is_visible\\(([\\w.]+)\\)",
-                    "($1 IN (SELECT oid FROM pg_catalog.pg_class WHERE relnamespace IN (11, 2200)))"),
+                    "($1 IN (SELECT relation_id FROM system.relations WHERE is_on_path))"),
             new Phrase(CALL + "pg_type_is_visible\\(([\\w.]+)\\)", "($1 IS NOT NULL)"),
             new Phrase(CALL + "pg_is_other_temp_schema\\([\\w.]+\\)", "false"),
             new Phrase(
                     CALL + "has_table_privilege\\((\\w+\\.oid), (\\$\\d+|'(?i:" + PRIVILEGE + "(, ?" + PRIVILEGE
                             + "){0,9})')\\)",
                     TABLE_PRIVILEGE),
-            // Everyone may use every schema and type. Any other question about privileges is refused.
-            new Phrase(CALL + "has_schema_privilege\\(((?:\\w+\\.)?nspname), 'USAGE(, CREATE)?'\\)", "($1 = $1)"),
+            // Everyone may use every type. Any other question about privileges is refused.
+            new Phrase(CALL + "has_schema_privilege\\(((?:\\w+\\.)?nspname), 'USAGE(, (CREATE))?'\\)", "($1 IN (SELECT schema_name FROM system.schemas WHERE privileges ~ 'USAGE' OR privileges <> '' AND privileges = '$3'))"),
             new Phrase(
                     CALL + "has_type_privilege\\((\\w+\\.oid), 'USAGE'\\)",
                     "nullif($1 IN (SELECT oid FROM pg_catalog.pg_type), false)"),

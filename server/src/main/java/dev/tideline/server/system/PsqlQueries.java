@@ -16,9 +16,7 @@ public final class PsqlQueries {
             Pattern.compile("(?:WHERE (?:c\\.oid|a\\.attrelid) = |viewdef\\()" + LITERAL);
     private static final Pattern KINDS = Pattern.compile("relkind IN (\\([^)]*\\))");
     private static final String RELATIONS = """
-            (SELECT *, CASE WHEN is_view THEN 'v' ELSE 'r' END AS kind,
-                CASE WHEN schema_name = 'public' THEN '' ELSE schema_name || '.' END || relation_name AS name
-            FROM system.relations) r""";
+            (SELECT *, CASE WHEN is_view THEN 'v' ELSE 'r' END  AS kind, full_name AS name FROM system.relations) r""";
     private static final String USERS =
             "(SELECT user_name, roles FROM system.users UNION ALL SELECT 'tideline', 'admin') u";
 
@@ -37,7 +35,7 @@ public final class PsqlQueries {
         if (text.startsWith("SELECT n.nspname as \"Schema\",\n  c.relname as \"Name\",") && kinds.find()) {
             return kinds.group(1).contains("'r'") && !kinds.group(1).contains("'v'")
                     ? "SELECT table_name AS \"Name\", partition_key AS \"Partition key\", partitions AS \"Partitions\","
-                            + " row_count AS \"Rows\" FROM system.tables" + matching(text, "table_name")
+                            + " row_count AS \"Rows\" FROM system.tables WHERE table_name IN (SELECT name" + relations(text) + ") ORDER BY 1"
                     : "SELECT name AS \"Name\", CASE WHEN is_view THEN 'view' ELSE 'table' END AS \"Type\""
                             + relations(text) + " AND kind IN " + kinds.group(1) + " ORDER BY 1";
         }
@@ -45,8 +43,8 @@ public final class PsqlQueries {
             return "SELECT relation_id, schema_name, relation_name" + relations(text) + " ORDER BY 2, 3";
         }
         if (text.startsWith("SELECT n.nspname AS \"Name\",")) {
-            return "SELECT nspname AS \"Name\" FROM pg_namespace"
-                    + (text.contains("WHERE") ? " WHERE nspname IN ('public', 'system')" : "") + " ORDER BY 1";
+            return "SELECT schema_name AS \"Name\", owner AS \"Owner\" FROM system.schemas" + filters(text, "schema_name", "schema_name")
+                    + (text.contains("!~ '^pg_'") ? " AND schema_name !~ '^pg_' AND schema_name <> 'information_schema'" : "") + " ORDER BY 1";
         }
         if (text.matches("(?s)SELECT\\s+d\\.datname as \"Name\",.*")) {
             return "SELECT datname AS \"Name\" FROM pg_database";
@@ -73,8 +71,10 @@ public final class PsqlQueries {
                     + id.group(1);
         }
         if (text.startsWith("SELECT a.attname,\n  pg_catalog.format_type(") && id.find()) {
-            // The blanks are the default, the collation and so on, including those that only \d+ asks for.
-            return "SELECT attname, atttypname, '', attnotnull, '', '', '', 'p', '', '', '' FROM pg_attribute"
+            // The blanks are the collation and so on, including those that only \d+ asks for.
+            return "SELECT attname, atttypname, column_default, attnotnull, '', '', '', 'p', "
+                    + (text.contains("attcompression") ? "'', " : "") + (text.contains("attstattarget") ? "'', " : "")
+                    + "column_comment FROM pg_attribute JOIN system.attributes ON relation_id = attrelid AND ordinal_position = attnum"
                     + " WHERE attrelid = " + id.group(1) + " ORDER BY attnum";
         }
         return ALWAYS_EMPTY.matcher(text).find() ? "VALUES (1) LIMIT 0" : text;
@@ -83,7 +83,7 @@ public final class PsqlQueries {
     /** Without a schema in its pattern, psql asks only for what the search path finds. */
     private static String relations(String text) {
         return " FROM " + RELATIONS + filters(text, "schema_name", "relation_name")
-                + (text.contains("pg_table_is_visible(") ? " AND schema_name = 'public'" : "");
+                + (text.contains("pg_table_is_visible(") ? " AND is_on_path" : "");
     }
 
     private static String matching(String text, String name) {

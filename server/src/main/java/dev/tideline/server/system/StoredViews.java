@@ -1,5 +1,9 @@
 package dev.tideline.server.system;
 
+import dev.tideline.catalog.state.Directory;
+import dev.tideline.sql.bind.Namespace;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.catalog.state.ViewSource;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.Column;
@@ -32,20 +36,18 @@ public final class StoredViews {
 
     private static final Logger LOG = LoggerFactory.getLogger(StoredViews.class);
 
-    /** What a view reads cannot change its columns while the view exists, so an outcome lasts as long as its view. */
+    /** A view always sees the same columns in what it reads, so an outcome lasts as long as its view. */
     private static final Map<StoredView, Outcome> TRANSLATED = Collections.synchronizedMap(new WeakHashMap<>());
 
     private StoredViews() {}
 
     /** Fails with 55000 if the view could not be kept. */
-    public static Planner.View forPlanner(StoredView view, CatalogState state) {
+    public static Namespace.View forPlanner(StoredView view, ViewSource seenAs, Namespace inside, CatalogState state) {
         return switch (translate(view, state)) {
             case Kept kept ->
-                new Planner.View(
-                        kept.query(),
-                        view.columns().stream().map(Column::name).toList(),
+                new Namespace.View(RelationName.of(seenAs.name()).qualified(), kept.query(), seenAs.columns().stream().map(ViewSource.SourceColumn::name).toList(),
                         view.dialect() <= Dialects.IMITATED_ZONES,
-                        view.timeZone().map(Zone::ofSetting));
+                        view.timeZone().map(Zone::ofSetting), inside);
             case Lost lost -> throw new SqlException(SqlState.WRONG_STATE, message(view, lost));
         };
     }
@@ -79,19 +81,16 @@ public final class StoredViews {
         }
         Outcome outcome = TRANSLATED.get(view);
         if (outcome == null) {
-            outcome = ViewUpgrade.of(view.query(), view.dialect(), view.columns(), context(state), Evaluator::fold);
+            outcome = ViewUpgrade.of(view.query(), view.dialect(), view.columns(), context(view, state), Evaluator::fold);
             TRANSLATED.put(view, outcome);
         }
         return outcome;
     }
 
-    private static Planner.Context context(CatalogState state) {
+    private static Planner.Context context(StoredView view, CatalogState state) {
+        Directory directory = state.directory();
         return new Planner.Context(
-                name -> SystemTables.find(name)
-                        .or(() -> state.table(name).map(TableSnapshot::table))
-                        .or(() -> Optional.ofNullable(state.views().get(name))
-                                .map(view -> new Table(0, name, view.columns(), List.of(), 1))),
-                name -> SystemTables.find(name).isPresent() ? Optional.empty() : PostgresCatalog.view(name),
+                new ViewNames(view, directory, (relation, source) -> ViewNames.scanned(directory.definition(relation), source)),
                 name -> Optional.ofNullable(state.aggregates().get(name))
                         .map(SavedAggregate::decode)
                         .map(SavedAggregate::function),

@@ -1,5 +1,8 @@
 package dev.tideline.server.system;
 
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -18,20 +21,23 @@ import java.util.stream.Stream;
 /** A table with one row for each of some things. */
 final class SystemTable<T> {
     private final String name;
-    private final BiFunction<SystemTables, Supplier<CatalogState>, Stream<T>> things;
+    private final BiFunction<SystemTables, Viewer, Stream<T>> things;
     private final List<Column> columns = new ArrayList<>();
-    private final List<Function<T, Object>> values = new ArrayList<>();
+    private final List<Function<T, @Nullable Object>> values = new ArrayList<>();
     /** Null if every reader sees every row. */
     private ToLongFunction<T> owner;
 
-    private boolean needsCatalog = true;
+    /** Null unless rows are about tables or views. */
+private Function<T, String> relation;
 
-    SystemTable(String name, BiFunction<SystemTables, Supplier<CatalogState>, Stream<T>> things) {
+private boolean needsCatalog = true;
+
+    SystemTable(String name, BiFunction<SystemTables, Viewer, Stream<T>> things) {
         this.name = name;
         this.things = things;
     }
 
-    SystemTable<T> column(String name, Type type, Function<T, Object> value) {
+    SystemTable<T> column(String name, Type type, Function<T, @Nullable Object> value) {
         columns.add(new Column(name, type, true));
         values.add(value);
         return this;
@@ -40,6 +46,12 @@ final class SystemTable<T> {
     /** A row about a user is for that user, and for admins. */
     SystemTable<T> ownedBy(ToLongFunction<T> userId) {
         owner = userId;
+        return this;
+    }
+
+    /** A row about a table or a view is for its owner, and for those who have a privilege on it. */
+    SystemTable<T> about(Function<T, String> key) {
+        relation = key;
         return this;
     }
 
@@ -57,13 +69,16 @@ final class SystemTable<T> {
         return new Table(-1, name, columns, List.of(), 1);
     }
 
-    List<List<Object>> rows(SystemTables system, Supplier<CatalogState> state, Account account) {
+    List<List<Object>> rows(SystemTables system, Viewer state) {
+Account account = state.account();
+Map<String, Boolean> known = new HashMap<>();
         if (account != Account.BUILT_IN) {
             checkRights(state);
         }
         return things.apply(system, state)
                 .filter(thing -> owner == null || account.oversees(owner.applyAsLong(thing)))
-                .map(thing ->
+                .filter(thing -> relation == null || known.computeIfAbsent(relation.apply(thing), state::knows))
+.map(thing ->
                         values.stream().map(value -> boxed(value.apply(thing))).toList())
                 .toList();
     }

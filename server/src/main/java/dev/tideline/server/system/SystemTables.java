@@ -48,7 +48,7 @@ public final class SystemTables {
 
     private record Replica(Table table, Segment segment, int node) {}
 
-    private record TableColumn(Table table, int ordinal, Column column) {}
+    
 
     private static final List<SystemTable<?>> OWN = Stream.<SystemTable<?>>of(
                     new SystemTable<Node>("system.nodes", (system, _) -> system.nodes())
@@ -150,14 +150,14 @@ public final class SystemTables {
                             .column(
                                     "bytes",
                                     BIGINT,
-                                    replica -> replica.segment().bytes()),
+                                    replica -> replica.segment().bytes()).about(replica -> replica.table().name()),
                     new SystemTable<TableHealth>(
                                     "system.storage", (system, state) -> system.storage.health(state.get()).stream())
                             .column("table_name", TEXT, TableHealth::table)
                             .column("segments", INTEGER, TableHealth::segments)
                             .column("to_compact", INTEGER, TableHealth::toCompact)
                             .column("to_move", INTEGER, TableHealth::toMove)
-                            .column("under_replicated", INTEGER, TableHealth::underReplicated),
+                            .column("under_replicated", INTEGER, TableHealth::underReplicated).about(TableHealth::table),
                     new SystemTable<TableSnapshot>("system.tables", (_, state) -> tables(state.get()))
                             .column(
                                     "table_name",
@@ -169,10 +169,10 @@ public final class SystemTables {
                                     INTEGER,
                                     content -> content.table().partitions())
                             .column("row_count", BIGINT, TableSnapshot::rows)
-                            .column("bytes", BIGINT, TableSnapshot::bytes),
+                            .column("bytes", BIGINT, TableSnapshot::bytes).about(content -> content.table().name()),
                     new SystemTable<StoredView>("system.views", (_, state) -> views(state.get()))
                             .column("view_name", TEXT, StoredView::name)
-                            .column("definition", TEXT, StoredView::query),
+                            .column("definition", TEXT, StoredView::query).about(StoredView::name),
                     new SystemTable<StoredViews.OldView>("system.old_views", (_, state) -> StoredViews.old(state.get()))
                             .column("view_name", TEXT, old -> old.view().name())
                             .column("dialect", INTEGER, old -> old.view().dialect())
@@ -183,7 +183,7 @@ public final class SystemTables {
                             .column(
                                     "problem",
                                     TEXT,
-                                    old -> old.outcome() instanceof ViewUpgrade.Lost lost ? lost.reason() : null),
+                                    old -> old.outcome() instanceof ViewUpgrade.Lost lost ? lost.reason() : null).about(old -> old.view().name()),
                     new SystemTable<SavedAggregate>("system.aggregates", (_, state) -> aggregates(state.get()))
                             .column(
                                     "name",
@@ -191,38 +191,10 @@ public final class SystemTables {
                                     saved -> saved.function().definition().name())
                             .column("proved", BOOLEAN, SavedAggregate::isProved)
                             .column("verdict", TEXT, SavedAggregate::verdict)
-                            .column("definition", TEXT, SavedAggregate::text),
-                    new SystemTable<TableColumn>("system.columns", (_, state) -> columns(state.get()))
-                            .column("table_name", TEXT, entry -> entry.table().name())
-                            .column("ordinal_position", INTEGER, entry -> entry.ordinal() + 1)
-                            .column("column_name", TEXT, entry -> entry.column().name())
-                            .column(
-                                    "data_type",
-                                    TEXT,
-                                    entry -> entry.column().longest() > 0
-                                            ? "CHARACTER VARYING("
-                                                    + entry.column().longest() + ")"
-                                            : entry.column().type().toString())
-                            .column(
-                                    "kind",
-                                    TEXT,
-                                    entry -> entry.column().type().kind().name())
-                            .column(
-                                    "digits",
-                                    INTEGER,
-                                    entry -> entry.column().type().precision())
-                            .column(
-                                    "decimals",
-                                    INTEGER,
-                                    entry -> entry.column().type().scale())
-                            .column("nullable", BOOLEAN, entry -> entry.column().nullable())
-                            .column(
-                                    "refuses_rounding",
-                                    BOOLEAN,
-                                    entry -> entry.column().refusesRounding()))
+                            .column("definition", TEXT, SavedAggregate::text))
             .toList();
 
-    private static final Map<String, SystemTable<?>> ALL = Stream.concat(OWN.stream(), PostgresCatalog.tables())
+    private static final Map<String, SystemTable<?>> ALL = Stream.concat(OWN.stream(), ObjectTables.all())
             .collect(Collectors.toMap(SystemTable::name, Function.identity()));
 
     private final Catalog catalog;
@@ -242,14 +214,14 @@ public final class SystemTables {
     }
 
     /** Replaces every scan of a system table with its rows. Two scans of one table see the same rows. */
-    public Plan fillIn(Plan plan, Supplier<CatalogState> state, Account account) {
+    public Plan fillIn(Plan plan, Viewer viewer) {
         Map<String, List<List<Object>>> contents = new HashMap<>();
         return Plans.transformUp(plan, step -> {
             if (!(step instanceof Plan.Scan scan && ALL.containsKey(scan.table().name()))) {
                 return step;
             }
             List<List<Object>> rows = contents.computeIfAbsent(
-                    scan.table().name(), name -> ALL.get(name).rows(this, state, account));
+                    scan.table().name(), name -> ALL.get(name).rows(this, viewer));
             return new Plan.Rows(
                     scan.columns(),
                     IntStream.range(0, rows.size())
@@ -262,26 +234,9 @@ public final class SystemTables {
         });
     }
 
-    static Stream<PostgresCatalog.Relation> relations(CatalogState state) {
-        return Stream.of(
-                        tables(state)
-                                .map(TableSnapshot::table)
-                                .map(table ->
-                                        new PostgresCatalog.Relation("public", table.name(), false, table.columns())),
-                        views(state)
-                                .map(view -> new PostgresCatalog.Relation(
-                                        "public",
-                                        view.name(),
-                                        true,
-                                        view.columns().stream()
-                                                .map(Column::orNull)
-                                                .toList())),
-                        ALL.values().stream()
-                                .map(SystemTable::definition)
-                                .map(table -> new PostgresCatalog.Relation(
-                                        "system", table.name().substring("system.".length()), true, table.columns())))
-                .flatMap(Function.identity());
-    }
+    static Stream<Table> definitions() {
+return ALL.values().stream().map(SystemTable::definition);
+}
 
     private static Stream<Allowance> allowances(Users all) {
         User builtIn = new User(Account.BUILT_IN.id(), Account.BUILT_IN.name(), Optional.empty(), List.of());
@@ -320,22 +275,7 @@ public final class SystemTables {
         return state.views().values().stream();
     }
 
-    private static Stream<TableColumn> columns(CatalogState state) {
-        return Stream.concat(
-                        tables(state).map(TableSnapshot::table),
-                        views(state)
-                                .map(view -> new Table(
-                                        -1,
-                                        view.name(),
-                                        view.columns().stream()
-                                                .map(Column::orNull)
-                                                .toList(),
-                                        List.of(),
-                                        1)))
-                .flatMap(table -> IntStream.range(0, table.columns().size())
-                        .mapToObj(ordinal ->
-                                new TableColumn(table, ordinal, table.columns().get(ordinal))));
-    }
+    
 
     private static String keyText(Table table) {
         return table.partitionKey().stream()

@@ -19,22 +19,27 @@ SELECT * FROM (VALUES
 ) t (kind, oid, short_name, long_name, bytes, category, bits);
 
 CREATE VIEW information_schema.schemata AS
-SELECT current_database() AS catalog_name, nspname AS schema_name, 'tideline' AS schema_owner FROM pg_namespace;
+SELECT current_database() AS catalog_name, schema_name, owner AS schema_owner FROM system.schemas WHERE privileges <> '';
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, relation_name AS table_name,
-    CASE WHEN is_view THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type,
-    CASE WHEN schema_name = 'public' AND NOT is_view THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed
+    CASE WHEN is_view THEN 'VIEW' WHEN is_temporary THEN 'LOCAL TEMPORARY' ELSE 'BASE TABLE' END AS table_type,
+    CASE WHEN is_view THEN 'NO' ELSE 'YES' END AS is_insertable_into, 'NO' AS is_typed
 FROM system.relations;
 
 CREATE VIEW information_schema.views AS
-SELECT current_database() AS table_catalog, 'public' AS table_schema, view_name AS table_name, definition AS view_definition,
+SELECT current_database() AS table_catalog, schema_name AS table_schema, relation_name AS table_name, definition AS view_definition,
     'NONE' AS check_option, 'NO' AS is_updatable, 'NO' AS is_insertable_into
-FROM system.views;
+FROM system.views JOIN system.relations ON full_name = view_name;
+
+CREATE VIEW information_schema.table_privileges AS
+SELECT owner AS grantor, CASE WHEN grantee = 'public' THEN 'PUBLIC' ELSE grantee END AS grantee, current_database() AS table_catalog,
+    schema_name AS table_schema, relation_name AS table_name, privilege AS privilege_type, CASE WHEN grantee = owner THEN 'YES' ELSE 'NO' END AS is_grantable
+FROM system.grants WHERE relation_name IS NOT NULL;
 
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, relation_name AS table_name, column_name, ordinal_position,
-    NULL::text AS column_default, CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable, long_name AS data_type,
+    column_default, CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable, long_name AS data_type,
     nullif(longest, 0) AS character_maximum_length,
     CASE WHEN kind = 'decimal' THEN nullif(digits, 0) ELSE bits END AS numeric_precision,
     CASE WHEN kind = 'decimal' THEN 10 WHEN category = 'N' THEN 2 END AS numeric_precision_radix,
@@ -65,18 +70,18 @@ CREATE VIEW pg_catalog.pg_database AS
 SELECT 1 AS oid, current_database() AS datname, true AS datallowconn, false AS datistemplate;
 
 CREATE VIEW pg_catalog.pg_namespace AS
-SELECT * FROM (VALUES (11, 'pg_catalog'), (12, 'information_schema'), (13, 'system'), (2200, 'public')) n (oid, nspname);
+SELECT schema_id AS oid, schema_name AS nspname FROM system.schemas;
 
 CREATE VIEW pg_catalog.pg_class AS
 SELECT relation_id AS oid, relation_name AS relname, n.oid AS relnamespace, CASE WHEN is_view THEN 'v' ELSE 'r' END AS relkind,
-    'p' AS relpersistence, false AS relhasindex, false AS relispartition
+    CASE WHEN is_temporary THEN 't' ELSE 'p' END AS relpersistence, false AS relhasindex, false AS relispartition
 FROM system.relations JOIN pg_namespace n ON nspname = schema_name;
 
 -- atttypname is ours. It stands in for format_type(atttypid, atttypmod).
 CREATE VIEW pg_catalog.pg_attribute AS
 SELECT relation_id AS attrelid, column_name AS attname, oid AS atttypid, bytes AS attlen, ordinal_position AS attnum,
     CASE WHEN digits > 0 THEN digits * 65536 + decimals + 4 WHEN kind = 'varchar' THEN longest + 4 ELSE -1 END AS atttypmod,
-    NOT nullable AS attnotnull, false AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped,
+    NOT nullable AS attnotnull, column_default IS NOT NULL AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped,
     long_name || CASE WHEN digits > 0 THEN concat('(', digits, ',', decimals, ')') WHEN kind = 'varchar' THEN concat('(', longest, ')') ELSE '' END AS atttypname
 FROM system.attributes JOIN system.types USING (kind);
 
@@ -86,20 +91,29 @@ SELECT oid, short_name AS typname, 11 AS typnamespace, bytes AS typlen, 'b' AS t
 FROM system.types;
 
 CREATE VIEW pg_catalog.pg_tables AS
-SELECT schema_name AS schemaname, relation_name AS tablename, 'tideline' AS tableowner FROM system.relations WHERE NOT is_view;
+SELECT schema_name AS schemaname, relation_name AS tablename, owner AS tableowner FROM system.relations WHERE NOT is_view;
 
 CREATE VIEW pg_catalog.pg_views AS
-SELECT 'public' AS schemaname, view_name AS viewname, 'tideline' AS viewowner, definition FROM system.views;
+SELECT schema_name AS schemaname, relation_name AS viewname, owner AS viewowner, definition FROM system.views JOIN system.relations ON full_name = view_name;
 
 -- Only what JDBC asks for, as the cluster has it. SHOW has a session's own settings.
 CREATE VIEW pg_catalog.pg_settings AS
 SELECT * FROM (VALUES ('default_transaction_isolation', 'read committed'), ('max_index_keys', '0')) s (name, setting);
 
--- Nor are there constraints, defaults, comments or enums.
+CREATE VIEW pg_catalog.pg_attrdef AS
+SELECT relation_id AS adrelid, ordinal_position AS adnum, column_default AS adbin FROM system.attributes WHERE column_default IS NOT NULL;
+
+-- 1259 and 2615 are PostgreSQL's numbers for pg_class and pg_namespace.
+CREATE VIEW pg_catalog.pg_description AS
+SELECT * FROM (
+    SELECT relation_id, 1259::bigint, 0, comment FROM system.relations
+    UNION ALL SELECT relation_id, 1259, ordinal_position, column_comment FROM system.attributes
+    UNION ALL SELECT schema_id, 2615, 0, comment FROM system.schemas
+) d (objoid, classoid, objsubid, description) WHERE description IS NOT NULL;
+
+-- Nor are there constraints or enums.
 CREATE VIEW pg_catalog.pg_constraint AS SELECT 0 AS oid, '' AS conname, 0::bigint AS conrelid, '' AS contype WHERE false;
 
-CREATE VIEW pg_catalog.pg_attrdef AS SELECT 0::bigint AS adrelid, 0 AS adnum, '' AS adbin WHERE false;
 
-CREATE VIEW pg_catalog.pg_description AS SELECT 0::bigint AS objoid, 0::bigint AS classoid, 0 AS objsubid, '' AS description WHERE false;
 
 CREATE VIEW pg_catalog.pg_enum AS SELECT 0 AS oid, 0 AS enumtypid, '' AS enumlabel WHERE false;

@@ -60,7 +60,7 @@ final class FromBinder {
     /** @param lateral the scope for LATERAL subqueries, which also see the items to their left */
     private Source item(FromNode node, Scope lateral) {
         return switch (node) {
-            case TableName name -> named(table(name), name.path().getLast());
+            case TableName name -> table(name);
             case TableFunction function -> named(Series.bind(lateral, function), Series.NAME);
             case DerivedTable table -> derived(table, lateral);
             case Aliased aliased -> aliased(aliased, lateral);
@@ -95,17 +95,13 @@ final class FromBinder {
                 .within(block, () -> combine.apply(block, item(right, lateral.inside(block, left.names()))));
     }
 
-    private Result table(TableName place) {
+    private Source table(TableName place) {
         List<String> path = place.path();
         if (path.size() == 1 && outer.commonTables().containsKey(path.getFirst())) {
-            return outer.commonTables().get(path.getFirst()).get();
-        }
-        String name = TableNames.of(path);
-        try {
-            return outer.binding()
-                    .lookups()
-                    .view(place, name, outer.binding())
-                    .orElseGet(() -> scan(outer.binding().lookups().table(name)));
+            return named(outer.commonTables().get(path.getFirst()).get(), path.getFirst());
+}
+try {
+return outer.binding().lookups().rowsOf(place, outer);
         } catch (SqlException error) {
             throw LocatedError.at(place.span(), error);
         } catch (LocatedError insideView) {
@@ -113,13 +109,7 @@ final class FromBinder {
         }
     }
 
-    private Result scan(Table table) {
-        int width = table.columns().size();
-        Result all = Result.of(
-                outer.binding(),
-                new Plan.Scan(table, Plans.positions(0, outer.binding().draws().areExpected() ? width + 1 : width)));
-        return new Result(all.relation(), all.fields().subList(0, width));
-    }
+    
 
     private static Source named(Result result, String name) {
         return new Source(result.relation(), new Names(result.fields(), Map.of(name, result.fields())));
@@ -195,9 +185,9 @@ final class FromBinder {
         for (String name : shared) {
             List<TypedExpression> terms = Stream.of(leftNames, right.names())
                     .map(side -> Names.find(side.columns(), name)
-                            .orElseThrow(() -> Scope.undefinedColumn(name))
-                            .term())
-                    .toList();
+                            .orElseThrow(() -> Scope.undefinedColumn(name)))
+.map(outer::read)
+.toList();
             List<Expression> pair = Coercions.unify(terms, "JOIN/USING");
             equalities.add(Conditions.compare(Function.EQUAL, terms.getFirst(), terms.getLast()));
             Expression value = switch (type) {

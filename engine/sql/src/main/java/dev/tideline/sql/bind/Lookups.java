@@ -1,5 +1,12 @@
 package dev.tideline.sql.bind;
 
+import java.util.Collections;
+import java.util.stream.Collectors;
+import dev.tideline.plan.Plan;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.sql.syntax.TableNames;
+import java.util.TreeMap;
+import dev.tideline.sql.typing.TypedExpression;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
@@ -19,45 +26,61 @@ import java.util.function.Function;
 
 /** Finds what the catalog holds, and remembers what the statement itself named, as opposed to its views. */
 public final class Lookups {
-    /** @param writtenIn the zone of its quoted times, if that is not the reader's */
-    public record View(QueryNode query, List<String> columns, Optional<Zone> writtenIn) {}
+    /** What a place in the text names, with its query if that is a view. */
+    private record Named(Namespace.Found found, Optional<QueryNode> query) {}
+
+    private record NamedColumn(String table, int position) {}
+
+    /** Reads the stored text of a query. */
+    public interface Parser {
+        QueryNode parse(String query, boolean hasOldGrammar);
+    }
 
     /** As in PostgreSQL. */
     private static final int MOST_OUTPUTS = 1664;
 
-    private final Function<String, Optional<Table>> tables;
-    private final Function<String, Optional<View>> views;
+    private final Namespace names;
+private final Parser parser;
     private final Function<String, Optional<Defined>> aggregates;
 
     /** A WITH query is bound at each use. A view inside it must be the same tree each time, to draw the same random(). */
-    private final Map<TableName, Optional<View>> viewAt = new IdentityHashMap<>();
+    private final Map<TableName, Named> namedAt = new IdentityHashMap<>();
 
-    private final Set<String> relationsNamed = new TreeSet<>();
+    private final Map<String, Set<Integer>> relationsNamed = new TreeMap<>();
+private final Map<TypedExpression, NamedColumn> columnsOffered = new IdentityHashMap<>();
     private final Set<String> aggregatesNamed = new TreeSet<>();
     private int openViews;
     private int mostOutputs = MOST_OUTPUTS;
 
-    public Lookups(
-            Function<String, Optional<Table>> tables,
-            Function<String, Optional<View>> views,
-            Function<String, Optional<Defined>> aggregates) {
-        this.tables = tables;
-        this.views = views;
+    public Lookups(Namespace names, Parser parser, Function<String, Optional<Defined>> aggregates) {
+        this.names = names;
+        this.parser = parser;
         this.aggregates = aggregates;
     }
 
-    public Table table(String name) {
-        note(relationsNamed, name);
-        Table table = ask(tables, name)
-                .orElseThrow(
-                        () -> new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist"));
+    /** Those of the statement's own text. */
+    Namespace names() {
+        return names;
+    }
+
+    public Namespace.Target target(String name, Privilege needed) {
+        DeepStack.requireRoom();
+        Namespace.Target target = names.target(name, needed);
+        allowFor(target.table());
+        return target;
+    }
+
+    QueryNode parse(String query) {
+        return parser.parse(query, false);
+    }
+
+    private void allowFor(Table table) {
         if (table.columns().size() > Table.MOST_COLUMNS) {
             // An earlier build made it, and it must stay readable.
             mostOutputs = Math.clamp(
                     table.columns().size() + MOST_OUTPUTS - Table.MOST_COLUMNS, mostOutputs, Short.MAX_VALUE);
-        }
-        return table;
-    }
+}
+}
 
     /** Stars multiply, so this is asked as a select list grows. */
     void checkOutputs(int count) {
@@ -73,18 +96,55 @@ public final class Lookups {
         return catalog.apply(name);
     }
 
-    /** The rows of the view that a place in the text names, if it names one. A view sees no name from around that place. */
-    Optional<Result> view(TableName place, String name, Binding binding) {
-        return viewAt.computeIfAbsent(place, _ -> ask(views, name)).map(view -> {
-            note(relationsNamed, name);
-            openViews++;
-            Result result = SessionZone.inView(
-                            view.writtenIn(), () -> QueryBinder.bind(Scope.top(binding, view.query()), view.query()))
-                    .computed()
-                    .renamed(view.columns());
-            openViews--;
-            return result;
-        });
+    /** The rows of the table or view that a place in the text names. A view sees no name from around that place. */
+    FromBinder.Source rowsOf(TableName place, Scope scope) {
+        String written = TableNames.of(place.path());
+        Named named = namedAt.computeIfAbsent(place, _ -> find(written, scope.namespace()));
+        Result rows = switch (named.found()) {
+            case Namespace.Scanned table -> scan(table, scope.binding());
+            case Namespace.View view -> expand(view, named.query().orElseThrow(), scope.binding());
+        };
+        if (openViews == 0) {
+            relationsNamed.putIfAbsent(written, new TreeSet<>());
+            for (int position = 0; position < rows.fields().size(); position++) {
+                columnsOffered.put(rows.fields().get(position).term(), new NamedColumn(written, position));
+            }
+        }
+        return new FromBinder.Source(rows.relation(), Names.ofRelation(place.path().getLast(), named.found().name(), rows.fields()));
+    }
+
+    /** Call for each column that the text names, by a star too. */
+    void noteRead(Field field) {
+        if (columnsOffered.get(field.term()) instanceof NamedColumn(String table, int position)) {
+            relationsNamed.get(table).add(position);
+        }
+    }
+
+    private Named find(String written, Namespace namespace) {
+        Namespace.Found found = ask(namespace::find, written).orElseThrow(() -> Namespace.undefined(written));
+        return new Named(found, found instanceof Namespace.View view ? Optional.of(parser.parse(view.query(), view.hasOldGrammar())) : Optional.empty());
+    }
+
+    private Result scan(Namespace.Scanned scanned, Binding binding) {
+        Table table = scanned.table();
+        allowFor(table);
+        List<Integer> ordinals = scanned.ordinals().stream().sorted().collect(Collectors.toList());
+        if (binding.draws().areExpected()) {
+            ordinals.add(table.placeOrdinal());
+        }
+        Relation all = Relation.of(binding, new Plan.Scan(table, List.copyOf(ordinals)));
+        return Result.of(all, scanned.columns(), scanned.ordinals().stream()
+                .map(ordinal -> all.variables().get(Collections.binarySearch(ordinals, ordinal)))
+                .toList());
+    }
+
+    private Result expand(Namespace.View view, QueryNode query, Binding binding) {
+        openViews++;
+        Result result = SessionZone.inView(view.writtenIn(), () -> QueryBinder.bind(Scope.top(binding, query, view.inside()), query))
+                .computed()
+                .renamed(view.columns());
+        openViews--;
+        return result;
     }
 
     boolean isInView() {
@@ -97,9 +157,10 @@ public final class Lookups {
         return found;
     }
 
-    public List<String> relationsNamed() {
-        return List.copyOf(relationsNamed);
-    }
+    /** Each name as it is written, with the positions of the columns that are read. */
+public Map<String, Set<Integer>> relationsNamed() {
+return relationsNamed;
+}
 
     public List<String> aggregatesNamed() {
         return List.copyOf(aggregatesNamed);

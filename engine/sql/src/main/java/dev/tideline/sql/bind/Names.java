@@ -13,20 +13,44 @@ import java.util.Optional;
  * The columns that a FROM clause offers.
  *
  * @param columns those that a bare name or a star can mean
- * @param tables those that each table's name can qualify
+ * @param tables those that each table's name can qualify. A stored table is there with its schema too.
  */
 record Names(List<Field> columns, Map<String, List<Field>> tables) {
     static final Names NONE = new Names(List.of(), Map.of());
+
+    /** For a name that tables of two schemas share. */
+    private static final List<Field> AMBIGUOUS = List.of();
+
+    static Names ofRelation(String written, String qualified, List<Field> fields) {
+        return new Names(fields, written.equals(qualified) ? Map.of(written, fields) : Map.of(written, fields, qualified, fields));
+    }
+
+    /** Null if no table has that name. */
+    List<Field> ofTable(String name) {
+        List<Field> fields = tables.get(name);
+        if (AMBIGUOUS.equals(fields)) {
+            throw new SqlException(SqlState.AMBIGUOUS_ALIAS, "table reference \"" + name + "\" is ambiguous");
+        }
+        return fields;
+    }
+
+    private boolean isStored(String name) {
+        List<Field> fields = tables.get(name);
+        return !name.contains(".") && (fields.isEmpty() || tables.values().stream().filter(fields::equals).count() > 1);
+    }
 
     Names plus(Names other) {
         List<Field> allColumns = new ArrayList<>(columns);
         allColumns.addAll(other.columns);
         Map<String, List<Field>> allTables = new HashMap<>(tables);
         other.tables.forEach((name, fields) -> {
-            if (allTables.put(name, fields) != null) {
-                throw new SqlException(
-                        SqlState.DUPLICATE_ALIAS, "table name \"" + name + "\" specified more than once");
+            if (allTables.putIfAbsent(name, fields) == null) {
+                return;
             }
+            if (!isStored(name) || !other.isStored(name)) {
+                throw new SqlException(SqlState.DUPLICATE_ALIAS, "table name \"" + name + "\" specified more than once");
+            }
+            allTables.put(name, AMBIGUOUS);
         });
         return new Names(allColumns, allTables);
     }

@@ -37,11 +37,12 @@ public final class QueryBinder {
      * @param allNeeded whether the query must have an output for each target
      */
     public static Plan rowsFor(
-            Binding binding, QueryNode query, Table table, List<Integer> targets, boolean allNeeded) {
+            Binding binding, QueryNode query, Namespace.Target target, List<Integer> targets, boolean allNeeded) {
+Table table = target.table();
         Scope scope = Scope.top(binding, query);
         List<Column> columns = targets.stream().map(table.columns()::get).toList();
         Result result =
-                query instanceof ValuesList listed ? ValuesBinder.bind(scope, listed, columns) : bind(scope, query);
+                query instanceof ValuesList listed ? ValuesBinder.bind(scope, listed, columns, output -> Defaults.of(binding, target, targets.get(output))) : bind(scope, query);
         int given = result.fields().size();
         if (given > targets.size() || allNeeded && given < targets.size()) {
             throw Syntax.syntaxError(
@@ -50,11 +51,7 @@ public final class QueryBinder {
         List<Expression> values = new ArrayList<>();
         for (Column column : table.columns()) {
             int output = targets.subList(0, given).indexOf(values.size());
-            values.add(Coercions.store(
-                    output < 0
-                            ? new TypedExpression.Untyped(null)
-                            : result.fields().get(output).term(),
-                    column));
+            values.add(output < 0 ? Defaults.of(binding, target, values.size()) : Coercions.store(result.fields().get(output).term(), column));
         }
         return result.relation()
                 .project(values, table.columns().stream().map(Column::name).toList(), "INSERT");
@@ -69,7 +66,7 @@ public final class QueryBinder {
             case Select select -> SelectBinder.bind(scope, select, ordering);
             case With with -> bind(CommonTables.declare(scope, with, ordering.keys()), with.body(), ordering);
             case Ordered ordered -> bind(scope, ordered.query(), ordering.and(Ordering.of(ordered)));
-            case ValuesList values -> ordering.apply(scope, ValuesBinder.bind(scope, values, List.of()));
+            case ValuesList values -> ordering.apply(scope, ValuesBinder.bind(scope, values));
             case SetOperation union
             when OrderedUnion.isUnionAll(union) -> ordering.apply(scope, OrderedUnion.bind(scope, union));
             case SetOperation operation ->

@@ -18,35 +18,39 @@ import java.util.function.Supplier;
  * @param outer where names that are not found here are looked for; null at the top
  * @param commonTables each binds its query afresh
  */
-record Scope(Binding binding, Scope outer, Block block, Names names, Map<String, Supplier<Result>> commonTables) {
+record Scope(Binding binding, Namespace namespace, Scope outer, Block block, Names names, Map<String, Supplier<Result>> commonTables) {
     /** Names that PostgreSQL always knows. */
     private static final Set<String> BUILT_IN = Set.of("ctid", "tableoid");
 
     static Scope top(Binding binding, QueryNode query) {
+return top(binding, query, binding.lookups().names());
+}
+
+static Scope top(Binding binding, QueryNode query, Namespace namespace) {
         binding.draws().prepareFor(query);
-        return new Scope(binding, null, null, Names.NONE, Map.of());
+        return new Scope(binding, namespace, null, null, Names.NONE, Map.of());
     }
 
     Scope inside(Block inner, Names innerNames) {
-        return new Scope(binding, this, inner, innerNames, commonTables);
+        return new Scope(binding, namespace, this, inner, innerNames, commonTables);
     }
 
     Scope withTable(String name, Supplier<Result> table) {
         Map<String, Supplier<Result>> extended = new HashMap<>(commonTables);
         extended.put(name, table);
-        return new Scope(binding, outer, block, names, extended);
+        return new Scope(binding, namespace, outer, block, names, extended);
     }
 
     TypedExpression column(List<String> path) {
-        checkSchema(path.subList(0, path.size() - 1));
+        
         String name = path.getLast();
         for (Scope scope = this; scope != null; scope = scope.outer) {
             List<Field> candidates = path.size() == 1
                     ? scope.names.columns()
-                    : scope.names.tables().get(path.get(path.size() - 2));
+                    : scope.table(path.subList(0, path.size() - 1));
             Optional<Field> field = candidates == null ? Optional.empty() : Names.find(candidates, name);
             if (field.isPresent()) {
-                scope.block.noteRead(field.get().term());
+                scope.block.noteRead(read(field.get()));
                 return scope == this ? field.get().term() : field.get().term().map(scope.block::overGroups);
             }
             if (path.size() > 1 && candidates != null) {
@@ -66,33 +70,39 @@ record Scope(Binding binding, Scope outer, Block block, Names names, Map<String,
 
     /** The columns that {@code *} or {@code table.*} stands for. */
     List<Field> star(List<String> path) {
+        List<Field> fields = fieldsOf(path);
+        fields.forEach(this::read);
+        return fields;
+    }
+
+    TypedExpression read(Field field) {
+        binding.lookups().noteRead(field);
+        return field.term();
+    }
+
+    private List<Field> fieldsOf(List<String> path) {
         if (path.isEmpty()) {
             return names.columns();
         }
-        checkSchema(path);
-        String table = path.getLast();
-        if (names.tables().containsKey(table)) {
-            return names.tables().get(table);
-        }
+        if (table(path) instanceof List<Field> fields) {
+return fields;
+}
         for (Scope scope = outer; scope != null; scope = scope.outer) {
             Block owner = scope.block;
-            if (scope.names.tables().get(table) instanceof List<Field> fields) {
-                fields.forEach(field -> owner.noteRead(field.term()));
+            if (scope.table(path) instanceof List<Field> fields) {
+fields.forEach(field -> owner.noteRead(read(field)));
                 return fields.stream()
                         .map(field -> new Field(field.name(), field.term().map(owner::overGroups)))
                         .toList();
             }
         }
-        throw missingTable(table);
-    }
+        throw missingTable(path.getLast());
+}
 
-    /** Earlier builds did not look, and their views must go on working. */
-    private void checkSchema(List<String> table) {
-        if (table.size() > 1
-                && !TableNames.isSchema(table.subList(0, table.size() - 1))
-                && !binding.lookups().isInView()) {
-            throw missingTable(String.join(".", table));
-        }
+    /** Null if this scope has no such table. Earlier builds did not look at the schema, and their views must go on working. */
+    private List<Field> table(List<String> path) {
+        List<Field> fields = names.ofTable(TableNames.of(path));
+        return fields == null && binding.lookups().isInView() ? names.ofTable(path.getLast()) : fields;
     }
 
     static SqlException undefinedColumn(String name) {

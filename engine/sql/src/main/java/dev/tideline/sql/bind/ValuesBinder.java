@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import java.util.function.IntFunction;
 import dev.tideline.columns.Column;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
@@ -18,8 +19,17 @@ import java.util.stream.IntStream;
 final class ValuesBinder {
     private ValuesBinder() {}
 
-    /** @param targets the columns that an INSERT stores the values in, if it is one */
-    static Result bind(Scope outer, ValuesList values, List<Column> targets) {
+    static Result bind(Scope outer, ValuesList values) {
+        return bind(outer, values, List.of(), _ -> {
+            throw new IllegalStateException("Only an INSERT has defaults");
+        });
+    }
+
+    /**
+     * @param targets the columns that an INSERT stores the values in, if it is one
+     * @param defaults theirs, by position
+     */
+    static Result bind(Scope outer, ValuesList values, List<Column> targets, IntFunction<Expression> defaults) {
         Binding binding = outer.binding();
         Relation unit = Relation.unit(binding);
         List<Relation> sources = new ArrayList<>();
@@ -28,7 +38,11 @@ final class ValuesBinder {
             Scope scope = outer.inside(new Block(unit), Names.NONE);
             rows.add(binding.within(
                     scope.block(),
-                    () -> row.stream().map(new ExpressionBinder(scope)::term).toList()));
+                    () -> IntStream.range(0, row.size())
+                            .mapToObj(index -> row.get(index) instanceof ExpressionNode.DefaultValue && index < targets.size()
+                                    ? TypedExpression.of(defaults.apply(index))
+                                    : new ExpressionBinder(scope).term(row.get(index)))
+                            .toList()));
             sources.add(scope.block().relation());
             if (rows.getLast().size() != rows.getFirst().size()) {
                 throw Syntax.syntaxError("VALUES lists must all be the same length");

@@ -27,8 +27,10 @@ final class SelectGrammar {
         boolean distinct = distinctOn.isEmpty() && isDistinct(tokens);
         boolean isEmpty = !distinct && distinctOn.isEmpty() && Keywords.endsSelectList(tokens.peek());
         List<SelectItem> items = isEmpty ? List.of() : tokens.separated(() -> item(tokens));
-        if (tokens.sees("into")) {
-            throw tokens.peek().notSupported("SELECT INTO (use CREATE TABLE AS)");
+        if (tokens.accept("into")) {
+            boolean temporary = !tokens.peek(1).is("from") && (tokens.accept("temporary") || tokens.accept("temp"));
+            tokens.accept("table");
+            tokens.note(new Tokens.Into(tokens.dottedName(), temporary, first.offset()));
         }
         List<FromNode> from = tokens.accept("from") ? tokens.separated(() -> FromGrammar.item(tokens)) : List.of();
         ExpressionNode where = tokens.accept("where") ? ExpressionGrammar.expression(tokens) : null;

@@ -1,15 +1,16 @@
 package dev.tideline.sql.syntax;
 
+import dev.tideline.columns.SqlException;
 import java.util.List;
 import java.util.Set;
 
-/** Tables live in the schema "public", which is left out of their names. Other schemas stay in. */
+/** Names as statements write them. Without a schema, the search path decides what one means. */
 public final class TableNames {
     private static final Set<String> SCHEMAS = Set.of("public", "system", "pg_catalog", "information_schema");
 
     private TableNames() {}
 
-    /** Whether there is such a schema. The database's name may come first. */
+    /** Whether it is one of the schemas that always exist. The database's name may come first. */
     public static boolean isSchema(List<String> parts) {
         return SCHEMAS.contains(parts.getLast())
                 && (parts.size() == 1 || parts.size() == 2 && parts.getFirst().equals("tideline"));
@@ -18,6 +19,14 @@ public final class TableNames {
     public static String of(List<String> parts) {
         boolean hasDatabase = parts.size() == 3 && parts.getFirst().equals("tideline");
         List<String> local = hasDatabase ? parts.subList(1, 3) : parts;
-        return local.size() == 2 && local.getFirst().equals("public") ? local.getLast() : String.join(".", local);
+        return String.join(".", local);
+    }
+
+    /** For something that is being made or renamed. */
+    public static String ofNew(List<String> parts) {
+        if (parts.stream().anyMatch(part -> part.contains("."))) {
+            throw SqlException.notSupported("A dot in the name of a table, a view or a schema");
+        }
+        return of(parts);
     }
 }

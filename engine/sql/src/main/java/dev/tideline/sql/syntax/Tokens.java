@@ -25,11 +25,19 @@ public final class Tokens {
 
     private static final Comparator<Token> BY_OFFSET = Comparator.comparingInt(Token::offset);
 
+    /** The table of a SELECT INTO, and the offset at which that SELECT starts. */
+    public record Into(List<String> path, boolean temporary, int select) {
+        public static SqlException misplaced() {
+            return new SqlException(SqlState.SYNTAX_ERROR, "SELECT ... INTO is not allowed here");
+        }
+    }
+
     private final String text;
     private final List<Token> tokens;
     private final boolean ofOldView;
     private final List<Integer> parameters = new ArrayList<>();
-    private int at;
+    private Optional<Into> into = Optional.empty();
+private int at;
     private int depth;
     private int looks;
 
@@ -201,6 +209,17 @@ public final class Tokens {
     public int noteParameter(int number) {
         parameters.add(number);
         return parameters.size() - 1;
+    }
+
+    public void note(Into found) {
+        if (into.isPresent()) {
+            throw Into.misplaced();
+        }
+        into = Optional.of(found);
+    }
+
+    public Optional<Into> into() {
+        return into;
     }
 
     /** The number of each parameter that has been read, in order. */

@@ -1,5 +1,6 @@
 package dev.tideline.sql.upgrade;
 
+import dev.tideline.sql.bind.Namespace;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Interval;
@@ -61,10 +62,7 @@ final class Trial {
     /** The binder forgives a view some mistakes that earlier builds accepted. */
     private static Planner.Context asView(String query, Planner.Context context) {
         return new Planner.Context(
-                context.tables(),
-                name -> name.equals(NAME)
-                        ? Optional.of(new Planner.View(query, List.of(), true, Optional.empty()))
-                        : context.views().apply(name),
+                _ -> Optional.of(new Namespace.View(NAME, query, List.of(), true, Optional.empty(), context.names())),
                 context.aggregates(),
                 List.of(),
                 context.user(),

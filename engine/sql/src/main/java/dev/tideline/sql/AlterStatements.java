@@ -1,0 +1,118 @@
+package dev.tideline.sql;
+
+import java.util.List;
+import java.util.Optional;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.sql.syntax.TableNames;
+import dev.tideline.sql.syntax.Token;
+import dev.tideline.sql.syntax.Tokens;
+import dev.tideline.sql.parse.TypeGrammar;
+import dev.tideline.sql.syntax.TypeName;
+import dev.tideline.sql.ObjectStatement.Action;
+import dev.tideline.sql.ObjectStatement.Kind;
+
+/** Parses ALTER TABLE, ALTER VIEW, ALTER SCHEMA and COMMENT. */
+final class AlterStatements {
+    private AlterStatements() {}
+
+    static Statement alter(Tokens tokens, Kind kind) {
+        boolean ifExists = kind != Kind.SCHEMA && tokens.accept("if", "exists");
+        if (kind == Kind.TABLE) {
+            tokens.accept("only");
+        }
+        String name = name(tokens, kind);
+        List<Action> actions = lone(tokens, kind).map(List::of).orElseGet(() -> tokens.separated(() -> action(tokens, kind)));
+        return new Statement.ChangeObjects(new ObjectStatement.Alter(kind, name, ifExists, actions));
+    }
+
+    static Statement comment(Tokens tokens) {
+        Kind kind = Kind.TABLE;
+        String name;
+        Optional<String> column = Optional.empty();
+        if (tokens.accept("column")) {
+            List<String> path = tokens.dottedName();
+            if (path.size() == 1) {
+                throw new SqlException(SqlState.SYNTAX_ERROR, "column name must be qualified");
+            }
+            name = TableNames.of(path.subList(0, path.size() - 1));
+            column = Optional.of(path.getLast());
+        } else {
+            kind = tokens.acceptOneOf(Kind.values()).orElseThrow(() -> SqlException.notSupported("COMMENT ON " + tokens.peek().keyword()));
+            name = name(tokens, kind);
+        }
+        tokens.expect("is");
+        Optional<String> text = tokens.accept("null") ? Optional.empty() : Optional.of(tokens.string());
+        return new Statement.ChangeObjects(new ObjectStatement.Comment(kind, name, column, text.filter(given -> !given.isEmpty())));
+    }
+
+    private static String name(Tokens tokens, Kind kind) {
+        return kind == Kind.SCHEMA ? tokens.name() : TableNames.of(tokens.dottedName());
+    }
+
+    /** One of the actions that no other may stand beside. */
+    private static Optional<Action> lone(Tokens tokens, Kind kind) {
+        if (tokens.accept("rename", "to")) {
+            return Optional.of(new ObjectStatement.Rename(TableNames.ofNew(List.of(tokens.name()))));
+        }
+        if (kind != Kind.SCHEMA && tokens.accept("set", "schema")) {
+            return Optional.of(new ObjectStatement.SetSchema(tokens.name()));
+        }
+        if (kind == Kind.SCHEMA || !tokens.accept("rename")) {
+            return Optional.empty();
+        }
+        String column = column(tokens, "RENAME");
+        tokens.expect("to");
+        return Optional.of(new ObjectStatement.RenameColumn(column, tokens.name()));
+    }
+
+    private static Action action(Tokens tokens, Kind kind) {
+        if (tokens.accept("owner", "to")) {
+            return new ObjectStatement.SetOwner(GrantStatements.user(tokens));
+        }
+        if (kind == Kind.TABLE && tokens.accept("add")) {
+            tokens.accept("column");
+            boolean ifNotExists = tokens.accept("if", "not", "exists");
+            ColumnDefinition added = ColumnDefinition.read(tokens);
+            return new ObjectStatement.AddColumn(added.column(), added.defaultText(), ifNotExists);
+        }
+        if (kind == Kind.TABLE && tokens.accept("drop")) {
+            boolean ifExists = tokens.accept("column", "if", "exists") || tokens.accept("if", "exists");
+            return new ObjectStatement.DropColumn(column(tokens, "DROP"), ifExists, TableStatements.cascades(tokens));
+        }
+        if (kind == Kind.TABLE && tokens.accept("alter")) {
+            return alterColumn(tokens, column(tokens, "ALTER"));
+        }
+        throw unknown(tokens, "ALTER " + kind);
+    }
+
+    private static Action alterColumn(Tokens tokens, String column) {
+        if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
+            TypeName type = TypeGrammar.type(tokens).plain();
+            tokens.refuse("ALTER COLUMN ... TYPE ... %s", "using", "collate");
+            return new ObjectStatement.SetType(column, type.type(), type.longest());
+        }
+        if (tokens.accept("set", "default")) {
+            return new ObjectStatement.SetDefault(column, Optional.of(ColumnDefinition.defaultText(tokens)));
+        }
+        if (tokens.accept("drop", "default")) {
+            return new ObjectStatement.SetDefault(column, Optional.empty());
+        }
+        if (tokens.accept("drop", "not", "null")) {
+            return new ObjectStatement.DropNotNull(column);
+        }
+        tokens.refuse("ALTER COLUMN ... %s", "set not null");
+        throw unknown(tokens, "ALTER COLUMN");
+    }
+
+    private static String column(Tokens tokens, String verb) {
+        tokens.refuse(verb + " %s", "constraint");
+        tokens.accept("column");
+        return tokens.name();
+    }
+
+    private static SqlException unknown(Tokens tokens, String statement) {
+        Token next = tokens.peek();
+        return next.isName() ? next.notSupported(statement + " ... " + next.keyword()) : next.syntaxError();
+    }
+}

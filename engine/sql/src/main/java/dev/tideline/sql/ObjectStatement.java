@@ -1,0 +1,70 @@
+package dev.tideline.sql;
+
+import dev.tideline.columns.Column;
+import java.util.List;
+import java.util.Optional;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.Type;
+/** A statement about schemas, owners, privileges or comments, or an ALTER of a table or a view. */
+public sealed interface ObjectStatement {
+    /** In place of a user's name, whoever runs the statement. No name is empty. */
+    String CURRENT_USER = "";
+
+    enum Kind {
+        TABLE,
+        VIEW,
+        SCHEMA
+    }
+
+    /** The name may be {@link #CURRENT_USER} too. */
+    record CreateSchema(String name, boolean ifNotExists, String owner) implements ObjectStatement {}
+
+    record DropSchema(List<String> names, boolean ifExists, boolean cascade) implements ObjectStatement {}
+
+    record Alter(Kind kind, String name, boolean ifExists, List<Action> actions) implements ObjectStatement {}
+
+    /** Without a text, it takes the comment away. */
+    record Comment(Kind kind, String name, Optional<String> column, Optional<String> text) implements ObjectStatement {}
+
+    record ReassignOwned(List<String> from, String to) implements ObjectStatement {}
+
+    /** A REVOKE, unless {@code granted}. */
+    record Grant(List<Privilege> privileges, Objects on, List<String> grantees, boolean granted) implements ObjectStatement {}
+
+    /** What a {@link Grant} is on. */
+    sealed interface Objects {}
+
+    record Relations(List<String> names) implements Objects {}
+
+    record Schemas(List<String> names) implements Objects {}
+
+    /** ALL TABLES IN SCHEMA, which takes views too. */
+    record PresentRelations(List<String> schemas) implements Objects {}
+
+    /** ALTER DEFAULT PRIVILEGES. */
+    record FutureRelations(List<String> schemas, List<String> creators) implements Objects {}
+
+    /** One part of an ALTER. */
+    sealed interface Action {}
+
+    record Rename(String name) implements Action {}
+
+    record SetSchema(String schema) implements Action {}
+
+    record SetOwner(String owner) implements Action {}
+
+    sealed interface ColumnAction extends Action {}
+
+    record AddColumn(Column column, Optional<String> defaultText, boolean ifNotExists) implements ColumnAction {}
+
+    record DropColumn(String column, boolean ifExists, boolean cascade) implements ColumnAction {}
+
+    record RenameColumn(String column, String name) implements ColumnAction {}
+
+    record SetType(String column, Type type, int longest) implements ColumnAction {}
+
+    record DropNotNull(String column) implements ColumnAction {}
+
+    /** Without a text, DROP DEFAULT. */
+    record SetDefault(String column, Optional<String> text) implements ColumnAction {}
+}

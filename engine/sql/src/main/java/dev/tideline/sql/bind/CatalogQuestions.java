@@ -1,0 +1,73 @@
+package dev.tideline.sql.bind;
+
+import java.util.ArrayList;
+import dev.tideline.columns.DeepStack;
+import dev.tideline.plan.Expression;
+import java.util.List;
+import dev.tideline.sql.typing.Literals;
+import java.util.Locale;
+import java.util.Optional;
+import dev.tideline.columns.table.Privilege;
+import java.util.Set;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import java.util.stream.Stream;
+import dev.tideline.sql.syntax.TableNames;
+import dev.tideline.sql.syntax.Tokens;
+import dev.tideline.columns.Type;
+import dev.tideline.sql.typing.TypedExpression;
+import dev.tideline.plan.Expression.Literal;
+
+/** The functions whose values come from the session's view of the catalog. They are constants of a statement. */
+final class CatalogQuestions {
+    private static final Set<String> NAMES = Set.of("current_schema", "has_table_privilege", "has_schema_privilege");
+
+    private CatalogQuestions() {}
+
+    static boolean has(String function) {
+        return NAMES.contains(function);
+    }
+
+    static TypedExpression call(Binding binding, String function, List<TypedExpression> arguments) {
+        DeepStack.requireRoom();
+        Namespace names = binding.lookups().names();
+        if (function.equals("current_schema") && arguments.isEmpty()) {
+            return TypedExpression.of(new Literal(names.currentSchema().orElse(null), Type.TEXT));
+        }
+        if (function.equals("current_schema") || arguments.size() < 2 || arguments.size() > 3) {
+            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "%s does not take %d arguments".formatted(function, arguments.size()));
+        }
+        List<TypedExpression> withUser = new ArrayList<>(arguments);
+        if (arguments.size() == 2) {
+            withUser.addFirst(binding.library().call("current_user", List.of()));
+        }
+        List<String> texts = withUser.stream().flatMap(term -> text(binding, function, term).stream()).toList();
+        if (texts.size() < withUser.size()) {
+            return TypedExpression.of(new Literal(null, Type.BOOLEAN));
+        }
+        boolean ofSchema = function.equals("has_schema_privilege");
+        String name = ofSchema ? texts.get(1) : TableNames.of(new Tokens(texts.get(1)).dottedName());
+        boolean has = names.hasAny(texts.getFirst(), name, privileges(texts.getLast(), ofSchema));
+        return TypedExpression.of(has ? Expression.TRUE : Literals.FALSE);
+    }
+
+    /** Empty for NULL. */
+    private static Optional<String> text(Binding binding, String function, TypedExpression term) {
+        if (binding.fold(term.value()) instanceof Literal(Object value, Type type) && type.equals(Type.TEXT)) {
+            return Optional.ofNullable((String) value);
+        }
+        throw SqlException.notSupported(function + " of anything but constant texts");
+    }
+
+    private static List<Privilege> privileges(String list, boolean ofSchema) {
+        return Stream.of(list.toUpperCase(Locale.ROOT).split(",", -1))
+                .map(String::strip)
+                .map(word -> Stream.of(Privilege.values())
+                        .filter(privilege -> privilege.name().equals(word) && privilege.isForSchemas() == ofSchema)
+                        .findFirst()
+                        .orElseThrow(() -> word.matches("REFERENCES|TRIGGER|.* WITH GRANT OPTION")
+                                ? SqlException.notSupported("The privilege " + word)
+                                : new SqlException(SqlState.INVALID_PARAMETER, "unrecognized privilege type: \"" + word + "\"")))
+                .toList();
+    }
+}

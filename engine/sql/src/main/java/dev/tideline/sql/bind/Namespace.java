@@ -1,0 +1,78 @@
+package dev.tideline.sql.bind;
+
+import dev.tideline.columns.Column;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.Zone;
+import java.util.function.Function;
+
+/** What the names of tables and views mean to one user, or inside one view. It refuses those that may not be used. */
+public interface Namespace {
+    /** A table or a view that may be read. */
+    sealed interface Found {
+        /** With its schema. */
+        String name();
+    }
+
+    /** A table, with the columns that the query sees, and the names under which it sees them. */
+    record Scanned(String name, Table table, List<Integer> ordinals, List<String> columns) implements Found {
+        public static Scanned of(Table table) {
+            return new Scanned(
+                    RelationName.of(table.name()).qualified(),
+                    table,
+                    table.visibleOrdinals(),
+                    table.visibleColumns().stream().map(Column::name).toList());
+        }
+    }
+
+    /**
+     * A view's query.
+     *
+     * @param columns new names for its first few outputs
+     * @param hasOldGrammar whether an earlier release stored it, whose parser took more than PostgreSQL's
+     * @param writtenIn the zone of its quoted times, if that is not the reader's
+     * @param inside what the names in the query mean
+     */
+    record View(String name, String query, List<String> columns, boolean hasOldGrammar, Optional<Zone> writtenIn, Namespace inside) implements Found {}
+
+    /** The text of a column's default, and the zone of its quoted times. */
+    record Default(String text, Zone writtenIn) {}
+
+    /** A table that may be written to, and its defaults by ordinal. */
+    record Target(Table table, Map<Integer, Default> defaults) {}
+
+    /** Takes a name as {@link TableNames#of} gives it. */
+    Optional<Found> find(String written);
+
+    default Target target(String written, Privilege needed) {
+        if (find(written).orElseThrow(() -> undefined(written)) instanceof Scanned scanned) {
+            return new Target(scanned.table(), Map.of());
+        }
+        throw SqlException.notSupported("Writing to a view");
+    }
+
+    /** Where a new table would go. */
+    default Optional<String> currentSchema() {
+        return Optional.of(RelationName.PUBLIC);
+    }
+
+    /** Whether a user has any of these privileges on a relation or, if they are a schema's, on a schema. */
+    default boolean hasAny(String user, String written, List<Privilege> privileges) {
+        throw SqlException.notSupported("A question about privileges here");
+    }
+
+    /** Where there are only tables, by their own names, and anyone may use them. */
+    static Namespace of(Function<String, Optional<Table>> tables) {
+        return written -> tables.apply(RelationName.of(written).key()).map(Scanned::of);
+    }
+
+    static SqlException undefined(String written) {
+        return new SqlException(SqlState.UNDEFINED_TABLE, "relation \"" + written + "\" does not exist");
+    }
+}

@@ -1,0 +1,164 @@
+package dev.tideline.server.gateway;
+
+import dev.tideline.catalog.state.CatalogObject;
+import dev.tideline.catalog.state.Command;
+import java.util.function.Consumer;
+import dev.tideline.catalog.state.Details;
+import dev.tideline.catalog.state.Directory;
+import java.util.List;
+import java.util.Locale;
+import dev.tideline.catalog.state.ObjectChange;
+import dev.tideline.sql.ObjectStatement;
+import java.util.Optional;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.server.access.SearchPath;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import java.util.stream.Stream;
+import dev.tideline.sql.syntax.TableNames;
+import dev.tideline.catalog.state.CatalogObject.Kind;
+
+/** Runs the statements about schemas, owners, privileges and comments, and ALTER. It finds the objects; the catalog's rules do the rest. */
+record ObjectChanges(ColumnChanges columns, WriteStatement write) {
+    /** Returns the command tag. */
+    String run(ObjectStatement statement) {
+        String tag = switch (statement) {
+            case ObjectStatement.CreateSchema create -> createSchema(create);
+            case ObjectStatement.DropSchema drop -> dropSchemas(drop);
+            case ObjectStatement.Alter alter -> alter(alter);
+            case ObjectStatement.Comment comment -> comment(comment);
+            case ObjectStatement.Grant grant -> grant(grant);
+            case ObjectStatement.ReassignOwned(List<String> from, String to) -> {
+                from.forEach(owner -> write.step(new ObjectChange.ReassignOwned(names().grantee(owner), names().grantee(to))));
+                yield "REASSIGN OWNED";
+            }
+        };
+        write.endSteps();
+        return tag;
+    }
+
+    private String createSchema(ObjectStatement.CreateSchema create) {
+        String name = unreserved(create.name().equals(ObjectStatement.CURRENT_USER) ? write.caller().account().name() : create.name());
+        if (!create.ifNotExists() || directory().schema(name).isEmpty()) {
+            write.step(new ObjectChange.CreateSchema(name, names().grantee(create.owner())));
+        }
+        return "CREATE SCHEMA";
+    }
+
+    private String dropSchemas(ObjectStatement.DropSchema drop) {
+        for (String name : drop.names().stream().distinct().toList()) {
+            if (drop.ifExists() && !SearchPath.BUILT_IN.contains(name) && directory().schema(name).isEmpty()) {
+                continue;
+            }
+            CatalogObject schema = schema(name);
+            names().viewer().permissions().requireOwner(schema);
+            if (drop.cascade()) {
+                write.step(new Command.DropView(keysIn(name, Kind.VIEW), false, true));
+                write.step(new Command.DropTable(keysIn(name, Kind.TABLE), false, true));
+            }
+            write.step(new ObjectChange.DropSchema(schema.id()));
+        }
+        return "DROP SCHEMA";
+    }
+
+    private List<String> keysIn(String schema, Kind kind) {
+        return directory().relationsIn(schema).stream().filter(relation -> relation.kind() == kind).map(CatalogObject::name).toList();
+    }
+
+    private String alter(ObjectStatement.Alter alter) {
+        Optional<CatalogObject> found = alter.kind() == ObjectStatement.Kind.SCHEMA
+                ? Optional.of(schema(alter.name()))
+                : names().relation(alter.name(), alter.ifExists());
+        found.ifPresent(object -> {
+            names().viewer().permissions().requireOwner(object);
+            // As in PostgreSQL, ALTER TABLE takes a view too.
+            if (alter.kind() == ObjectStatement.Kind.VIEW) {
+                requireKind(object, alter.kind());
+            }
+            alter.actions().forEach(action -> alter(object, action));
+        });
+        return "ALTER " + alter.kind();
+    }
+
+    private void alter(CatalogObject object, ObjectStatement.Action action) {
+        switch (action) {
+            case ObjectStatement.Rename(String name) when object.kind() == Kind.SCHEMA -> write.step(new ObjectChange.Rename(object.id(), unreserved(name)));
+            case ObjectStatement.Rename(String name) -> move(object, new RelationName(object.schema(), name));
+            case ObjectStatement.SetSchema(String schema) -> {
+                if (!schema.equals(object.schema())) {
+                    move(object, new RelationName(schema, RelationName.of(object.name()).name()));
+                }
+            }
+            case ObjectStatement.SetOwner(String owner) -> write.step(new ObjectChange.SetOwner(object.id(), names().grantee(owner)));
+            case ObjectStatement.ColumnAction column -> columns.alter(object, column);
+        }
+    }
+
+    private void move(CatalogObject relation, RelationName to) {
+        write.step(new ObjectChange.Rename(relation.id(), names().placeFor(to.qualified()).key()));
+    }
+
+    private String comment(ObjectStatement.Comment comment) {
+        CatalogObject object = comment.kind() == ObjectStatement.Kind.SCHEMA ? schema(comment.name()) : names().existing(comment.name());
+        names().viewer().permissions().requireOwner(object);
+        if (comment.column().isEmpty()) {
+            requireKind(object, comment.kind());
+        }
+        int column = comment.column().map(name -> ColumnChanges.ordinal(directory().definition(object), name)).orElse(Details.WHOLE);
+        write.step(new ObjectChange.Comment(object.id(), column, comment.text()));
+        return "COMMENT";
+    }
+
+    private String grant(ObjectStatement.Grant grant) {
+        List<Details.Grant> grants = grant.grantees().stream()
+                .map(names()::grantee)
+                .flatMap(grantee -> grant.privileges().stream().map(privilege -> new Details.Grant(grantee, privilege)))
+                .distinct()
+                .toList();
+        Consumer<Stream<CatalogObject>> onAll = objects ->
+                write.step(new ObjectChange.SetGrants(objects.map(CatalogObject::id).distinct().toList(), grants, grant.granted()));
+        switch (grant.on()) {
+            case ObjectStatement.Relations(List<String> names) -> onAll.accept(names.stream().map(names()::existing));
+            case ObjectStatement.Schemas(List<String> names) -> onAll.accept(names.stream().map(this::schema));
+            case ObjectStatement.PresentRelations(List<String> schemas) ->
+                onAll.accept(schemas.stream().flatMap(name -> directory().relationsIn(schema(name).name()).stream()));
+            case ObjectStatement.FutureRelations(List<String> schemas, List<String> creators) -> {
+                schemas.forEach(name -> creators.forEach(creator -> write.step(
+                        new ObjectChange.SetFutureGrants(schema(name).id(), names().grantee(creator), grants, grant.granted()))));
+                return "ALTER DEFAULT PRIVILEGES";
+            }
+        }
+        return grant.granted() ? "GRANT" : "REVOKE";
+    }
+
+    private CatalogObject schema(String name) {
+        if (SearchPath.BUILT_IN.contains(name)) {
+            throw new SqlException(SqlState.NO_PRIVILEGE, "permission denied: \"" + name + "\" is the system's own schema");
+        }
+        return directory().existingSchema(name);
+    }
+
+    private static String unreserved(String schema) {
+        if (schema.startsWith("pg_")) {
+            throw new SqlException(SqlState.RESERVED_NAME, "unacceptable schema name \"" + schema + "\". The prefix pg_ is for the system's own.");
+        }
+        if (SearchPath.BUILT_IN.contains(schema)) {
+            throw new SqlException(SqlState.DUPLICATE_SCHEMA, "schema \"" + schema + "\" already exists");
+        }
+        return TableNames.ofNew(List.of(schema));
+    }
+
+    private static void requireKind(CatalogObject object, ObjectStatement.Kind kind) {
+        if (!object.kind().name().equals(kind.name())) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s".formatted(object.name(), kind.name().toLowerCase(Locale.ROOT)));
+        }
+    }
+
+    private StatementNames names() {
+        return write.view().names();
+    }
+
+    private Directory directory() {
+        return names().viewer().directory();
+    }
+}

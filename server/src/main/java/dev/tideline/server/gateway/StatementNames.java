@@ -1,0 +1,199 @@
+package dev.tideline.server.gateway;
+
+import java.util.function.BiConsumer;
+import dev.tideline.server.system.BuiltInNames;
+import dev.tideline.catalog.state.CatalogObject;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Directory;
+import dev.tideline.catalog.state.Grantees;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import dev.tideline.sql.bind.Namespace;
+import dev.tideline.sql.ObjectStatement;
+import java.util.Optional;
+import dev.tideline.catalog.state.Permissions;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.server.access.SearchPath;
+import java.util.Set;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.catalog.state.StoredView;
+import dev.tideline.server.system.StoredViews;
+import java.util.function.Supplier;
+import dev.tideline.columns.table.TableSnapshot;
+import java.lang.annotation.Target;
+import dev.tideline.server.system.ViewNames;
+import dev.tideline.catalog.state.ViewSource;
+import dev.tideline.server.system.Viewer;
+import dev.tideline.columns.Zone;
+/** What the names in one statement mean, by its session's search path, and whether its user may use them so. */
+final class StatementNames implements Namespace {
+    private final Viewer viewer;
+    private final Supplier<Optional<Directory>> latest;
+    private final BiConsumer<Long, Privilege> reliedOn;
+    private boolean hidesRows;
+
+    /**
+     * @param latest the grants as they are now, if the statement's snapshot may be older than it
+     * @param reliedOn hears of each table that is written to, and by what right
+     */
+    StatementNames(Viewer viewer, Supplier<Optional<Directory>> latest, BiConsumer<Long, Privilege> reliedOn) {
+        this.viewer = viewer;
+        this.latest = latest;
+        this.reliedOn = reliedOn;
+    }
+
+    Viewer viewer() {
+        return viewer;
+    }
+
+    /** Whether the statement has reached, through a view, something that its user may not read. */
+    boolean hidesRows() {
+        return hidesRows;
+    }
+
+    @Override
+    public Optional<Found> find(String written) {
+        // A bare name of pg_catalog needs no snapshot, and no other relation can have it.
+        return new BuiltInNames().find(written).or(() -> viewer.resolve(written).flatMap(name -> new BuiltInNames().find(name.key())
+                .or(() -> viewer.directory().relation(name.key()).map(relation -> {
+                    require(viewer.account().id(), Privilege.SELECT, relation);
+                    return open(relation, ViewNames.asItIs(written, relation, viewer.directory()));
+                }))));
+    }
+
+    @Override
+    public Target target(String written, Privilege needed) {
+        CatalogObject table = table(written, needed);
+        Map<Integer, Default> defaults = new HashMap<>();
+        viewer.directory().details(table).defaults()
+                .forEach((ordinal, saved) -> defaults.put(ordinal, new Default(saved.text(), Zone.ofSetting(saved.timeZone()))));
+        return new Target(viewer.directory().definition(table), defaults);
+    }
+
+    /** A table to write to. The catalog asks for the privilege again at the commit. */
+    TableSnapshot content(String written, Privilege needed) {
+        long id = table(written, needed).id();
+        reliedOn.accept(id, needed);
+        return viewer.get().table(id).orElseThrow();
+    }
+
+    @Override
+    public Optional<String> currentSchema() {
+        return viewer.currentSchema();
+    }
+
+    @Override
+    public boolean hasAny(String user, String written, List<Privilege> privileges) {
+        Permissions theirs = viewer.directory().permissionsOf(grantee(user));
+        boolean ofSchema = privileges.getFirst().isForSchemas();
+        if (ofSchema ? SearchPath.BUILT_IN.contains(written) : isBuiltIn(written)) {
+            return privileges.contains(ofSchema ? Privilege.USAGE : Privilege.SELECT);
+        }
+        CatalogObject object = ofSchema ? viewer.directory().existingSchema(written) : existing(written);
+        return privileges.stream().anyMatch(privilege -> theirs.has(privilege, object));
+    }
+
+    /** One of {@link Grantees}, by a name that a statement gives. */
+    long grantee(String name) {
+        return name.equals(ObjectStatement.CURRENT_USER)
+                ? viewer.account().id()
+                : Grantees.find(name, viewer.get().users())
+                        .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"));
+    }
+
+    /** A table or a view to alter, drop or grant. Without one it fails, unless {@code mayBeMissing}. */
+    Optional<CatalogObject> relation(String written, boolean mayBeMissing) {
+        if (isBuiltIn(written)) {
+            throw new SqlException(SqlState.NO_PRIVILEGE, "permission denied: \"" + written + "\" is a system catalog");
+        }
+        Optional<CatalogObject> found = viewer.resolve(written).flatMap(name -> viewer.directory().relation(name.key()));
+        if (found.isEmpty() && !mayBeMissing) {
+            RelationName name = RelationName.of(written);
+            if (!name.isTemporary() && !SearchPath.BUILT_IN.contains(name.schema())) {
+                viewer.directory().existingSchema(name.schema());
+            }
+            throw Namespace.undefined(written);
+        }
+        return found;
+    }
+
+    CatalogObject existing(String written) {
+        return relation(written, false).orElseThrow();
+    }
+
+    /** The keys of the relations that a DROP names. */
+    List<String> keys(List<String> written, boolean ifExists) {
+        return written.stream().flatMap(name -> relation(name, ifExists).stream()).map(CatalogObject::name).toList();
+    }
+
+    /** Where a new table or view goes. A temporary one is in pg_temp, which the session must still name. */
+    RelationName placeFor(String written) {
+        RelationName name = written.contains(".")
+                ? RelationName.of(written)
+                : new RelationName(
+                        viewer.currentSchema().orElseThrow(() -> new SqlException(SqlState.UNDEFINED_SCHEMA, "no schema has been selected to create in")),
+                        written);
+        if (SearchPath.BUILT_IN.contains(name.schema()) || (viewer.isForeign(name) && !name.schema().equals(RelationName.TEMPORARY))) {
+            throw new SqlException(SqlState.NO_PRIVILEGE, "permission denied to create \"" + name.qualified() + "\"");
+        }
+        if (new BuiltInNames().find(name.name()).isPresent()) {
+            throw SqlException.notSupported("A relation named like the catalog's \"" + name.name() + "\"");
+        }
+        return name;
+    }
+
+    /** What a name in a new view's text is to mean from now on. */
+    ViewSource source(String written, Set<Integer> positionsRead) {
+        RelationName name = viewer.resolve(written).orElseThrow();
+        return switch (new BuiltInNames().find(name.key()).orElse(null)) {
+            case Scanned system -> ViewSource.of(written, ViewSource.BUILT_IN, system.table(), _ -> false);
+            case View _ -> new ViewSource(written, name.key(), ViewSource.BUILT_IN, List.of());
+            case null -> {
+                CatalogObject relation = existing(written);
+                yield ViewSource.of(written, relation.id(), viewer.directory().definition(relation), positionsRead::contains);
+            }
+        };
+    }
+
+    private boolean isBuiltIn(String written) {
+        return viewer.resolve(written).filter(name -> SearchPath.BUILT_IN.contains(name.schema())).isPresent();
+    }
+
+    private CatalogObject table(String written, Privilege needed) {
+        String key = viewer.resolve(written).orElseThrow(() -> Namespace.undefined(written)).key();
+        CatalogObject table = viewer.directory().relation(key)
+                .filter(relation -> relation.kind() == CatalogObject.Kind.TABLE)
+                .orElseThrow(() -> SqlException.notSupported("Writing to a system table or a view"));
+        require(viewer.account().id(), needed, table);
+        return table;
+    }
+
+    /** A view reads with its owner's rights. */
+    private Found open(CatalogObject relation, ViewSource seenAs) {
+        CatalogState state = viewer.get();
+        Directory directory = state.directory();
+        StoredView view = state.views().get(relation.name());
+        if (view == null) {
+            return ViewNames.scanned(directory.definition(relation), seenAs);
+        }
+        Namespace inside = new ViewNames(view, directory, (read, source) -> {
+            require(directory.details(relation).owner(), Privilege.SELECT, read);
+            hidesRows |= !viewer.permissions().has(Privilege.SELECT, read)
+                    || latest.get().filter(now -> !permitsIfThere(now, read)).isPresent();
+            return open(read, source);
+        });
+        return StoredViews.forPlanner(view, seenAs, inside, state);
+    }
+
+    private boolean permitsIfThere(Directory now, CatalogObject relation) {
+        return now.find(relation.id()).map(there -> now.permissionsOf(viewer.account().id()).has(Privilege.SELECT, there)).orElse(true);
+    }
+
+    private void require(long user, Privilege needed, CatalogObject relation) {
+        (user == viewer.account().id() ? viewer.permissions() : viewer.directory().permissionsOf(user)).require(needed, relation);
+        latest.get().ifPresent(now -> now.find(relation.id()).ifPresent(there -> now.permissionsOf(user).require(needed, there)));
+    }
+}

@@ -1,0 +1,90 @@
+package dev.tideline.server.gateway;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogObject;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Command;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.tideline.columns.Heap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.tideline.catalog.state.Member;
+import dev.tideline.columns.table.RelationName;
+import java.util.concurrent.Semaphore;
+import java.util.Set;
+import dev.tideline.server.session.TemporarySchema;
+import java.util.concurrent.TimeUnit;
+import java.util.UUID;
+import java.util.function.Function;
+
+/**
+ * Names this node's temporary schemas, and empties those whose sessions have ended. A schema's name has its node's number,
+ * so a node that has crashed finds its own when it starts. The others do that for one that has left for good.
+ */
+final class TemporarySchemas {
+    private static final Logger LOG = LoggerFactory.getLogger(TemporarySchemas.class);
+    private static final long SECONDS_BETWEEN_SWEEPS = 10;
+
+    private final Catalog catalog;
+    private final Set<String> leased = ConcurrentHashMap.newKeySet();
+    private final Semaphore released = new Semaphore(1);
+
+    TemporarySchemas(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    void start() {
+        Thread.ofVirtual().name("temporary-schemas").start(this::sweepForEver);
+    }
+
+    TemporarySchema.Lease lease() {
+        String schema = prefix(catalog.self()) + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
+        leased.add(schema);
+        return new TemporarySchema.Lease(schema, () -> {
+            leased.remove(schema);
+            released.release();
+        });
+    }
+
+    /** It also looks when nothing was released, since a commit whose outcome was unknown can land after its session. */
+    private void sweepForEver() {
+        while (true) {
+            try {
+                if (released.tryAcquire(SECONDS_BETWEEN_SWEEPS, TimeUnit.SECONDS)) {
+                    released.drainPermits();
+                }
+                sweep(catalog.local());
+            } catch (InterruptedException _) {
+                return;
+            } catch (RuntimeException failure) {
+                LOG.debug("Postponed dropping temporary tables: {}", failure.getMessage());
+            } catch (OutOfMemoryError shortage) {
+                Heap.survive(shortage);
+            }
+        }
+    }
+
+    private void sweep(CatalogState state) {
+        List<String> prefixes = state.members().stream()
+                .filter(member -> member.number() == catalog.self() || (member.duty() == Member.Duty.DRAINED && !catalog.isUp(member.number())))
+                .map(member -> prefix(member.number()))
+                .toList();
+        List<CatalogObject> abandoned = state.directory().relations()
+                .filter(relation -> prefixes.stream().anyMatch(relation.name()::startsWith) && relation.isTemporary() && !leased.contains(relation.schema()))
+                .toList();
+        drop(abandoned, CatalogObject.Kind.VIEW, names -> new Command.DropView(names, true, true));
+        drop(abandoned, CatalogObject.Kind.TABLE, names -> new Command.DropTable(names, true, true));
+    }
+
+    private void drop(List<CatalogObject> relations, CatalogObject.Kind kind, Function<List<String>, Command> command) {
+        List<String> names = relations.stream().filter(relation -> relation.kind() == kind).map(CatalogObject::name).toList();
+        if (!names.isEmpty()) {
+            catalog.submit(command.apply(names)).orThrow();
+        }
+    }
+
+    private static String prefix(int node) {
+        return RelationName.TEMPORARY + "_" + node + "_";
+    }
+}

@@ -1,0 +1,43 @@
+package dev.tideline.server.system;
+
+import java.util.function.BiFunction;
+import dev.tideline.catalog.state.CatalogObject;
+import dev.tideline.catalog.state.Directory;
+import dev.tideline.sql.bind.Namespace;
+import java.util.Optional;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.catalog.state.StoredView;
+import dev.tideline.columns.table.Table;
+import dev.tideline.catalog.state.ViewSource;
+/**
+ * What the names in a stored view mean: what they meant when it was made, whoever reads it and whatever has been renamed.
+ *
+ * @param open gives a table or a view that the text names, with the columns that it knows
+ */
+public record ViewNames(StoredView view, Directory directory, BiFunction<CatalogObject, ViewSource, Found> open) implements Namespace {
+    @Override
+    public Optional<Found> find(String written) {
+        for (ViewSource source : view.sources()) {
+            if (source.written().equals(written)) {
+                return source.id() == ViewSource.BUILT_IN
+                        ? new BuiltInNames().find(source.name()).map(found -> found instanceof Scanned all ? scanned(all.table(), source) : found)
+                        : directory.find(source.id()).map(relation -> open.apply(relation, source));
+            }
+        }
+        // An earlier release made it, which had no search path, and nothing that it reads has been altered since.
+        String key = RelationName.of(written).key();
+        return new BuiltInNames().find(key).or(() -> directory.relation(key).map(relation -> open.apply(relation, asItIs(written, relation, directory))));
+    }
+
+    public static ViewSource asItIs(String written, CatalogObject relation, Directory directory) {
+        return ViewSource.of(written, relation.id(), directory.definition(relation), _ -> false);
+    }
+
+    public static Scanned scanned(Table table, ViewSource source) {
+        return new Scanned(
+                RelationName.of(source.name()).qualified(),
+                table,
+                source.columns().stream().map(ViewSource.SourceColumn::ordinal).toList(),
+                source.columns().stream().map(ViewSource.SourceColumn::name).toList());
+    }
+}

@@ -1,0 +1,102 @@
+package dev.tideline.server.system;
+
+import dev.tideline.server.access.Account;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Directory;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import dev.tideline.catalog.state.Permissions;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.server.access.SearchPath;
+import dev.tideline.columns.SqlException;
+import java.util.function.Supplier;
+/** The catalog as one session sees it. It asks for the state only when it must, since that takes a snapshot. For one thread. */
+public final class Viewer implements Supplier<CatalogState> {
+    private final Supplier<CatalogState> state;
+    private final Account account;
+    private final SearchPath path;
+    private @Nullable CatalogState known;
+    private @Nullable Permissions permissions;
+
+    public Viewer(Supplier<CatalogState> state, Account account, SearchPath path) {
+        this.state = state;
+        this.account = account;
+        this.path = path;
+    }
+
+    @Override
+    public CatalogState get() {
+        return state.get();
+    }
+
+    public Account account() {
+        return account;
+    }
+
+    public Directory directory() {
+        return get().directory();
+    }
+
+    public Permissions permissions() {
+        CatalogState now = get();
+        if (permissions == null || !now.equals(known)) {
+            known = now;
+            permissions = now.directory().permissionsOf(account.id());
+        }
+        return permissions;
+    }
+
+    /** Where a new table goes unless its name has a schema. It may be pg_temp, or one that takes no tables. */
+    public Optional<String> currentSchema() {
+        return path.usable(account.name(), this::mayUse).findFirst();
+    }
+
+    /** The table, view or built-in relation that a name means, if there is one. */
+    public Optional<RelationName> resolve(String written) {
+        if (written.contains(".")) {
+            return qualified(RelationName.of(written)).filter(this::exists);
+        }
+        return path.searched(account.name(), this::mayUse).stream()
+                .map(schema -> new RelationName(schema, written))
+                .filter(this::exists)
+                .findFirst();
+    }
+
+    /** Whether a system table may tell of this table or view. */
+    boolean knows(String key) {
+        return directory().relation(key).filter(permissions()::knows).isPresent();
+    }
+
+    /** Whether it is a temporary schema of some other session. */
+    public boolean isForeign(RelationName name) {
+        return name.isTemporary() && !path.temporary().equals(Optional.of(name.schema()));
+    }
+
+    Optional<String> temporarySchema() {
+        return path.temporary();
+    }
+
+    private Optional<RelationName> qualified(RelationName name) {
+        if (name.schema().equals(RelationName.TEMPORARY)) {
+            return path.temporary().map(schema -> new RelationName(schema, name.name()));
+        }
+        if (isForeign(name)) {
+            throw SqlException.notSupported("Using the temporary tables of other sessions");
+        }
+        if (!SearchPath.BUILT_IN.contains(name.schema())) {
+            directory().schema(name.schema()).ifPresent(schema -> permissions().require(Privilege.USAGE, schema));
+        }
+        return Optional.of(name);
+    }
+
+    private boolean exists(RelationName name) {
+        return SearchPath.BUILT_IN.contains(name.schema())
+                ? new BuiltInNames().find(name.key()).isPresent()
+                : directory().relation(name.key()).isPresent();
+    }
+
+    private boolean mayUse(String schema) {
+        return directory().schema(schema).filter(found -> permissions().has(Privilege.USAGE, found)).isPresent();
+    }
+}
