@@ -137,6 +137,7 @@ steps.forEach(rules::take);
             case CreateAndLoad load ->
                 load(load.upload(), create(load.table(), version), load.segments(), load.loadId());
             case MergeSegments merge -> merge(merge);
+            case Command.DealSegments deal -> deal(deal);
             case ChangeReplicas change -> changeReplicas(change);
             case Join(String host, int port) -> join(host, port);
             case Found founding -> found(founding);
@@ -441,6 +442,13 @@ checkDrop(drop.names());
                 command.table(),
                 command.merges().stream().map(Merge::merged).toList());
         tables = new SegmentRules(tables, members).merge(command);
+        return saved(command.table());
+    }
+
+    private Outcome deal(Command.DealSegments command) {
+        Vouching.check(command, uploads);
+        end(command.upload(), command.table(), command.children());
+        tables = new DealRules(tables, members).deal(command);
         return saved(command.table());
     }
 

@@ -6,6 +6,7 @@ import static java.util.function.Predicate.not;
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -127,7 +128,7 @@ private static final long PARTITION = 8;
         for (int partition = 0; before != after && partition < before.table().partitions(); partition++) {
             bytes += PARTITION + droppedPages(before.pages(partition), after.pages(partition));
         }
-        return bytes;
+        return bytes + droppedPages(before.pages(Segment.FRESH), after.pages(Segment.FRESH));
     }
 
     private static long droppedPages(List<SegmentPage> before, List<SegmentPage> after) {
