@@ -127,7 +127,7 @@ class BudgetTest {
         CatalogState state = history.state();
         for (int n = 0; n < 5000; n++) {
             var create = new Command.CreateTable("t" + n, columns, List.of(0), 800);
-            state = state.preview(List.of(new TransactionStep.Define(create, n + 1, List.of())));
+            state = state.preview(List.of(new TransactionStep.Define(create, n + 1, List.of())), Rights.OPERATOR);
         }
 
         Budget.of(state.members()).checkGrowth(history.state(), state);

@@ -50,7 +50,7 @@ class SameAsPostgresTest {
             "rare-forms",
             "sums",
             "unasked");
-    static final List<String> SCRIPT_FILES = List.of("views", "columns", "orders");
+    static final List<String> SCRIPT_FILES = List.of("views", "columns", "orders", "schemas", "alter");
 
     private static Postgres postgres;
     private static TestCluster cluster;

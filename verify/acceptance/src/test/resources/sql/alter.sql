@@ -1,0 +1,112 @@
+-- One statement to a line, in order.
+CREATE TABLE parcel AS SELECT id, k, i, s, d, t FROM a
+CREATE VIEW whole AS SELECT * FROM parcel
+CREATE VIEW part AS SELECT p.id, t, note FROM parcel p NATURAL JOIN (SELECT id, 'n' AS note FROM c) other WHERE k >= 0
+ALTER TABLE parcel ADD COLUMN note text DEFAULT 'old', ADD weight int, ADD COLUMN due date NOT NULL DEFAULT '2026-01-01'
+ALTER TABLE parcel ADD note int
+ALTER TABLE parcel ADD COLUMN IF NOT EXISTS note int
+ALTER TABLE parcel ADD must int NOT NULL
+ALTER TABLE parcel ADD short varchar(2) DEFAULT 'long'
+ALTER TABLE parcel ADD bad int DEFAULT 'x'
+ALTER TABLE parcel ADD bad int DEFAULT 1 / 0
+ALTER TABLE parcel ADD fine int, ADD note int
+SELECT fine FROM parcel
+ALTER TABLE nowhere ADD x int
+ALTER TABLE IF EXISTS nowhere ADD x int
+ALTER TABLE whole ADD x int
+SELECT * FROM parcel
+SELECT * FROM whole
+SELECT * FROM part
+ALTER TABLE parcel ALTER note SET DEFAULT upper('new'), ALTER COLUMN due DROP DEFAULT
+INSERT INTO parcel (id, k, due) VALUES (100, 1, '2027-01-01')
+INSERT INTO parcel (id, k) VALUES (101, 1)
+INSERT INTO parcel (id, k, note, weight, due) VALUES (102, 1, DEFAULT, DEFAULT, '2025-01-01'), (103, 1, NULL, 4, '2026-01-01')
+INSERT INTO parcel (id, due) SELECT id + 200, '2026-06-01' FROM c
+SELECT note, weight, due, count(*) FROM parcel GROUP BY 1, 2, 3
+SELECT count(*) FROM parcel WHERE note = 'old'
+SELECT count(*) FROM parcel WHERE note IS NULL OR weight IS NOT NULL
+SELECT count(*) FROM parcel WHERE weight IS NULL AND due = '2026-01-01'
+SELECT min(due), max(due), min(note), max(weight) FROM parcel
+SELECT id FROM parcel ORDER BY due DESC, id LIMIT 3
+-- Names change, and views mean the same.
+ALTER TABLE parcel RENAME t TO k
+ALTER TABLE parcel RENAME COLUMN nowhere TO z
+ALTER TABLE parcel RENAME k TO swap
+ALTER TABLE parcel RENAME i TO k
+ALTER TABLE parcel RENAME TO whole
+ALTER TABLE parcel RENAME TO packet
+CREATE TABLE parcel (id text)
+SELECT * FROM packet
+SELECT * FROM whole
+SELECT * FROM part
+CREATE VIEW upper_part AS SELECT id, note FROM part
+ALTER VIEW part RENAME COLUMN note TO remark
+ALTER VIEW part RENAME TO portion
+ALTER VIEW packet RENAME TO z
+SELECT remark FROM portion
+SELECT * FROM upper_part
+DROP VIEW portion
+DROP TABLE parcel
+DROP TABLE packet
+-- Dropping and widening
+ALTER TABLE packet DROP COLUMN s
+ALTER TABLE packet ALTER s TYPE bigint
+DROP VIEW whole
+ALTER TABLE packet DROP COLUMN s, DROP IF EXISTS nowhere
+ALTER TABLE packet DROP nowhere
+ALTER TABLE packet DROP swap
+ALTER TABLE packet ADD s text DEFAULT 'again'
+ALTER TABLE packet ALTER k TYPE bigint, ALTER d SET DATA TYPE decimal(12,4), ALTER weight TYPE double precision
+INSERT INTO packet VALUES (300, 1, 5000000000, 12345678.1234, 'x', 'y', 0.5, '2026-01-01')
+SELECT * FROM packet
+SELECT id FROM packet WHERE d BETWEEN 0.25 AND 2.5
+SELECT id FROM packet WHERE d > 99.9 OR weight = 4
+ALTER TABLE packet ALTER d SET DEFAULT 1.5, ALTER d TYPE decimal(30,6), ALTER k TYPE decimal(25,2)
+INSERT INTO packet (id, due) VALUES (301, '2026-01-01')
+SELECT d, k, count(*) FROM packet GROUP BY d, k
+SELECT min(d), max(d), sum(k) FROM packet WHERE d < 100
+SELECT * FROM upper_part
+ALTER TABLE packet DROP t CASCADE
+SELECT * FROM upper_part
+ALTER TABLE packet ALTER due DROP NOT NULL
+INSERT INTO packet DEFAULT VALUES
+SELECT * FROM packet
+SELECT column_name, data_type, is_nullable, column_default IS NULL FROM information_schema.columns WHERE table_name = 'packet'
+-- In a block
+BEGIN
+INSERT INTO packet (id) VALUES (400)
+ALTER TABLE packet ADD extra int DEFAULT 1
+INSERT INTO packet (id, extra) VALUES (401, 2)
+SAVEPOINT before
+ALTER TABLE packet ADD more int DEFAULT 5
+SELECT sum(more) FROM packet
+ROLLBACK TO before
+ALTER TABLE packet ADD more int DEFAULT 6
+ALTER TABLE packet RENAME TO parcel
+INSERT INTO parcel (id, more) VALUES (402, 0)
+COMMIT
+SELECT extra, more, count(*) FROM parcel GROUP BY 1, 2
+-- Comments and copies
+COMMENT ON TABLE parcel IS 'What we carry'
+COMMENT ON COLUMN public.parcel.d IS 'In euros'
+COMMENT ON COLUMN parcel.nowhere IS 'x'
+COMMENT ON VIEW parcel IS 'x'
+CREATE TABLE plain (before int DEFAULT -1 NOT NULL, LIKE parcel, after varchar(3) NOT NULL DEFAULT 'a' || 'b')
+CREATE TABLE same (LIKE parcel INCLUDING ALL)
+CREATE TABLE twice (id int, LIKE parcel)
+INSERT INTO plain DEFAULT VALUES
+INSERT INTO same DEFAULT VALUES
+SELECT * FROM plain, same
+SELECT relname, description FROM pg_description JOIN pg_class c ON c.oid = objoid WHERE relname IN ('parcel', 'plain', 'same')
+COMMENT ON TABLE parcel IS NULL
+SELECT count(*) FROM pg_description JOIN pg_class c ON c.oid = objoid WHERE relname = 'parcel'
+CREATE TABLE stamped (id int, at timestamptz DEFAULT now(), who text DEFAULT current_user)
+INSERT INTO stamped (id) VALUES (1), (2)
+SELECT count(DISTINCT at), bool_and(at <= now()), count(who) FROM stamped
+CREATE TABLE wrong (id int DEFAULT date '2026-01-01')
+WITH few AS (SELECT id FROM c) SELECT id, id * 2 AS twice INTO TABLE chosen FROM few ORDER BY id LIMIT 2
+SELECT * FROM chosen
+SELECT * FROM (SELECT 1 INTO z) s
+SELECT 1 UNION SELECT 2 INTO z
+INSERT INTO chosen SELECT 1 INTO z
+DROP TABLE parcel, plain, same, stamped, chosen
