@@ -72,6 +72,10 @@ ALTER TABLE packet ALTER due DROP NOT NULL
 INSERT INTO packet DEFAULT VALUES
 SELECT * FROM packet
 SELECT column_name, data_type, is_nullable, column_default IS NULL FROM information_schema.columns WHERE table_name = 'packet'
+UPDATE packet SET note = DEFAULT, d = public.packet.d + 1 WHERE id < 5
+DELETE FROM packet WHERE d = 2
+MERGE INTO packet USING c ON packet.id = c.id + 299 WHEN MATCHED THEN UPDATE SET s = 'merged' WHEN NOT MATCHED THEN INSERT (id) VALUES (c.id + 299)
+SELECT * FROM packet
 -- In a block
 BEGIN
 INSERT INTO packet (id) VALUES (400)

@@ -38,10 +38,11 @@ class StatementsTest {
     void everyStatementCanBeWritten() {
         String examples = """
                 SELECT 1; EXPLAIN SELECT 1; SHOW x; FETCH c; COPY t TO STDOUT; SET x = 1; RESET x; SET TRANSACTION READ ONLY;
-                DECLARE c CURSOR FOR SELECT 1; CLOSE c; DEALLOCATE p; DISCARD ALL;
+                DECLARE c CURSOR FOR SELECT 1; CLOSE c; DEALLOCATE p; DISCARD ALL; DISCARD TEMP;
                 BEGIN; COMMIT; ROLLBACK; SAVEPOINT s; RELEASE s; ROLLBACK TO s;
+                DELETE FROM t; TRUNCATE t;
                 INSERT INTO t VALUES (1); CREATE TABLE t AS SELECT 1; COPY t FROM STDIN; COPY t FROM STDIN (FORMAT batches);
-                CREATE TABLE t (a int); ALTER TABLE t ALTER a TYPE decimal(9, 2); DROP TABLE t;
+                CREATE TABLE t (a int); CREATE TABLE u (LIKE t); ALTER TABLE t ALTER a TYPE decimal(9, 2); DROP TABLE t;
                 CREATE VIEW v AS SELECT 1; DROP VIEW v; DROP AGGREGATE f;
                 CREATE AGGREGATE f (x int) RETURNS int STATE (s int) LIFT (x) MERGE (a.s + b.s) FINALIZE (s);
                 ALTER NODE 1 DRAIN; CREATE USER u; ALTER USER u PASSWORD NULL; DROP USER u; GRANT reader TO u;
@@ -64,8 +65,7 @@ class StatementsTest {
         assertThat(Statements.parse("""
                 CREATE TABLE IF NOT EXISTS public.Legs (Src int8 NOT NULL, "Cost" DECIMAL(12, 2) NULL, at TIMESTAMP)
                 PARTITION BY HASH (at, src) PARTITIONS 8;"""))
-                .isEqualTo(new Statement.CreateTable(
-                        "legs",
+                .isEqualTo(new Statement.CreateTable("public.legs",
                         true,
                         List.of(
                                 new Column("src", Type.BIGINT, false),
@@ -102,7 +102,7 @@ class StatementsTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
-            0A000; UPDATE t SET a = 1
+            0A000; UPDATE t SET a = 1 WHERE CURRENT OF c
             0A000; CREATE MATERIALIZED VIEW v AS SELECT 1
             0A000; CREATE TABLE t (a INT PRIMARY KEY)
             0A000; CREATE TABLE t (a CHAR(3))
@@ -110,10 +110,8 @@ class StatementsTest {
             0A000; CREATE TABLE t (a TIME WITH TIME ZONE)
             0A000; COPY t FROM '/etc/passwd'
             0A000; COMMIT PREPARED 'x'
-            0A000; SELECT a INTO u FROM t
         0A000; INSERT INTO t VALUES (1) RETURNING a
             0A000; INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING
-            0A000; INSERT INTO t DEFAULT VALUES
             42701; CREATE TABLE t (a INT, a INT)
             42703; CREATE TABLE t (a INT) PARTITION BY HASH (b) PARTITIONS 2
             42601; SELECT 1abc

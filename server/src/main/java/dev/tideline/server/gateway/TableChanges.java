@@ -15,6 +15,7 @@ import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Plan;
@@ -127,6 +128,12 @@ if (view.state().table(name).isPresent()) {
         if (statement instanceof Statement.CreateTableAs create) {
             Command.CreateTable made = definition(create.name(), create, plan.columns().stream().map(Column::orNull).toList());
             return Optional.of(new Table(0, made.name(), made.columns(), made.partitionKey(), made.partitions()));
+        }
+        if (statement instanceof Statement.Correct correct
+                && correct.correction().addsRows()
+                && correct.correction().returning().isEmpty()) {
+            return Optional.of(RowChanges.of(
+                    view.names().target(correct.table(), correct.correction().privileges().getFirst()).table()));
         }
         return statement instanceof Statement.Insert insert
                 ? Optional.of(view.names().target(insert.table(), Privilege.INSERT).table())

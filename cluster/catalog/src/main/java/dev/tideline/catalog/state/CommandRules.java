@@ -40,6 +40,7 @@ final class CommandRules {
     private final long version;
 
     private final long clockMillis;
+    private final List<Deletion> deletions = new ArrayList<>();
     private long identity;
     private List<Member> members;
     private Tables tables;
@@ -106,7 +107,7 @@ steps.forEach(rules::take);
     }
 
     private CatalogState.Step finish(Outcome outcome) {
-        return new CatalogState.Step(state(), outcome);
+        return new CatalogState.Step(state(), outcome, deletions);
     }
 
     private CatalogState state() {
@@ -220,6 +221,10 @@ throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + name + "\" was renamed");
             case Append(long table, List<Segment> segments) -> {
                 requireTable(table);
                 tables = tables.append(table, segments);
+            }
+            case TransactionStep.Delete delete -> {
+                requireTable(delete.table());
+                tables = DeleteRules.apply(delete, tables, clockMillis, deletions::add);
             }
             case Define(Command command, long id, List<Premise> premises) -> {
                 premises.forEach(this::requireStillTrue);

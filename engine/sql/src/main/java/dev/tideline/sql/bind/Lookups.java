@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.plan.Plans;
 import java.util.Collections;
 import java.util.stream.Collectors;
 import dev.tideline.plan.Plan;
@@ -29,7 +30,7 @@ public final class Lookups {
     /** What a place in the text names, with its query if that is a view. */
     private record Named(Namespace.Found found, Optional<QueryNode> query) {}
 
-    private record NamedColumn(String table, int position) {}
+    
 
     /** Reads the stored text of a query. */
     public interface Parser {
@@ -47,7 +48,7 @@ private final Parser parser;
     private final Map<TableName, Named> namedAt = new IdentityHashMap<>();
 
     private final Map<String, Set<Integer>> relationsNamed = new TreeMap<>();
-private final Map<TypedExpression, NamedColumn> columnsOffered = new IdentityHashMap<>();
+private final Map<TypedExpression, Runnable> onRead = new IdentityHashMap<>();
     private final Set<String> aggregatesNamed = new TreeSet<>();
     private int openViews;
     private int mostOutputs = MOST_OUTPUTS;
@@ -105,20 +106,23 @@ private final Map<TypedExpression, NamedColumn> columnsOffered = new IdentityHas
             case Namespace.View view -> expand(view, named.query().orElseThrow(), scope.binding());
         };
         if (openViews == 0) {
-            relationsNamed.putIfAbsent(written, new TreeSet<>());
-            for (int position = 0; position < rows.fields().size(); position++) {
-                columnsOffered.put(rows.fields().get(position).term(), new NamedColumn(written, position));
-            }
+            Set<Integer> read = relationsNamed.computeIfAbsent(written, _ -> new TreeSet<>());
+Plans.positions(0, rows.fields().size()).forEach(position -> whenRead(rows.fields().get(position), () -> read.add(position)));
         }
         return new FromBinder.Source(rows.relation(), Names.ofRelation(place.path().getLast(), named.found().name(), rows.fields()));
     }
 
     /** Call for each column that the text names, by a star too. */
     void noteRead(Field field) {
-        if (columnsOffered.get(field.term()) instanceof NamedColumn(String table, int position)) {
-            relationsNamed.get(table).add(position);
-        }
-    }
+        if (onRead.remove(field.term()) instanceof Runnable first) {
+first.run();
+}
+}
+
+/** The action runs when the text first names the column. */
+void whenRead(Field field, Runnable action) {
+onRead.put(field.term(), action);
+}
 
     private Named find(String written, Namespace namespace) {
         Namespace.Found found = ask(namespace::find, written).orElseThrow(() -> Namespace.undefined(written));

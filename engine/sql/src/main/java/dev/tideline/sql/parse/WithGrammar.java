@@ -8,6 +8,7 @@ import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.tree.QueryNode.With;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** WITH, and the clauses of a recursion: USING KEY, SEARCH and CYCLE. */
 final class WithGrammar {
@@ -16,12 +17,18 @@ final class WithGrammar {
     private WithGrammar() {}
 
     static QueryNode with(Tokens tokens) {
+        UnaryOperator<QueryNode> with = clause(tokens);
+        refuseWrite(tokens.peek(), "after");
+        return with.apply(QueryGrammar.body(tokens));
+    }
+
+    /** Reads up to the body. What it returns is to be given that, as soon as it has been read. */
+    static UnaryOperator<QueryNode> clause(Tokens tokens) {
         Token first = tokens.next();
         // The word is not reserved, so it may be the first table's name.
         boolean recursive = !tokens.peek(1).is("as") && !tokens.peek(1).is("(") && tokens.accept("recursive");
         List<CommonTable> tables = tokens.separated(() -> table(tokens));
-        refuseWrite(tokens.peek(), "after");
-        return new With(recursive, tables, QueryGrammar.body(tokens), Spans.from(first, tokens));
+        return body -> new With(recursive, tables, body, Spans.from(first, tokens));
     }
 
     private static CommonTable table(Tokens tokens) {
