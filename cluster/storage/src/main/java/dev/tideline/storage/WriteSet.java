@@ -1,12 +1,12 @@
 package dev.tideline.storage;
 
-import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Footprint;
 import dev.tideline.catalog.state.Load;
+import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Revisions;
@@ -165,10 +165,14 @@ public final class WriteSet implements AutoCloseable {
         return rights == null ? Rights.OPERATOR : rights;
     }
 
-    private static PMap<String, RowChecksum> renamed(PMap<String, RowChecksum> sums, CatalogState before, CatalogState after) {
+    private static PMap<String, RowChecksum> renamed(
+            PMap<String, RowChecksum> sums, CatalogState before, CatalogState after) {
         Map<String, RowChecksum> renamed = new HashMap<>();
         sums.forEach((name, rows) -> renamed.merge(
-                before.table(name).flatMap(old -> after.table(old.table().id())).map(now -> now.table().name()).orElse(name),
+                before.table(name)
+                        .flatMap(old -> after.table(old.table().id()))
+                        .map(now -> now.table().name())
+                        .orElse(name),
                 rows,
                 RowChecksum::plus));
         return HashTreePMap.from(renamed);
@@ -176,7 +180,8 @@ public final class WriteSet implements AutoCloseable {
 
     /** Where to put rows for a table. */
     public Write write(TableSnapshot content) {
-        if (open.get(content.table().id()) instanceof Write earlier && !earlier.table().equals(content.table())) {
+        if (open.get(content.table().id()) instanceof Write earlier
+                && !earlier.table().equals(content.table())) {
             // Another transaction has altered the table, and one file cannot hold rows of two shapes.
             stage(List.of(earlier));
             open.remove(content.table().id()).close();

@@ -1,16 +1,16 @@
 package dev.tideline.sql;
 
-import java.util.List;
-import java.util.Optional;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.sql.ObjectStatement.Action;
+import dev.tideline.sql.ObjectStatement.Kind;
+import dev.tideline.sql.parse.TypeGrammar;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
-import dev.tideline.sql.parse.TypeGrammar;
 import dev.tideline.sql.syntax.TypeName;
-import dev.tideline.sql.ObjectStatement.Action;
-import dev.tideline.sql.ObjectStatement.Kind;
+import java.util.List;
+import java.util.Optional;
 
 /** Parses ALTER TABLE, ALTER VIEW, ALTER SCHEMA and COMMENT. */
 final class AlterStatements {
@@ -22,7 +22,8 @@ final class AlterStatements {
             tokens.accept("only");
         }
         String name = name(tokens, kind);
-        List<Action> actions = lone(tokens, kind).map(List::of).orElseGet(() -> tokens.separated(() -> action(tokens, kind)));
+        List<Action> actions =
+                lone(tokens, kind).map(List::of).orElseGet(() -> tokens.separated(() -> action(tokens, kind)));
         return new Statement.ChangeObjects(new ObjectStatement.Alter(kind, name, ifExists, actions));
     }
 
@@ -38,12 +39,15 @@ final class AlterStatements {
             name = TableNames.of(path.subList(0, path.size() - 1));
             column = Optional.of(path.getLast());
         } else {
-            kind = tokens.acceptOneOf(Kind.values()).orElseThrow(() -> SqlException.notSupported("COMMENT ON " + tokens.peek().keyword()));
+            kind = tokens.acceptOneOf(Kind.values())
+                    .orElseThrow(() -> SqlException.notSupported(
+                            "COMMENT ON " + tokens.peek().keyword()));
             name = name(tokens, kind);
         }
         tokens.expect("is");
         Optional<String> text = tokens.accept("null") ? Optional.empty() : Optional.of(tokens.string());
-        return new Statement.ChangeObjects(new ObjectStatement.Comment(kind, name, column, text.filter(given -> !given.isEmpty())));
+        return new Statement.ChangeObjects(
+                new ObjectStatement.Comment(kind, name, column, text.filter(given -> !given.isEmpty())));
     }
 
     private static String name(Tokens tokens, Kind kind) {

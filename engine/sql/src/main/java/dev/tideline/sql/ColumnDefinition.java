@@ -1,17 +1,19 @@
 package dev.tideline.sql;
 
 import dev.tideline.columns.Column;
-import dev.tideline.sql.parse.ExpressionGrammar;
-import java.util.List;
-import java.util.Optional;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.sql.syntax.Tokens;
+import dev.tideline.sql.parse.ExpressionGrammar;
 import dev.tideline.sql.parse.TypeGrammar;
+import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.syntax.TypeName;
+import java.util.List;
+import java.util.Optional;
+
 /** A column, as CREATE TABLE and ADD COLUMN write it. */
 record ColumnDefinition(Column column, Optional<String> defaultText) {
-    private static final List<String> CONSTRAINTS = List.of("primary", "unique", "check", "references", "foreign", "constraint", "generated");
+    private static final List<String> CONSTRAINTS =
+            List.of("primary", "unique", "check", "references", "foreign", "constraint", "generated");
 
     static ColumnDefinition read(Tokens tokens) {
         refuseConstraint(tokens);

@@ -40,7 +40,11 @@ public final class ColumnLists {
     /** The ordinals of a table's columns of these names. No names means all that users see. */
     public static List<Integer> ordinals(List<String> names, Table table) {
         List<Integer> visible = table.visibleOrdinals();
-        return names.isEmpty() ? visible : positions(names, table.visibleColumns(), table.name()).stream().map(visible::get).toList();
+        return names.isEmpty()
+                ? visible
+                : positions(names, table.visibleColumns(), table.name()).stream()
+                        .map(visible::get)
+                        .toList();
     }
 
     /** For a new table. */

@@ -34,7 +34,7 @@ final class CopyStatements {
             return new Statement.CopyTo(query, format(tokens, "stdout"));
         }
         List<String> path = tokens.dottedName();
-String table = TableNames.of(path);
+        String table = TableNames.of(path);
         List<String> columns = tokens.list(tokens::name);
         if (columns.isEmpty() && tokens.accept("from", "stdin", "(", "format", "batches", ")")) {
             return new Statement.CopyBatches(table);

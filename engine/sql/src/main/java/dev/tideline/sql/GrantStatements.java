@@ -1,21 +1,23 @@
 package dev.tideline.sql;
 
-import java.util.List;
-import java.util.Optional;
-import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.SqlException;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
+import dev.tideline.columns.table.Privilege;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
 /** Parses the statements about schemas and privileges. */
 final class GrantStatements {
     private GrantStatements() {}
 
     static Statement createSchema(Tokens tokens) {
         boolean ifNotExists = tokens.accept("if", "not", "exists");
-        Optional<String> name = tokens.sees("authorization") ? Optional.empty() : Optional.of(TableNames.ofNew(List.of(tokens.name())));
+        Optional<String> name =
+                tokens.sees("authorization") ? Optional.empty() : Optional.of(TableNames.ofNew(List.of(tokens.name())));
         String owner = tokens.accept("authorization") ? user(tokens) : ObjectStatement.CURRENT_USER;
         tokens.refuse("%s inside CREATE SCHEMA", "create", "grant");
         return new Statement.ChangeObjects(new ObjectStatement.CreateSchema(name.orElse(owner), ifNotExists, owner));
@@ -23,7 +25,8 @@ final class GrantStatements {
 
     static Statement dropSchema(Tokens tokens) {
         boolean ifExists = tokens.accept("if", "exists");
-        return new Statement.ChangeObjects(new ObjectStatement.DropSchema(tokens.separated(tokens::name), ifExists, TableStatements.cascades(tokens)));
+        return new Statement.ChangeObjects(new ObjectStatement.DropSchema(
+                tokens.separated(tokens::name), ifExists, TableStatements.cascades(tokens)));
     }
 
     static Statement reassignOwned(Tokens tokens) {
@@ -47,7 +50,10 @@ final class GrantStatements {
             if (tokens.accept("all", "tables", "in", "schema")) {
                 return new ObjectStatement.PresentRelations(tokens.separated(tokens::name));
             }
-            if (!tokens.peek(1).is("to") && !tokens.peek(1).is("from") && tokens.peek(1).isName() && !tokens.accept("table")) {
+            if (!tokens.peek(1).is("to")
+                    && !tokens.peek(1).is("from")
+                    && tokens.peek(1).isName()
+                    && !tokens.accept("table")) {
                 if (!tokens.accept("schema")) {
                     throw tokens.peek().notSupported("A privilege on anything but tables, views and schemas");
                 }
@@ -58,7 +64,9 @@ final class GrantStatements {
     }
 
     static Statement alterDefaultPrivileges(Tokens tokens) {
-        List<String> creators = tokens.accept("for", "role") || tokens.accept("for", "user") ? users(tokens) : List.of(ObjectStatement.CURRENT_USER);
+        List<String> creators = tokens.accept("for", "role") || tokens.accept("for", "user")
+                ? users(tokens)
+                : List.of(ObjectStatement.CURRENT_USER);
         if (!tokens.accept("in", "schema")) {
             throw SqlException.notSupported("ALTER DEFAULT PRIVILEGES without IN SCHEMA");
         }
@@ -76,7 +84,8 @@ final class GrantStatements {
     }
 
     static String user(Tokens tokens) {
-        boolean isSelf = tokens.accept("current_user") || tokens.accept("session_user") || tokens.accept("current_role");
+        boolean isSelf =
+                tokens.accept("current_user") || tokens.accept("session_user") || tokens.accept("current_role");
         return isSelf ? ObjectStatement.CURRENT_USER : tokens.name();
     }
 
@@ -95,14 +104,18 @@ final class GrantStatements {
             TableStatements.cascades(tokens);
         }
         List<Privilege> privileges = all
-                ? Stream.of(Privilege.values()).filter(privilege -> privilege.isForSchemas() == (on instanceof ObjectStatement.Schemas)).toList()
+                ? Stream.of(Privilege.values())
+                        .filter(privilege -> privilege.isForSchemas() == (on instanceof ObjectStatement.Schemas))
+                        .toList()
                 : listed;
         return new Statement.ChangeObjects(new ObjectStatement.Grant(privileges, on, grantees, granted));
     }
 
     private static Privilege privilege(Tokens tokens) {
-        tokens.refuse("The privilege %s", "references", "trigger", "connect", "temporary", "temp", "execute", "maintain");
-        Privilege privilege = tokens.acceptOneOf(Privilege.values()).orElseThrow(() -> tokens.peek().syntaxError());
+        tokens.refuse(
+                "The privilege %s", "references", "trigger", "connect", "temporary", "temp", "execute", "maintain");
+        Privilege privilege = tokens.acceptOneOf(Privilege.values())
+                .orElseThrow(() -> tokens.peek().syntaxError());
         tokens.refuse("A privilege on a column", "(");
         return privilege;
     }

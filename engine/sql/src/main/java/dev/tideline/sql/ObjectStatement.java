@@ -1,10 +1,11 @@
 package dev.tideline.sql;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Privilege;
 import java.util.List;
 import java.util.Optional;
-import dev.tideline.columns.table.Privilege;
-import dev.tideline.columns.Type;
+
 /** A statement about schemas, owners, privileges or comments, or an ALTER of a table or a view. */
 public sealed interface ObjectStatement {
     /** In place of a user's name, whoever runs the statement. No name is empty. */
@@ -29,7 +30,8 @@ public sealed interface ObjectStatement {
     record ReassignOwned(List<String> from, String to) implements ObjectStatement {}
 
     /** A REVOKE, unless {@code granted}. */
-    record Grant(List<Privilege> privileges, Objects on, List<String> grantees, boolean granted) implements ObjectStatement {}
+    record Grant(List<Privilege> privileges, Objects on, List<String> grantees, boolean granted)
+            implements ObjectStatement {}
 
     /** What a {@link Grant} is on. */
     sealed interface Objects {}

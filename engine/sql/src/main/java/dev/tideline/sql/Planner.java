@@ -1,10 +1,5 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.bind.Defaults;
-import dev.tideline.sql.bind.Namespace;
-import dev.tideline.columns.table.Privilege;
-import dev.tideline.sql.tree.QueryNode;
-import java.util.Set;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
@@ -12,17 +7,20 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Zone;
+import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.PlanSize;
-import dev.tideline.plan.Plans;
 import dev.tideline.sql.bind.Binding;
 import dev.tideline.sql.bind.CorrectionBinder;
+import dev.tideline.sql.bind.Defaults;
 import dev.tideline.sql.bind.LocatedError;
 import dev.tideline.sql.bind.Lookups;
+import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.bind.NaturalOrders;
 import dev.tideline.sql.bind.QueryBinder;
+import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.typing.DeclaredScales;
 import dev.tideline.sql.typing.Library;
 import dev.tideline.sql.typing.SessionZone;
@@ -33,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -47,8 +46,6 @@ public final class Planner {
      */
     public record Parameter(Type type, Object value) {}
 
-    
-
     /**
      * @param now the one moment that now() gives, in every attempt at every piece of the query
      * @param statementStart likewise for statement_timestamp(). In a transaction block, it is later
@@ -56,7 +53,7 @@ public final class Planner {
      * @param timeZone the session's
      */
     public record Context(
-Namespace names,
+            Namespace names,
             java.util.function.Function<String, Optional<Defined>> aggregates,
             List<Parameter> parameters,
             String user,
@@ -67,7 +64,8 @@ Namespace names,
         /** Where no views or aggregates have been created. */
         public Context(
                 java.util.function.Function<String, Optional<Table>> tables, List<Parameter> parameters, Instant now) {
-            this(Namespace.of(tables),
+            this(
+                    Namespace.of(tables),
                     _ -> Optional.empty(),
                     parameters,
                     "tideline",
@@ -162,8 +160,17 @@ Namespace names,
 
     /** A default's value for this statement, as an expression of the column's type that reads no row. */
     public Expression valueOf(Namespace.Default saved, Column column, Context context) {
-        return DeepStack.call(() -> SessionZone.during(context.timeZone(), () -> Defaults.bind(
-                binding(context, _ -> new TypedExpression.Untyped(null), Binding.Purpose.PLAN, Optional.empty(), NaturalOrders.ignored()), saved, column)));
+        return DeepStack.call(() -> SessionZone.during(
+                context.timeZone(),
+                () -> Defaults.bind(
+                        binding(
+                                context,
+                                _ -> new TypedExpression.Untyped(null),
+                                Binding.Purpose.PLAN,
+                                Optional.empty(),
+                                NaturalOrders.ignored()),
+                        saved,
+                        column)));
     }
 
     public ViewDescription describe(Statement.CreateView view, Context context) {
@@ -203,7 +210,9 @@ Namespace names,
     }
 
     private Plan plan(Statement.Insert insert, Context context, Parameters parameters) {
-        Namespace.Target table = binding(context, parameters, NaturalOrders.ignored()).lookups().target(insert.table(), Privilege.INSERT);
+        Namespace.Target table = binding(context, parameters, NaturalOrders.ignored())
+                .lookups()
+                .target(insert.table(), Privilege.INSERT);
         boolean listed = !insert.columns().isEmpty();
         List<Integer> targets = ColumnLists.ordinals(insert.columns(), table.table());
         Statement.Query source = insert.source();
@@ -218,7 +227,7 @@ Namespace names,
     }
 
     private Plan plan(Statement.Correct statement, Context context, Parameters parameters) {
-        
+
         java.util.function.Function<Binding, Plan> bind = binding -> CorrectionBinder.plan(
                 binding, statement.correction(), statement.parts().tree());
         return guarded(statement.parts(), context, () -> {

@@ -98,9 +98,9 @@ final class SessionStatements {
 
     static Statement discard(Tokens tokens) {
         tokens.refuse("DISCARD %s", "plans", "sequences");
-if (tokens.accept("temp") || tokens.accept("temporary")) {
-return new Statement.DiscardTemporary();
-}
+        if (tokens.accept("temp") || tokens.accept("temporary")) {
+            return new Statement.DiscardTemporary();
+        }
         tokens.expect("all");
         return new Statement.DiscardAll();
     }

@@ -1,9 +1,7 @@
 package dev.tideline.sql;
 
-import java.util.Map;
 import dev.tideline.algebra.defined.Definition;
 import dev.tideline.columns.Column;
-import dev.tideline.columns.Type;
 import dev.tideline.sql.parse.QueryGrammar;
 import dev.tideline.sql.syntax.Tokens;
 import dev.tideline.sql.tree.Correction;
@@ -12,6 +10,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -73,9 +72,16 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
      *
      * @param defaults their texts, by the names of their columns
      */
-    record CreateTable(String name, boolean ifNotExists, List<Column> columns, List<Integer> partitionKey, int partitions, Map<String, String> defaults)
+    record CreateTable(
+            String name,
+            boolean ifNotExists,
+            List<Column> columns,
+            List<Integer> partitionKey,
+            int partitions,
+            Map<String, String> defaults)
             implements Defines {
-        public CreateTable(String name, boolean ifNotExists, List<Column> columns, List<Integer> partitionKey, int partitions) {
+        public CreateTable(
+                String name, boolean ifNotExists, List<Column> columns, List<Integer> partitionKey, int partitions) {
             this(name, ifNotExists, columns, partitionKey, partitions, Map.of());
         }
     }
@@ -198,7 +204,7 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
 
     record DiscardAll() implements SessionCommand {}
 
-record DiscardTemporary() implements SessionCommand {}
+    record DiscardTemporary() implements SessionCommand {}
 
     /** A statement about users. ROLE is another word for USER, as in PostgreSQL. */
     sealed interface AboutUsers extends Administers {
@@ -211,7 +217,8 @@ record DiscardTemporary() implements SessionCommand {}
         }
 
         /** The roles may be groups too. With members, it is one itself. */
-        record Create(String name, Optional<Password> password, List<String> roles, List<String> members) implements AboutUsers {
+        record Create(String name, Optional<Password> password, List<String> roles, List<String> members)
+                implements AboutUsers {
             public Create(String name, Optional<Password> password, List<String> roles) {
                 this(name, password, roles, List.of());
             }

@@ -20,30 +20,30 @@ final class StatementGrammar {
 
     private static final List<Form> FORMS = List.of(
             new Form("alter default privileges", GrantStatements::alterDefaultPrivileges),
-new Form("alter node", StatementGrammar::alterNode),
+            new Form("alter node", StatementGrammar::alterNode),
             new Form("alter schema", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.SCHEMA)),
-new Form("alter table", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.TABLE)),
-new Form("alter view", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.VIEW)),
+            new Form("alter table", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.TABLE)),
+            new Form("alter view", tokens -> AlterStatements.alter(tokens, ObjectStatement.Kind.VIEW)),
             new Form("close", SessionStatements::close),
             new Form("comment on", AlterStatements::comment),
-new Form("copy", CopyStatements::read),
+            new Form("copy", CopyStatements::read),
             new Form("create aggregate", AggregateStatements::create),
             new Form("create schema", GrantStatements::createSchema),
-new Form("create", TableStatements::createRelation),
+            new Form("create", TableStatements::createRelation),
             new Form("deallocate", SessionStatements::deallocate),
             new Form("declare", SessionStatements::declare),
             new Form("discard", SessionStatements::discard),
             new Form("drop aggregate", AggregateStatements::drop),
             new Form("drop schema", GrantStatements::dropSchema),
-new Form("drop table", tokens -> TableStatements.drop(tokens, false)),
+            new Form("drop table", tokens -> TableStatements.drop(tokens, false)),
             new Form("drop view", tokens -> TableStatements.drop(tokens, true)),
             new Form("explain", StatementGrammar::explain),
             new Form("fetch", SessionStatements::fetch),
             new Form("grant", tokens -> GrantStatements.grant(tokens, true)),
-new Form("insert", TableStatements::insert),
+            new Form("insert", TableStatements::insert),
             new Form("reassign owned by", GrantStatements::reassignOwned),
-new Form("reset", SessionStatements::reset),
-new Form("revoke", tokens -> GrantStatements.grant(tokens, false)),
+            new Form("reset", SessionStatements::reset),
+            new Form("revoke", tokens -> GrantStatements.grant(tokens, false)),
             new Form("set", SessionStatements::set),
             new Form("show", SessionStatements::show),
             new Form("truncate", CorrectionStatements::truncate));
@@ -77,7 +77,7 @@ new Form("revoke", tokens -> GrantStatements.grant(tokens, false)),
         if (!first.isOneOf(OTHER_COMMANDS)) {
             throw first.syntaxError();
         }
-        boolean needsObject =  first.is("drop") || first.is("alter");
+        boolean needsObject = first.is("drop") || first.is("alter");
         throw first.notSupported(
                 needsObject ? first.keyword() + " " + tokens.peek().keyword() : first.keyword());
     }

@@ -1,36 +1,34 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.tree.ExpressionNode;
-import java.util.HashMap;
-import java.util.Map;
-import dev.tideline.sql.tree.QueryNode;
-import dev.tideline.columns.table.RelationName;
-import java.util.Set;
-import dev.tideline.sql.tree.Span;
-import java.util.stream.Stream;
-import dev.tideline.sql.syntax.Token;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.sql.parse.QueryGrammar;
-import dev.tideline.sql.parse.TypeGrammar;
 import dev.tideline.sql.syntax.TableNames;
+import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
-import dev.tideline.sql.syntax.TypeName;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.QueryNode;
+import dev.tideline.sql.tree.Span;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Parses INSERT, and CREATE and DROP of tables and views. */
 final class TableStatements {
-    
 
     private TableStatements() {}
 
     /** What follows CREATE, for a table or a view. */
     static Statement createRelation(Tokens tokens) {
         boolean replace = tokens.accept("or", "replace");
-        boolean temporary = Stream.of("temporary", "temp", "local temporary", "local temp", "global temporary", "global temp")
+        boolean temporary = Stream.of(
+                        "temporary", "temp", "local temporary", "local temp", "global temporary", "global temp")
                 .anyMatch(words -> tokens.accept(words.split(" ")));
         if (tokens.accept("view")) {
             return createView(tokens, replace, temporary);
@@ -38,7 +36,9 @@ final class TableStatements {
         if (!replace && tokens.accept("table")) {
             return create(tokens, temporary);
         }
-        throw tokens.peek().notSupported((replace ? "CREATE OR REPLACE " : "CREATE ") + tokens.peek().keyword());
+        throw tokens.peek()
+                .notSupported((replace ? "CREATE OR REPLACE " : "CREATE ")
+                        + tokens.peek().keyword());
     }
 
     static Statement queryOrSelectInto(Tokens tokens) {
@@ -65,7 +65,8 @@ final class TableStatements {
     private static String newName(List<String> path, boolean temporary) {
         String name = TableNames.ofNew(path);
         if (temporary && path.size() > 1 && !RelationName.of(name).isTemporary()) {
-            throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "cannot create temporary relation in non-temporary schema");
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION, "cannot create temporary relation in non-temporary schema");
         }
         return temporary && path.size() == 1 ? new RelationName(RelationName.TEMPORARY, name).key() : name;
     }
@@ -84,7 +85,9 @@ final class TableStatements {
                 return likes.add(like(tokens, columns.size()));
             }
             ColumnDefinition definition = ColumnDefinition.read(tokens);
-            definition.defaultText().ifPresent(text -> defaults.put(definition.column().name(), text));
+            definition
+                    .defaultText()
+                    .ifPresent(text -> defaults.put(definition.column().name(), text));
             return columns.add(definition.column());
         });
         refuseTableOptions(tokens);
@@ -108,7 +111,8 @@ final class TableStatements {
         }
         refuseTableOptions(tokens);
         if (!likes.isEmpty()) {
-            return new Statement.CreateTableLike(new Statement.CreateTable(name, ifNotExists, columns, List.of(), partitions, defaults), likes, key);
+            return new Statement.CreateTableLike(
+                    new Statement.CreateTable(name, ifNotExists, columns, List.of(), partitions, defaults), likes, key);
         }
         if (columns.isEmpty()) {
             tokens.expect("as");
@@ -124,7 +128,8 @@ final class TableStatements {
 
     private static void refuseTableOptions(Tokens tokens) {
         tokens.accept("on", "commit", "preserve", "rows");
-tokens.refuse("CREATE TABLE ... %s", "on commit", "with", "inherits", "using", "tablespace", "partition of", "of");
+        tokens.refuse(
+                "CREATE TABLE ... %s", "on commit", "with", "inherits", "using", "tablespace", "partition of", "of");
     }
 
     /** No table has anything else that could be included. */
@@ -135,7 +140,9 @@ tokens.refuse("CREATE TABLE ... %s", "on commit", "with", "inherits", "using", "
         while (tokens.sees("including") || tokens.sees("excluding")) {
             boolean included = tokens.next().is("including");
             Token what = tokens.next();
-            if (!what.isOneOf(Set.of("all comments compression constraints defaults generated identity indexes statistics storage".split(" ")))) {
+            if (!what.isOneOf(
+                    Set.of("all comments compression constraints defaults generated identity indexes statistics storage"
+                            .split(" ")))) {
                 throw what.syntaxError();
             }
             defaults = what.is("all") || what.is("defaults") ? included : defaults;
@@ -148,7 +155,9 @@ tokens.refuse("CREATE TABLE ... %s", "on commit", "with", "inherits", "using", "
         String name = newName(tokens.dottedName(), temporary);
         List<String> columns = tokens.list(tokens::name);
         // Every view is such a barrier.
-        if (!tokens.accept("with", "(", "security_barrier", ")") && !tokens.accept("with", "(", "security_barrier", "=", "true", ")") && tokens.sees("with")) {
+        if (!tokens.accept("with", "(", "security_barrier", ")")
+                && !tokens.accept("with", "(", "security_barrier", "=", "true", ")")
+                && tokens.sees("with")) {
             throw SqlException.notSupported("A view with options");
         }
         tokens.expect("as");
@@ -184,7 +193,10 @@ tokens.refuse("CREATE TABLE ... %s", "on commit", "with", "inherits", "using", "
         List<String> columns = QueryGrammar.startsQuery(tokens.peek(1)) ? List.of() : tokens.list(tokens::name);
         tokens.refuse("INSERT ... %s", "overriding");
         Statement.Query source = columns.isEmpty() && tokens.accept("default", "values")
-                ? new Statement.Query(new QueryNode.ValuesList(List.of(List.of(new ExpressionNode.DefaultValue(Span.NONE))), Span.NONE), List.of())
+                ? new Statement.Query(
+                        new QueryNode.ValuesList(
+                                List.of(List.of(new ExpressionNode.DefaultValue(Span.NONE))), Span.NONE),
+                        List.of())
                 : Statement.Query.read(tokens);
         tokens.refuse("INSERT ... %s", "on conflict", "returning");
         return new Statement.Insert(table, columns, source);

@@ -35,7 +35,8 @@ final class UserStatements {
             return new AboutUsers.Grant(group, names(), joins);
         }
         if (accept("create")) {
-            return discreetly("CREATE USER name [PASSWORD 'text'] [IN ROLE role, ...] [USER member, ...]", this::create);
+            return discreetly(
+                    "CREATE USER name [PASSWORD 'text'] [IN ROLE role, ...] [USER member, ...]", this::create);
         }
         if (tokens.accept("alter", "system", "set", "seats")) {
             return limit("seats", Optional.empty());
@@ -98,9 +99,9 @@ final class UserStatements {
         tokens.accept("with");
         Optional<Password> password = Optional.empty();
         List<String> roles = List.of();
-List<String> members = List.of();
-boolean mayLogIn = true;
-while (true) {
+        List<String> members = List.of();
+        boolean mayLogIn = true;
+        while (true) {
             if (mayLogIn && (tokens.sees("password") || tokens.sees("encrypted"))) {
                 password = password();
             } else if (tokens.accept("in", "role") || tokens.accept("in", "group")) {

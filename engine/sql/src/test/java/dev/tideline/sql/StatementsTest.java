@@ -65,7 +65,8 @@ class StatementsTest {
         assertThat(Statements.parse("""
                 CREATE TABLE IF NOT EXISTS public.Legs (Src int8 NOT NULL, "Cost" DECIMAL(12, 2) NULL, at TIMESTAMP)
                 PARTITION BY HASH (at, src) PARTITIONS 8;"""))
-                .isEqualTo(new Statement.CreateTable("public.legs",
+                .isEqualTo(new Statement.CreateTable(
+                        "public.legs",
                         true,
                         List.of(
                                 new Column("src", Type.BIGINT, false),

@@ -1,12 +1,12 @@
 package dev.tideline.sql;
 
-import dev.tideline.sql.bind.Namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Zone;
 import dev.tideline.plan.Plan;
+import dev.tideline.sql.bind.Namespace;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -58,7 +58,8 @@ class StoredViewsTest {
 
     private static Plan plan(String query, String view) {
         Planner.Context context = new Planner.Context(
-                _ -> Optional.of(new Namespace.View("public.saved", view, List.of("a"), true, Optional.empty(), _ -> Optional.empty())),
+                _ -> Optional.of(new Namespace.View(
+                        "public.saved", view, List.of("a"), true, Optional.empty(), _ -> Optional.empty())),
                 _ -> Optional.empty(),
                 List.of(),
                 "tideline",

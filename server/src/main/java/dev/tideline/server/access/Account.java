@@ -1,10 +1,10 @@
 package dev.tideline.server.access;
 
-import dev.tideline.catalog.state.Grantees;
-import java.util.List;
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.Grantees;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.User.Role;
+import java.util.List;
 import java.util.Optional;
 
 /** Whoever has logged in. Roles are looked up at each use, so a REVOKE or DROP USER reaches open sessions. */
@@ -33,8 +33,7 @@ public final class Account {
 
     /** By this node's copy of the catalog, which is as new as any snapshot that the node has taken. */
     public boolean has(Role role) {
-        return this == BUILT_IN
-                || catalog.local().directory().permissionsOf(id).has(role);
+        return this == BUILT_IN || catalog.local().directory().permissionsOf(id).has(role);
     }
 
     /** Whether it may see and cancel the queries of that user. */

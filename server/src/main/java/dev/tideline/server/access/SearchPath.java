@@ -1,14 +1,15 @@
 package dev.tideline.server.access;
 
+import dev.tideline.columns.table.RelationName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.function.Predicate;
-import dev.tideline.columns.table.RelationName;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+
 /**
  * Where a session looks for a table whose name has no schema.
  *
@@ -21,14 +22,18 @@ public record SearchPath(List<String> listed, Optional<String> temporary) {
     /** They hold only the system's own relations, and everyone may use them. */
     public static final List<String> BUILT_IN = List.of(CATALOG, "information_schema", "system");
 
-    private static final Pattern ELEMENT = Pattern.compile("\\G\\s*(?:\"((?:[^\"]|\"\")*+)\"|([^\\s,\"]++))\\s*(?:,(?!\\s*$)|$)");
+    private static final Pattern ELEMENT =
+            Pattern.compile("\\G\\s*(?:\"((?:[^\"]|\"\")*+)\"|([^\\s,\"]++))\\s*(?:,(?!\\s*$)|$)");
 
     /** Reads the setting. Throws {@link IllegalArgumentException} unless it is a list of names. */
     public static List<String> parse(String setting) {
         List<String> names = new ArrayList<>();
         int end = 0;
         for (Matcher element = ELEMENT.matcher(setting); element.find(); end = element.end()) {
-            names.add(element.group(1) == null ? element.group(2).toLowerCase(Locale.ROOT) : element.group(1).replace("\"\"", "\""));
+            names.add(
+                    element.group(1) == null
+                            ? element.group(2).toLowerCase(Locale.ROOT)
+                            : element.group(1).replace("\"\"", "\""));
         }
         if (!setting.substring(end).isBlank()) {
             throw new IllegalArgumentException("expected names, with commas between them");
@@ -40,12 +45,15 @@ public record SearchPath(List<String> listed, Optional<String> temporary) {
     public Stream<String> usable(String user, Predicate<String> mayUse) {
         return listed.stream()
                 .map(schema -> schema.equals("$user") ? user : schema)
-                .filter(schema -> BUILT_IN.contains(schema) || schema.equals(RelationName.TEMPORARY) || mayUse.test(schema));
+                .filter(schema ->
+                        BUILT_IN.contains(schema) || schema.equals(RelationName.TEMPORARY) || mayUse.test(schema));
     }
 
     /** The schemas to look in, in order. As in PostgreSQL, the temporary one and pg_catalog come first unless they are listed. */
     public List<String> searched(String user, Predicate<String> mayUse) {
-        return Stream.concat(Stream.of(RelationName.TEMPORARY, CATALOG).filter(schema -> !listed.contains(schema)), usable(user, mayUse))
+        return Stream.concat(
+                        Stream.of(RelationName.TEMPORARY, CATALOG).filter(schema -> !listed.contains(schema)),
+                        usable(user, mayUse))
                 .flatMap(schema -> schema.equals(RelationName.TEMPORARY) ? temporary.stream() : Stream.of(schema))
                 .toList();
     }

@@ -78,8 +78,13 @@ public final class UserChanges {
 
     /** Any role that is not built in is a group. */
     private static Stream<Users.Change> joining(List<String> members, List<String> roles, boolean granted) {
-        List<String> groups = roles.stream().filter(name -> role(name).isEmpty()).map(UserChanges::changeable).toList();
-        return groups.isEmpty() || members.isEmpty() ? Stream.empty() : Stream.of(new Users.Join(members, groups, granted));
+        List<String> groups = roles.stream()
+                .filter(name -> role(name).isEmpty())
+                .map(UserChanges::changeable)
+                .toList();
+        return groups.isEmpty() || members.isEmpty()
+                ? Stream.empty()
+                : Stream.of(new Users.Join(members, groups, granted));
     }
 
     private static String changeable(String name) {

@@ -82,8 +82,8 @@ final class AccessControl implements Transaction {
     private static Role needed(Statement.Change statement) {
         return switch (statement) {
             case Statement.CreateAggregate _, Statement.DropAggregate _ -> Role.WRITER;
-// Owners and privileges decide the rest.
-case Statement.WritesRows _, Statement.Defines _ -> Role.READER;
+            // Owners and privileges decide the rest.
+            case Statement.WritesRows _, Statement.Defines _ -> Role.READER;
             case AboutUsers.CancelQuery _ -> Role.READER;
             case Statement.Administers _ -> Role.ADMIN;
         };

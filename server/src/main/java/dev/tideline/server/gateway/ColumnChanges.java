@@ -1,32 +1,32 @@
 package dev.tideline.server.gateway;
 
-import java.util.ArrayList;
+import dev.tideline.catalog.state.CatalogObject;
+import dev.tideline.catalog.state.Details;
+import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
-import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.columns.Column;
-import dev.tideline.sql.ColumnLists;
-import dev.tideline.catalog.state.Details;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.Zone;
+import dev.tideline.columns.table.RowChecks;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.wire.Dialects;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Expression;
-import java.util.List;
-import dev.tideline.sql.bind.Namespace;
-import dev.tideline.catalog.state.ObjectChange;
-import dev.tideline.sql.ObjectStatement;
-import java.util.Optional;
-import dev.tideline.sql.Planner;
 import dev.tideline.plan.Plans;
 import dev.tideline.server.session.Request;
-import dev.tideline.columns.table.RowChecks;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.Type;
-import java.util.function.UnaryOperator;
-import dev.tideline.columns.Vector;
-import dev.tideline.columns.Zone;
+import dev.tideline.sql.ColumnLists;
+import dev.tideline.sql.ObjectStatement;
+import dev.tideline.sql.Planner;
+import dev.tideline.sql.bind.Namespace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Runs the parts of ALTER TABLE that are about columns, and works out columns' defaults. */
 record ColumnChanges(Planner planner, Request request, WriteStatement write) {
@@ -40,12 +40,20 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
                     write.step(new ObjectChange.DropColumn(id, ordinal(table, column), cascade));
                 }
             }
-            case ObjectStatement.RenameColumn(String column, String name) -> write.step(new ObjectChange.RenameColumn(id, ordinal(table, column), name));
+            case ObjectStatement.RenameColumn(String column, String name) ->
+                write.step(new ObjectChange.RenameColumn(id, ordinal(table, column), name));
             case ObjectStatement.SetType(String column, Type type, int longest) -> {
                 int ordinal = ordinal(table, column);
-                write.step(new ObjectChange.WidenColumn(id, ordinal, table.column(ordinal).type(), type, longest, table.columns().size()));
+                write.step(new ObjectChange.WidenColumn(
+                        id,
+                        ordinal,
+                        table.column(ordinal).type(),
+                        type,
+                        longest,
+                        table.columns().size()));
             }
-            case ObjectStatement.DropNotNull(String column) -> write.step(new ObjectChange.AllowNulls(id, ordinal(table, column)));
+            case ObjectStatement.DropNotNull(String column) ->
+                write.step(new ObjectChange.AllowNulls(id, ordinal(table, column)));
             case ObjectStatement.SetDefault(String column, Optional<String> text) -> {
                 int ordinal = ordinal(table, column);
                 setDefault(id, ordinal, table.column(ordinal), text);
@@ -56,8 +64,10 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
     /** It is bound now, so that a mistake in it shows now. */
     void setDefault(long table, int ordinal, Column column, Optional<String> text) {
         Zone zone = write.caller().settings().timeZone();
-        text.ifPresent(given -> planner.valueOf(new Namespace.Default(given, zone), column, write.view().context(request)));
-        write.step(new ObjectChange.SetDefault(table, ordinal, text.map(given -> new Details.ColumnDefault(given, Dialects.CURRENT, zone.name()))));
+        text.ifPresent(given -> planner.valueOf(
+                new Namespace.Default(given, zone), column, write.view().context(request)));
+        write.step(new ObjectChange.SetDefault(
+                table, ordinal, text.map(given -> new Details.ColumnDefault(given, Dialects.CURRENT, zone.name()))));
     }
 
     /** For a load that gives only some columns: the whole table's batch, from one with those. */
@@ -69,14 +79,20 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
         List<Function<Batch, Vector>> sources = new ArrayList<>();
         for (Column column : columns) {
             int position = given.indexOf(sources.size());
-            Optional<Object> value = Optional.ofNullable(position < 0 ? target.defaults().get(sources.size()) : null)
+            Optional<Object> value = Optional.ofNullable(
+                            position < 0 ? target.defaults().get(sources.size()) : null)
                     .flatMap(saved -> valueOf(saved, column));
             if (position < 0 && value.isEmpty() && !column.nullable()) {
-                throw new SqlException(SqlState.NOT_NULL_VIOLATION, "column \"" + column.name() + "\" is NOT NULL, but is not given");
+                throw new SqlException(
+                        SqlState.NOT_NULL_VIOLATION, "column \"" + column.name() + "\" is NOT NULL, but is not given");
             }
-            sources.add(position < 0 ? rows -> Batches.constant(column.type(), value.orElse(null), rows.size()) : rows -> rows.column(position));
+            sources.add(
+                    position < 0
+                            ? rows -> Batches.constant(column.type(), value.orElse(null), rows.size())
+                            : rows -> rows.column(position));
         }
-        return rows -> new Batch(rows.size(), sources.stream().map(source -> source.apply(rows)).toList());
+        return rows -> new Batch(
+                rows.size(), sources.stream().map(source -> source.apply(rows)).toList());
     }
 
     static int ordinal(Table table, String column) {
@@ -90,7 +106,8 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
         }
         Zone zone = write.caller().settings().timeZone();
         Optional<Object> value = add.defaultText().flatMap(text -> valueOf(new Namespace.Default(text, zone), column));
-        write.step(new ObjectChange.AddColumn(table.id(), table.columns().size(), column, value.map(given -> admitted(table, column, given))));
+        write.step(new ObjectChange.AddColumn(
+                table.id(), table.columns().size(), column, value.map(given -> admitted(table, column, given))));
         if (add.defaultText().isPresent()) {
             setDefault(table.id(), table.columns().size(), column, add.defaultText());
         }
@@ -99,12 +116,15 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
     /** No write will check it, since the old rows are never written again. */
     private static Object admitted(Table table, Column column, Object value) {
         Table alone = new Table(table.id(), table.name(), List.of(column), List.of(), 1);
-        return RowChecks.admit(alone, new Batch(1, List.of(Batches.constant(column.type(), value, 1)))).column(0).get(0);
+        return RowChecks.admit(alone, new Batch(1, List.of(Batches.constant(column.type(), value, 1))))
+                .column(0)
+                .get(0);
     }
 
     private Optional<Object> valueOf(Namespace.Default saved, Column column) {
         Expression value = planner.valueOf(saved, column, write.view().context(request));
-        return Optional.ofNullable(Evaluator.of(value).evaluate(new Batch(1, List.of())).get(0));
+        return Optional.ofNullable(
+                Evaluator.of(value).evaluate(new Batch(1, List.of())).get(0));
     }
 
     private static boolean has(Table table, String column) {

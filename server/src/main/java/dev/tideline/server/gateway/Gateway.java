@@ -1,12 +1,12 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.columns.SqlException;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillSpace;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
@@ -174,7 +174,9 @@ public final class Gateway implements Database {
             default -> planner.plan((Statement.Query) explain.subject(), view.context(request));
         };
         if (view.names().hidesRows()) {
-            throw new SqlException(SqlState.NO_PRIVILEGE, "permission denied: EXPLAIN tells of all the rows beneath a view, so it needs SELECT on what the view reads");
+            throw new SqlException(
+                    SqlState.NO_PRIVILEGE,
+                    "permission denied: EXPLAIN tells of all the rows beneath a view, so it needs SELECT on what the view reads");
         }
         Optional<Table> target = writes.tables().targetOf(explain.subject(), planned, view);
         Plan plan = queries.filledIn(planned, view);

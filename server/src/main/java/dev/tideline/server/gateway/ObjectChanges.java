@@ -1,22 +1,22 @@
 package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.state.CatalogObject;
+import dev.tideline.catalog.state.CatalogObject.Kind;
 import dev.tideline.catalog.state.Command;
-import java.util.function.Consumer;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.Directory;
-import java.util.List;
-import java.util.Locale;
 import dev.tideline.catalog.state.ObjectChange;
-import dev.tideline.sql.ObjectStatement;
-import java.util.Optional;
-import dev.tideline.columns.table.RelationName;
-import dev.tideline.server.access.SearchPath;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import java.util.stream.Stream;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.server.access.SearchPath;
+import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.syntax.TableNames;
-import dev.tideline.catalog.state.CatalogObject.Kind;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Runs the statements about schemas, owners, privileges and comments, and ALTER. It finds the objects; the catalog's rules do the rest. */
 record ObjectChanges(ColumnChanges columns, WriteStatement write) {
@@ -29,7 +29,8 @@ record ObjectChanges(ColumnChanges columns, WriteStatement write) {
             case ObjectStatement.Comment comment -> comment(comment);
             case ObjectStatement.Grant grant -> grant(grant);
             case ObjectStatement.ReassignOwned(List<String> from, String to) -> {
-                from.forEach(owner -> write.step(new ObjectChange.ReassignOwned(names().grantee(owner), names().grantee(to))));
+                from.forEach(owner ->
+                        write.step(new ObjectChange.ReassignOwned(names().grantee(owner), names().grantee(to))));
                 yield "REASSIGN OWNED";
             }
         };
@@ -38,7 +39,10 @@ record ObjectChanges(ColumnChanges columns, WriteStatement write) {
     }
 
     private String createSchema(ObjectStatement.CreateSchema create) {
-        String name = unreserved(create.name().equals(ObjectStatement.CURRENT_USER) ? write.caller().account().name() : create.name());
+        String name = unreserved(
+                create.name().equals(ObjectStatement.CURRENT_USER)
+                        ? write.caller().account().name()
+                        : create.name());
         if (!create.ifNotExists() || directory().schema(name).isEmpty()) {
             write.step(new ObjectChange.CreateSchema(name, names().grantee(create.owner())));
         }
@@ -47,7 +51,9 @@ record ObjectChanges(ColumnChanges columns, WriteStatement write) {
 
     private String dropSchemas(ObjectStatement.DropSchema drop) {
         for (String name : drop.names().stream().distinct().toList()) {
-            if (drop.ifExists() && !SearchPath.BUILT_IN.contains(name) && directory().schema(name).isEmpty()) {
+            if (drop.ifExists()
+                    && !SearchPath.BUILT_IN.contains(name)
+                    && directory().schema(name).isEmpty()) {
                 continue;
             }
             CatalogObject schema = schema(name);
@@ -62,7 +68,10 @@ record ObjectChanges(ColumnChanges columns, WriteStatement write) {
     }
 
     private List<String> keysIn(String schema, Kind kind) {
-        return directory().relationsIn(schema).stream().filter(relation -> relation.kind() == kind).map(CatalogObject::name).toList();
+        return directory().relationsIn(schema).stream()
+                .filter(relation -> relation.kind() == kind)
+                .map(CatalogObject::name)
+                .toList();
     }
 
     private String alter(ObjectStatement.Alter alter) {
@@ -82,29 +91,39 @@ record ObjectChanges(ColumnChanges columns, WriteStatement write) {
 
     private void alter(CatalogObject object, ObjectStatement.Action action) {
         switch (action) {
-            case ObjectStatement.Rename(String name) when object.kind() == Kind.SCHEMA -> write.step(new ObjectChange.Rename(object.id(), unreserved(name)));
+            case ObjectStatement.Rename(String name)
+            when object.kind() == Kind.SCHEMA -> write.step(new ObjectChange.Rename(object.id(), unreserved(name)));
             case ObjectStatement.Rename(String name) -> move(object, new RelationName(object.schema(), name));
             case ObjectStatement.SetSchema(String schema) -> {
                 if (!schema.equals(object.schema())) {
-                    move(object, new RelationName(schema, RelationName.of(object.name()).name()));
+                    move(
+                            object,
+                            new RelationName(
+                                    schema, RelationName.of(object.name()).name()));
                 }
             }
-            case ObjectStatement.SetOwner(String owner) -> write.step(new ObjectChange.SetOwner(object.id(), names().grantee(owner)));
+            case ObjectStatement.SetOwner(String owner) ->
+                write.step(new ObjectChange.SetOwner(object.id(), names().grantee(owner)));
             case ObjectStatement.ColumnAction column -> columns.alter(object, column);
         }
     }
 
     private void move(CatalogObject relation, RelationName to) {
-        write.step(new ObjectChange.Rename(relation.id(), names().placeFor(to.qualified()).key()));
+        write.step(new ObjectChange.Rename(
+                relation.id(), names().placeFor(to.qualified()).key()));
     }
 
     private String comment(ObjectStatement.Comment comment) {
-        CatalogObject object = comment.kind() == ObjectStatement.Kind.SCHEMA ? schema(comment.name()) : names().existing(comment.name());
+        CatalogObject object = comment.kind() == ObjectStatement.Kind.SCHEMA
+                ? schema(comment.name())
+                : names().existing(comment.name());
         names().viewer().permissions().requireOwner(object);
         if (comment.column().isEmpty()) {
             requireKind(object, comment.kind());
         }
-        int column = comment.column().map(name -> ColumnChanges.ordinal(directory().definition(object), name)).orElse(Details.WHOLE);
+        int column = comment.column()
+                .map(name -> ColumnChanges.ordinal(directory().definition(object), name))
+                .orElse(Details.WHOLE);
         write.step(new ObjectChange.Comment(object.id(), column, comment.text()));
         return "COMMENT";
     }
@@ -115,16 +134,19 @@ record ObjectChanges(ColumnChanges columns, WriteStatement write) {
                 .flatMap(grantee -> grant.privileges().stream().map(privilege -> new Details.Grant(grantee, privilege)))
                 .distinct()
                 .toList();
-        Consumer<Stream<CatalogObject>> onAll = objects ->
-                write.step(new ObjectChange.SetGrants(objects.map(CatalogObject::id).distinct().toList(), grants, grant.granted()));
+        Consumer<Stream<CatalogObject>> onAll = objects -> write.step(new ObjectChange.SetGrants(
+                objects.map(CatalogObject::id).distinct().toList(), grants, grant.granted()));
         switch (grant.on()) {
-            case ObjectStatement.Relations(List<String> names) -> onAll.accept(names.stream().map(names()::existing));
-            case ObjectStatement.Schemas(List<String> names) -> onAll.accept(names.stream().map(this::schema));
+            case ObjectStatement.Relations(List<String> names) ->
+                onAll.accept(names.stream().map(names()::existing));
+            case ObjectStatement.Schemas(List<String> names) ->
+                onAll.accept(names.stream().map(this::schema));
             case ObjectStatement.PresentRelations(List<String> schemas) ->
-                onAll.accept(schemas.stream().flatMap(name -> directory().relationsIn(schema(name).name()).stream()));
+                onAll.accept(schemas.stream()
+                        .flatMap(name -> directory().relationsIn(schema(name).name()).stream()));
             case ObjectStatement.FutureRelations(List<String> schemas, List<String> creators) -> {
-                schemas.forEach(name -> creators.forEach(creator -> write.step(
-                        new ObjectChange.SetFutureGrants(schema(name).id(), names().grantee(creator), grants, grant.granted()))));
+                schemas.forEach(name -> creators.forEach(creator -> write.step(new ObjectChange.SetFutureGrants(
+                        schema(name).id(), names().grantee(creator), grants, grant.granted()))));
                 return "ALTER DEFAULT PRIVILEGES";
             }
         }
@@ -133,14 +155,17 @@ record ObjectChanges(ColumnChanges columns, WriteStatement write) {
 
     private CatalogObject schema(String name) {
         if (SearchPath.BUILT_IN.contains(name)) {
-            throw new SqlException(SqlState.NO_PRIVILEGE, "permission denied: \"" + name + "\" is the system's own schema");
+            throw new SqlException(
+                    SqlState.NO_PRIVILEGE, "permission denied: \"" + name + "\" is the system's own schema");
         }
         return directory().existingSchema(name);
     }
 
     private static String unreserved(String schema) {
         if (schema.startsWith("pg_")) {
-            throw new SqlException(SqlState.RESERVED_NAME, "unacceptable schema name \"" + schema + "\". The prefix pg_ is for the system's own.");
+            throw new SqlException(
+                    SqlState.RESERVED_NAME,
+                    "unacceptable schema name \"" + schema + "\". The prefix pg_ is for the system's own.");
         }
         if (SearchPath.BUILT_IN.contains(schema)) {
             throw new SqlException(SqlState.DUPLICATE_SCHEMA, "schema \"" + schema + "\" already exists");
@@ -150,7 +175,9 @@ record ObjectChanges(ColumnChanges columns, WriteStatement write) {
 
     private static void requireKind(CatalogObject object, ObjectStatement.Kind kind) {
         if (!object.kind().name().equals(kind.name())) {
-            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is not a %s".formatted(object.name(), kind.name().toLowerCase(Locale.ROOT)));
+            throw new SqlException(
+                    SqlState.WRONG_OBJECT_TYPE,
+                    "\"%s\" is not a %s".formatted(object.name(), kind.name().toLowerCase(Locale.ROOT)));
         }
     }
 

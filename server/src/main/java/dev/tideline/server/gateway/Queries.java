@@ -108,7 +108,8 @@ final class Queries {
     }
 
     /** Bounds come from the statistics of whole segments, so they would tell of rows that a view hides. */
-private static QueryOptions options(Settings settings, StatementSnapshot view, boolean measured, Optional<QueryOptions.Target> target) {
+    private static QueryOptions options(
+            Settings settings, StatementSnapshot view, boolean measured, Optional<QueryOptions.Target> target) {
         return new QueryOptions(
                 settings.allBarriers(),
                 settings.hedging(),
@@ -152,7 +153,10 @@ private static QueryOptions options(Settings settings, StatementSnapshot view, b
             });
             QueryPlans certified = bounded == plan ? whole : certify(bounded, view, caller, measured);
             Certificate certificate = certified.certificate();
-            QueryOptions options = options(caller.settings(), view, measured,
+            QueryOptions options = options(
+                    caller.settings(),
+                    view,
+                    measured,
                     into.map(table ->
                             new QueryOptions.Target(table, view.changes().openUpload())));
             execution.follow(

@@ -1,11 +1,11 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.columns.table.Privilege;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
@@ -47,7 +47,11 @@ record RowCorrections(Planner planner, Queries queries) {
         if (!correction.returning().isEmpty()) {
             throw SqlException.notSupported("RETURNING");
         }
-        Table table = correction.privileges().stream().map(needed -> view.names().content(statement.table(), needed)).toList().getFirst().table();
+        Table table = correction.privileges().stream()
+                .map(needed -> view.names().content(statement.table(), needed))
+                .toList()
+                .getFirst()
+                .table();
         Plan plan = planner.plan(statement, view.context(request));
         // The query gives the view up as it ends.
         CatalogState committed = view.committed();

@@ -1,14 +1,9 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.sql.ColumnLists;
-import dev.tideline.columns.table.Privilege;
-import java.util.function.UnaryOperator;
-import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SpillSpace;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.dataflow.gateway.RunningQuery;
@@ -20,13 +15,13 @@ import dev.tideline.server.copy.PacedRecords;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
-import dev.tideline.server.system.PostgresCatalog;
-import dev.tideline.server.system.SystemTables;
+import dev.tideline.sql.ColumnLists;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Runs INSERT and COPY FROM. Each method returns how many rows it added. */
 final class RowWrites {
@@ -51,7 +46,8 @@ final class RowWrites {
         Table table = target.table();
         List<Integer> given = ColumnLists.ordinals(copy.columns(), table);
         UnaryOperator<Batch> complete = completing(copy.table(), given, request, write);
-        ColumnMapping mapping = ColumnMapping.of(table.name(), given.stream().map(table::column).toList(), List.of());
+        ColumnMapping mapping =
+                ColumnMapping.of(table.name(), given.stream().map(table::column).toList(), List.of());
         return write.addRows(target, out -> {
             InputStream data = data(mapping.given().size(), false, write);
             try (CopyMemory.Grant grant = grantFor(write.caller())) {
@@ -61,7 +57,9 @@ final class RowWrites {
                                 mapping,
                                 "COPY " + table.name(),
                                 write.caller().settings().timeZone(),
-                                grant, rows -> out.accept(complete.apply(rows))).readAll();
+                                grant,
+                                rows -> out.accept(complete.apply(rows)))
+                        .readAll();
             }
             return WriteStatement.Stored.NONE;
         });
@@ -70,16 +68,21 @@ final class RowWrites {
     long copyBatches(String name, Request request, WriteStatement write) throws IOException {
         write.view().takeUnhurried();
         TableSnapshot target = write.view().names().content(name, Privilege.INSERT);
-List<Column> columns = target.table().visibleColumns();
-UnaryOperator<Batch> complete = completing(name, target.table().visibleOrdinals(), request, write);
+        List<Column> columns = target.table().visibleColumns();
+        UnaryOperator<Batch> complete = completing(name, target.table().visibleOrdinals(), request, write);
         return write.addRows(target, out -> {
-            BatchFrames.read(data(columns.size(), true, write), columns, grantFor(write.caller()), rows -> out.accept(complete.apply(rows)));
+            BatchFrames.read(
+                    data(columns.size(), true, write),
+                    columns,
+                    grantFor(write.caller()),
+                    rows -> out.accept(complete.apply(rows)));
             return WriteStatement.Stored.NONE;
         });
     }
 
     private UnaryOperator<Batch> completing(String table, List<Integer> given, Request request, WriteStatement write) {
-        return new ColumnChanges(planner, request, write).completing(write.view().names().target(table, Privilege.INSERT), given);
+        return new ColumnChanges(planner, request, write)
+                .completing(write.view().names().target(table, Privilege.INSERT), given);
     }
 
     private CopyMemory.Grant grantFor(Caller caller) {
@@ -102,6 +105,4 @@ UnaryOperator<Batch> complete = completing(name, target.table().visibleOrdinals(
             }
         });
     }
-
-    
 }

@@ -1,33 +1,34 @@
 package dev.tideline.server.gateway;
 
-import java.util.function.BiConsumer;
-import dev.tideline.server.system.BuiltInNames;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.Grantees;
+import dev.tideline.catalog.state.Permissions;
+import dev.tideline.catalog.state.StoredView;
+import dev.tideline.catalog.state.ViewSource;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Zone;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.server.access.SearchPath;
+import dev.tideline.server.system.BuiltInNames;
+import dev.tideline.server.system.StoredViews;
+import dev.tideline.server.system.ViewNames;
+import dev.tideline.server.system.Viewer;
+import dev.tideline.sql.ObjectStatement;
+import dev.tideline.sql.bind.Namespace;
+import java.lang.annotation.Target;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.tideline.sql.bind.Namespace;
-import dev.tideline.sql.ObjectStatement;
 import java.util.Optional;
-import dev.tideline.catalog.state.Permissions;
-import dev.tideline.columns.table.Privilege;
-import dev.tideline.columns.table.RelationName;
-import dev.tideline.server.access.SearchPath;
 import java.util.Set;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import dev.tideline.catalog.state.StoredView;
-import dev.tideline.server.system.StoredViews;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import dev.tideline.columns.table.TableSnapshot;
-import java.lang.annotation.Target;
-import dev.tideline.server.system.ViewNames;
-import dev.tideline.catalog.state.ViewSource;
-import dev.tideline.server.system.Viewer;
-import dev.tideline.columns.Zone;
+
 /** What the names in one statement mean, by its session's search path, and whether its user may use them so. */
 final class StatementNames implements Namespace {
     private final Viewer viewer;
@@ -57,19 +58,29 @@ final class StatementNames implements Namespace {
     @Override
     public Optional<Found> find(String written) {
         // A bare name of pg_catalog needs no snapshot, and no other relation can have it.
-        return new BuiltInNames().find(written).or(() -> viewer.resolve(written).flatMap(name -> new BuiltInNames().find(name.key())
-                .or(() -> viewer.directory().relation(name.key()).map(relation -> {
-                    require(viewer.account().id(), Privilege.SELECT, relation);
-                    return open(relation, ViewNames.asItIs(written, relation, viewer.directory()));
-                }))));
+        return new BuiltInNames()
+                .find(written)
+                .or(() -> viewer.resolve(written)
+                        .flatMap(name -> new BuiltInNames()
+                                .find(name.key())
+                                .or(() -> viewer.directory()
+                                        .relation(name.key())
+                                        .map(relation -> {
+                                            require(viewer.account().id(), Privilege.SELECT, relation);
+                                            return open(
+                                                    relation, ViewNames.asItIs(written, relation, viewer.directory()));
+                                        }))));
     }
 
     @Override
     public Target target(String written, Privilege needed) {
         CatalogObject table = table(written, needed);
         Map<Integer, Default> defaults = new HashMap<>();
-        viewer.directory().details(table).defaults()
-                .forEach((ordinal, saved) -> defaults.put(ordinal, new Default(saved.text(), Zone.ofSetting(saved.timeZone()))));
+        viewer.directory()
+                .details(table)
+                .defaults()
+                .forEach((ordinal, saved) ->
+                        defaults.put(ordinal, new Default(saved.text(), Zone.ofSetting(saved.timeZone()))));
         return new Target(viewer.directory().definition(table), defaults);
     }
 
@@ -101,7 +112,8 @@ final class StatementNames implements Namespace {
         return name.equals(ObjectStatement.CURRENT_USER)
                 ? viewer.account().id()
                 : Grantees.find(name, viewer.get().users())
-                        .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"));
+                        .orElseThrow(() ->
+                                new SqlException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"));
     }
 
     /** A table or a view to alter, drop or grant. Without one it fails, unless {@code mayBeMissing}. */
@@ -109,7 +121,8 @@ final class StatementNames implements Namespace {
         if (isBuiltIn(written)) {
             throw new SqlException(SqlState.NO_PRIVILEGE, "permission denied: \"" + written + "\" is a system catalog");
         }
-        Optional<CatalogObject> found = viewer.resolve(written).flatMap(name -> viewer.directory().relation(name.key()));
+        Optional<CatalogObject> found =
+                viewer.resolve(written).flatMap(name -> viewer.directory().relation(name.key()));
         if (found.isEmpty() && !mayBeMissing) {
             RelationName name = RelationName.of(written);
             if (!name.isTemporary() && !SearchPath.BUILT_IN.contains(name.schema())) {
@@ -126,7 +139,10 @@ final class StatementNames implements Namespace {
 
     /** The keys of the relations that a DROP names. */
     List<String> keys(List<String> written, boolean ifExists) {
-        return written.stream().flatMap(name -> relation(name, ifExists).stream()).map(CatalogObject::name).toList();
+        return written.stream()
+                .flatMap(name -> relation(name, ifExists).stream())
+                .map(CatalogObject::name)
+                .toList();
     }
 
     /** Where a new table or view goes. A temporary one is in pg_temp, which the session must still name. */
@@ -134,9 +150,12 @@ final class StatementNames implements Namespace {
         RelationName name = written.contains(".")
                 ? RelationName.of(written)
                 : new RelationName(
-                        viewer.currentSchema().orElseThrow(() -> new SqlException(SqlState.UNDEFINED_SCHEMA, "no schema has been selected to create in")),
+                        viewer.currentSchema()
+                                .orElseThrow(() -> new SqlException(
+                                        SqlState.UNDEFINED_SCHEMA, "no schema has been selected to create in")),
                         written);
-        if (SearchPath.BUILT_IN.contains(name.schema()) || (viewer.isForeign(name) && !name.schema().equals(RelationName.TEMPORARY))) {
+        if (SearchPath.BUILT_IN.contains(name.schema())
+                || (viewer.isForeign(name) && !name.schema().equals(RelationName.TEMPORARY))) {
             throw new SqlException(SqlState.NO_PRIVILEGE, "permission denied to create \"" + name.qualified() + "\"");
         }
         if (new BuiltInNames().find(name.name()).isPresent()) {
@@ -153,18 +172,24 @@ final class StatementNames implements Namespace {
             case View _ -> new ViewSource(written, name.key(), ViewSource.BUILT_IN, List.of());
             case null -> {
                 CatalogObject relation = existing(written);
-                yield ViewSource.of(written, relation.id(), viewer.directory().definition(relation), positionsRead::contains);
+                yield ViewSource.of(
+                        written, relation.id(), viewer.directory().definition(relation), positionsRead::contains);
             }
         };
     }
 
     private boolean isBuiltIn(String written) {
-        return viewer.resolve(written).filter(name -> SearchPath.BUILT_IN.contains(name.schema())).isPresent();
+        return viewer.resolve(written)
+                .filter(name -> SearchPath.BUILT_IN.contains(name.schema()))
+                .isPresent();
     }
 
     private CatalogObject table(String written, Privilege needed) {
-        String key = viewer.resolve(written).orElseThrow(() -> Namespace.undefined(written)).key();
-        CatalogObject table = viewer.directory().relation(key)
+        String key = viewer.resolve(written)
+                .orElseThrow(() -> Namespace.undefined(written))
+                .key();
+        CatalogObject table = viewer.directory()
+                .relation(key)
                 .filter(relation -> relation.kind() == CatalogObject.Kind.TABLE)
                 .orElseThrow(() -> SqlException.notSupported("Writing to a system table or a view"));
         require(viewer.account().id(), needed, table);
@@ -189,11 +214,18 @@ final class StatementNames implements Namespace {
     }
 
     private boolean permitsIfThere(Directory now, CatalogObject relation) {
-        return now.find(relation.id()).map(there -> now.permissionsOf(viewer.account().id()).has(Privilege.SELECT, there)).orElse(true);
+        return now.find(relation.id())
+                .map(there -> now.permissionsOf(viewer.account().id()).has(Privilege.SELECT, there))
+                .orElse(true);
     }
 
     private void require(long user, Privilege needed, CatalogObject relation) {
-        (user == viewer.account().id() ? viewer.permissions() : viewer.directory().permissionsOf(user)).require(needed, relation);
-        latest.get().ifPresent(now -> now.find(relation.id()).ifPresent(there -> now.permissionsOf(user).require(needed, there)));
+        (user == viewer.account().id()
+                        ? viewer.permissions()
+                        : viewer.directory().permissionsOf(user))
+                .require(needed, relation);
+        latest.get()
+                .ifPresent(now -> now.find(relation.id())
+                        .ifPresent(there -> now.permissionsOf(user).require(needed, there)));
     }
 }

@@ -1,23 +1,18 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.server.system.Viewer;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Rights;
-import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Snapshot;
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Request;
-import dev.tideline.server.system.PostgresCatalog;
 import dev.tideline.server.system.SavedAggregate;
-import dev.tideline.server.system.StoredViews;
 import dev.tideline.server.system.SystemTables;
+import dev.tideline.server.system.Viewer;
 import dev.tideline.sql.Planner;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
@@ -92,7 +87,8 @@ final class StatementSnapshot implements AutoCloseable {
         return new Planner.Context(
                 names,
                 this::aggregate,
-                request.parameters(), names.viewer().account().name(),
+                request.parameters(),
+                names.viewer().account().name(),
                 now,
                 interruption.statementStart(),
                 ThreadLocalRandom.current().nextLong(),
@@ -100,8 +96,8 @@ final class StatementSnapshot implements AutoCloseable {
     }
 
     StatementNames names() {
-return names;
-}
+        return names;
+    }
 
     /** For a load, which reads no rows and which every node may be starting at once. It keeps no files from deletion. */
     void takeUnhurried() {

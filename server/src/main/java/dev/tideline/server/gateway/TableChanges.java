@@ -1,33 +1,32 @@
 package dev.tideline.server.gateway;
 
-import java.util.ArrayList;
-import dev.tideline.catalog.state.CatalogObject;
-import dev.tideline.catalog.state.Details;
-import java.util.function.LongFunction;
-import dev.tideline.catalog.state.ObjectChange;
-import dev.tideline.columns.table.Privilege;
-import dev.tideline.columns.table.RelationName;
-import java.util.TreeMap;
-import dev.tideline.server.system.Viewer;
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Plan;
 import dev.tideline.server.session.Request;
-import dev.tideline.server.system.PostgresCatalog;
+import dev.tideline.server.system.Viewer;
 import dev.tideline.sql.ColumnLists;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
 
 /** Runs CREATE TABLE and DROP TABLE. */
 record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporarySchemas temporary) {
@@ -61,11 +60,20 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
         }
         ColumnLists.positions(columns.stream().map(Column::name).toList(), columns, rest.name());
         List<Integer> key = ColumnLists.positions(create.partitionKey(), columns, rest.name());
-        return create(new Statement.CreateTable(rest.name(), rest.ifNotExists(), columns, key, rest.partitions(), rest.defaults()), copies, request, write);
+        return create(
+                new Statement.CreateTable(
+                        rest.name(), rest.ifNotExists(), columns, key, rest.partitions(), rest.defaults()),
+                copies,
+                request,
+                write);
     }
 
     /** @param details further changes, given the table's id */
-    private String create(Statement.CreateTable create, List<LongFunction<ObjectChange>> details, Request request, WriteStatement write) {
+    private String create(
+            Statement.CreateTable create,
+            List<LongFunction<ObjectChange>> details,
+            Request request,
+            WriteStatement write) {
         String name = keyFor(write.view().names().placeFor(create.name()), write);
         Command.CreateTable definition = definition(name, create.columns(), create.partitionKey(), create.partitions());
         try {
@@ -77,7 +85,8 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
             Table made = write.view().state().table(name).orElseThrow().table();
             new TreeMap<>(create.defaults()).forEach((column, text) -> {
                 int ordinal = ColumnChanges.ordinal(made, column);
-                new ColumnChanges(planner, request, write).setDefault(made.id(), ordinal, made.column(ordinal), Optional.of(text));
+                new ColumnChanges(planner, request, write)
+                        .setDefault(made.id(), ordinal, made.column(ordinal), Optional.of(text));
             });
             details.forEach(change -> write.step(change.apply(made.id())));
             write.endSteps();
@@ -92,15 +101,16 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
     /** The catalog's key for a new table or view. */
     String keyFor(RelationName place, WriteStatement write) {
         return place.isTemporary()
-                ? new RelationName(write.caller().settings().temporarySchema().claim(temporary::lease), place.name()).key()
+                ? new RelationName(write.caller().settings().temporarySchema().claim(temporary::lease), place.name())
+                        .key()
                 : place.key();
     }
 
     String create(Statement.CreateTableAs create, Request request, WriteStatement write) throws IOException {
         StatementSnapshot view = write.view();
-String name = keyFor(view.names().placeFor(create.name()), write);
-try {
-if (view.state().table(name).isPresent()) {
+        String name = keyFor(view.names().placeFor(create.name()), write);
+        try {
+            if (view.state().table(name).isPresent()) {
                 throw new SqlException(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
             }
             Plan plan = planner.plan(create.query(), view.context(request));
@@ -109,38 +119,42 @@ if (view.state().table(name).isPresent()) {
         } catch (SqlException e) {
             if (e.state() == SqlState.DUPLICATE_TABLE && create.ifNotExists()) {
                 // A first try may have made it, so the commit must look for any load id there.
-                view.state().table(name).ifPresent(made -> view.changes().append(made.table(), List.of(), RowChecksum.EMPTY));
+                view.state()
+                        .table(name)
+                        .ifPresent(made -> view.changes().append(made.table(), List.of(), RowChecksum.EMPTY));
                 return "CREATE TABLE AS";
             }
             throw e;
         }
     }
 
-    
-
     String drop(Statement.DropTable drop, WriteStatement write) {
-        write.define(new Command.DropTable(write.view().names().keys(drop.names(), drop.ifExists()), drop.ifExists(), drop.cascade()));
+        write.define(new Command.DropTable(
+                write.view().names().keys(drop.names(), drop.ifExists()), drop.ifExists(), drop.cascade()));
         return "DROP TABLE";
     }
 
     /** For EXPLAIN: the table in which a statement would store this plan's rows. It changes nothing. */
     Optional<Table> targetOf(Statement statement, Plan plan, StatementSnapshot view) {
         if (statement instanceof Statement.CreateTableAs create) {
-            Command.CreateTable made = definition(create.name(), create, plan.columns().stream().map(Column::orNull).toList());
+            Command.CreateTable made = definition(
+                    create.name(),
+                    create,
+                    plan.columns().stream().map(Column::orNull).toList());
             return Optional.of(new Table(0, made.name(), made.columns(), made.partitionKey(), made.partitions()));
         }
         if (statement instanceof Statement.Correct correct
                 && correct.correction().addsRows()
                 && correct.correction().returning().isEmpty()) {
-            return Optional.of(RowChanges.of(
-                    view.names().target(correct.table(), correct.correction().privileges().getFirst()).table()));
+            return Optional.of(RowChanges.of(view.names()
+                    .target(correct.table(), correct.correction().privileges().getFirst())
+                    .table()));
         }
         return statement instanceof Statement.Insert insert
-                ? Optional.of(view.names().target(insert.table(), Privilege.INSERT).table())
+                ? Optional.of(
+                        view.names().target(insert.table(), Privilege.INSERT).table())
                 : Optional.empty();
     }
-
-    
 
     private Command.CreateTable definition(String name, Statement.CreateTableAs create, List<Column> columns) {
         if (new HashSet<>(columns.stream().map(Column::name).toList()).size() < columns.size()) {
@@ -151,7 +165,7 @@ if (view.state().table(name).isPresent()) {
     }
 
     private Command.CreateTable definition(String name, List<Column> columns, List<Integer> key, int partitions) {
-        
+
         ColumnLists.checkWidth(columns);
         int nodes = (int)
                 catalog.local().members().stream().filter(Member::isActive).count();

@@ -4,19 +4,19 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
-import java.util.concurrent.ConcurrentHashMap;
+import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.Heap;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.server.session.TemporarySchema;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.tideline.catalog.state.Member;
-import dev.tideline.columns.table.RelationName;
-import java.util.concurrent.Semaphore;
-import java.util.Set;
-import dev.tideline.server.session.TemporarySchema;
-import java.util.concurrent.TimeUnit;
-import java.util.UUID;
-import java.util.function.Function;
 
 /**
  * Names this node's temporary schemas, and empties those whose sessions have ended. A schema's name has its node's number,
@@ -39,7 +39,8 @@ final class TemporarySchemas {
     }
 
     TemporarySchema.Lease lease() {
-        String schema = prefix(catalog.self()) + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
+        String schema =
+                prefix(catalog.self()) + Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
         leased.add(schema);
         return new TemporarySchema.Lease(schema, () -> {
             leased.remove(schema);
@@ -67,18 +68,25 @@ final class TemporarySchemas {
 
     private void sweep(CatalogState state) {
         List<String> prefixes = state.members().stream()
-                .filter(member -> member.number() == catalog.self() || (member.duty() == Member.Duty.DRAINED && !catalog.isUp(member.number())))
+                .filter(member -> member.number() == catalog.self()
+                        || (member.duty() == Member.Duty.DRAINED && !catalog.isUp(member.number())))
                 .map(member -> prefix(member.number()))
                 .toList();
-        List<CatalogObject> abandoned = state.directory().relations()
-                .filter(relation -> prefixes.stream().anyMatch(relation.name()::startsWith) && relation.isTemporary() && !leased.contains(relation.schema()))
+        List<CatalogObject> abandoned = state.directory()
+                .relations()
+                .filter(relation -> prefixes.stream().anyMatch(relation.name()::startsWith)
+                        && relation.isTemporary()
+                        && !leased.contains(relation.schema()))
                 .toList();
         drop(abandoned, CatalogObject.Kind.VIEW, names -> new Command.DropView(names, true, true));
         drop(abandoned, CatalogObject.Kind.TABLE, names -> new Command.DropTable(names, true, true));
     }
 
     private void drop(List<CatalogObject> relations, CatalogObject.Kind kind, Function<List<String>, Command> command) {
-        List<String> names = relations.stream().filter(relation -> relation.kind() == kind).map(CatalogObject::name).toList();
+        List<String> names = relations.stream()
+                .filter(relation -> relation.kind() == kind)
+                .map(CatalogObject::name)
+                .toList();
         if (!names.isEmpty()) {
             catalog.submit(command.apply(names)).orThrow();
         }

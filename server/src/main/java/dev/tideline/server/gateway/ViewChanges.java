@@ -1,13 +1,13 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.columns.table.RelationName;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import dev.tideline.catalog.state.ViewSource;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.StoredView;
+import dev.tideline.catalog.state.ViewSource;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.wire.Dialects;
 import dev.tideline.server.session.Request;
 import dev.tideline.sql.Planner;
@@ -24,12 +24,13 @@ record ViewChanges(Planner planner, TableChanges tables) {
     }
 
     String drop(Statement.DropView drop, WriteStatement write) {
-        write.define(new Command.DropView(write.view().names().keys(drop.names(), drop.ifExists()), drop.ifExists(), drop.cascade()));
+        write.define(new Command.DropView(
+                write.view().names().keys(drop.names(), drop.ifExists()), drop.ifExists(), drop.cascade()));
         return "DROP VIEW";
     }
 
     private Command.CreateView definition(Statement.CreateView create, Request request, WriteStatement write) {
-StatementSnapshot view = write.view();
+        StatementSnapshot view = write.view();
         long version = view.committed().version();
         Planner.ViewDescription checked = planner.describe(create, view.context(request));
         List<ViewSource> sources = checked.relations().entrySet().stream()
@@ -39,7 +40,9 @@ StatementSnapshot view = write.view();
         StoredView stored = new StoredView(
                 name,
                 create.queryText(),
-                asRecorded(checked.columns(), Optional.ofNullable(view.state().views().get(name))),
+                asRecorded(
+                        checked.columns(),
+                        Optional.ofNullable(view.state().views().get(name))),
                 sources.stream().map(ViewSource::name).distinct().toList(),
                 checked.aggregates(),
                 Dialects.CURRENT,
@@ -50,11 +53,14 @@ StatementSnapshot view = write.view();
     /** As in PostgreSQL, a view of something temporary is temporary too. */
     private static RelationName placeFor(Statement.CreateView create, List<ViewSource> sources, WriteStatement write) {
         RelationName place = write.view().names().placeFor(create.name());
-        if (place.isTemporary() || sources.stream().noneMatch(source -> RelationName.of(source.name()).isTemporary())) {
+        if (place.isTemporary()
+                || sources.stream()
+                        .noneMatch(source -> RelationName.of(source.name()).isTemporary())) {
             return place;
         }
         if (create.name().contains(".")) {
-            throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "cannot create temporary relation in non-temporary schema");
+            throw new SqlException(
+                    SqlState.INVALID_TABLE_DEFINITION, "cannot create temporary relation in non-temporary schema");
         }
         write.caller().client().notice("view \"" + create.name() + "\" will be a temporary view");
         return new RelationName(RelationName.TEMPORARY, place.name());

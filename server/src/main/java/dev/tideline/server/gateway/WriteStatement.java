@@ -1,8 +1,8 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.TransactionStep;

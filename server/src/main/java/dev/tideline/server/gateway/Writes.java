@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.sql.ObjectStatement;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SpillSpace;
@@ -11,6 +10,7 @@ import dev.tideline.server.access.UserChanges;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.system.QueryLog;
+import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statement.AboutUsers;
@@ -27,7 +27,7 @@ final class Writes {
 
     private final Catalog catalog;
     private final Planner planner;
-private final QueryLog log;
+    private final QueryLog log;
     private final RowWrites rows;
     private final RowCorrections corrections;
     private final TableChanges tables;
@@ -36,13 +36,13 @@ private final QueryLog log;
     Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log, SpillSpace disk) {
         this.catalog = catalog;
         this.planner = planner;
-this.log = log;
+        this.log = log;
         this.rows = new RowWrites(planner, queries, disk);
-this.corrections = new RowCorrections(planner, queries);
-TemporarySchemas temporary = new TemporarySchemas(catalog);
-temporary.start();
-this.tables = new TableChanges(catalog, planner, rows, temporary);
-this.views = new ViewChanges(planner, tables);
+        this.corrections = new RowCorrections(planner, queries);
+        TemporarySchemas temporary = new TemporarySchemas(catalog);
+        temporary.start();
+        this.tables = new TableChanges(catalog, planner, rows, temporary);
+        this.views = new ViewChanges(planner, tables);
     }
 
     /** Returns the command tag. */
@@ -89,9 +89,10 @@ this.views = new ViewChanges(planner, tables);
     private String run(Request request, WriteStatement write) throws IOException {
         return switch ((Statement.Change) request.statement()) {
             case Statement.CreateTable create -> tables.create(create, request, write);
-case Statement.CreateTableLike create -> tables.create(create, request, write);
+            case Statement.CreateTableLike create -> tables.create(create, request, write);
             case Statement.CreateTableAs create -> tables.create(create, request, write);
-            case Statement.ChangeObjects(ObjectStatement change) -> new ObjectChanges(new ColumnChanges(planner, request, write), write).run(change);
+            case Statement.ChangeObjects(ObjectStatement change) ->
+                new ObjectChanges(new ColumnChanges(planner, request, write), write).run(change);
             case Statement.DropTable drop -> tables.drop(drop, write);
             case Statement.CreateView create -> views.create(create, request, write);
             case Statement.DropView drop -> views.drop(drop, write);
@@ -99,10 +100,10 @@ case Statement.CreateTableLike create -> tables.create(create, request, write);
                 AggregateChanges.create(create.definition(), request.text(), write);
             case Statement.DropAggregate drop -> AggregateChanges.drop(drop, write);
             case Statement.Insert insert -> "INSERT 0 " + rows.insert(insert, request, write);
-case Statement.Correct correct -> corrections.correct(correct, request, write);
-case Statement.Truncate truncate -> corrections.truncate(truncate, write);
-case Statement.CopyFrom copy -> "COPY " + rows.copyText(copy, request, write);
-case Statement.CopyBatches copy -> "COPY " + rows.copyBatches(copy.table(), request, write);
+            case Statement.Correct correct -> corrections.correct(correct, request, write);
+            case Statement.Truncate truncate -> corrections.truncate(truncate, write);
+            case Statement.CopyFrom copy -> "COPY " + rows.copyText(copy, request, write);
+            case Statement.CopyBatches copy -> "COPY " + rows.copyBatches(copy.table(), request, write);
             case Statement.AlterNode alter -> new NodeChanges(catalog).run(alter, write);
             case AboutUsers statement ->
                 run(statement, new UserChanges(write::define), write.caller().account());

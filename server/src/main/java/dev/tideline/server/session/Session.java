@@ -154,10 +154,10 @@ public final class Session implements AutoCloseable {
             }
             case Statement.Deallocate(Optional<String> name) -> name.isPresent() ? "DEALLOCATE" : "DEALLOCATE ALL";
             case Statement.DiscardAll _ -> discardAll();
-case Statement.DiscardTemporary _ -> {
-    discardTemporary("DISCARD TEMP");
-    yield "DISCARD TEMP";
-}
+            case Statement.DiscardTemporary _ -> {
+                discardTemporary("DISCARD TEMP");
+                yield "DISCARD TEMP";
+            }
             case Statement.CopyTo(Statement.Query query, Statement.CopyFormat format) -> {
                 try (Rows rows = block.read(request.part(query))) {
                     yield "COPY " + caller.client().copyOut(rows, format);
@@ -207,10 +207,10 @@ case Statement.DiscardTemporary _ -> {
     /** Rolls back, and cancels the queries of all cursors. */
     @Override
     public void close() {
-settings().temporarySchema().discard();
-if (block != null) {
-end(TransactionBlock::rollBack);
-}
+        settings().temporarySchema().discard();
+        if (block != null) {
+            end(TransactionBlock::rollBack);
+        }
     }
 
     private TransactionBlock block() {

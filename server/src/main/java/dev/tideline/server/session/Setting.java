@@ -1,9 +1,9 @@
 package dev.tideline.server.session;
 
-import dev.tideline.server.access.SearchPath;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
+import dev.tideline.server.access.SearchPath;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Every setting, with its first value, and a check that returns a new value's proper form or refuses it. */
 enum Setting {
@@ -94,10 +93,10 @@ enum Setting {
 
     SEARCH_PATH("search_path", "\"$user\", public", Setting::checkSearchPath),
 
-// Drivers set or read these. Each either changes nothing here, or is held to the one value that is true.
+    // Drivers set or read these. Each either changes nothing here, or is held to the one value that is true.
     CLIENT_MIN_MESSAGES("client_min_messages", "notice", UnaryOperator.identity()),
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", oneOf("1", "2", "3")),
-    
+
     /** Gains nothing, so leave it off: no statement waits for a lock (journal/transactions-without-locks.md). */
     LOCK_TIMEOUT("lock_timeout", "0", Setting::checkDuration),
     PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256", oneOf("scram-sha-256")),
@@ -225,9 +224,9 @@ enum Setting {
     }
 
     private static String checkSearchPath(String value) {
-SearchPath.parse(value);
-return value;
-}
+        SearchPath.parse(value);
+        return value;
+    }
 
     private static void require(boolean condition, String otherwise) {
         if (!condition) {

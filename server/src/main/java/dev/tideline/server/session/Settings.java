@@ -1,9 +1,9 @@
 package dev.tideline.server.session;
 
-import dev.tideline.server.access.SearchPath;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
+import dev.tideline.server.access.SearchPath;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -32,7 +32,7 @@ public final class Settings {
 
     private final TemporarySchema temporarySchema = new TemporarySchema();
 
-Settings(Map<String, String> startup) {
+    Settings(Map<String, String> startup) {
         for (Setting setting : Setting.values()) {
             values.put(setting, setting.initial);
         }

@@ -2,6 +2,7 @@ package dev.tideline.server.session;
 
 import java.util.Optional;
 import java.util.function.Supplier;
+
 /** A session's schema for temporary tables and views. It has none until it makes one. */
 public final class TemporarySchema {
     /** A schema's name, which is the session's until it runs {@code release}. What is in the schema is then dropped. */

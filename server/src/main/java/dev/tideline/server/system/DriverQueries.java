@@ -46,7 +46,9 @@ public final class DriverQueries {
                             + "){0,9})')\\)",
                     TABLE_PRIVILEGE),
             // Everyone may use every type. Any other question about privileges is refused.
-            new Phrase(CALL + "has_schema_privilege\\(((?:\\w+\\.)?nspname), 'USAGE(, (CREATE))?'\\)", "($1 IN (SELECT schema_name FROM system.schemas WHERE privileges ~ 'USAGE' OR privileges <> '' AND privileges = '$3'))"),
+            new Phrase(
+                    CALL + "has_schema_privilege\\(((?:\\w+\\.)?nspname), 'USAGE(, (CREATE))?'\\)",
+                    "($1 IN (SELECT schema_name FROM system.schemas WHERE privileges ~ 'USAGE' OR privileges <> '' AND privileges = '$3'))"),
             new Phrase(
                     CALL + "has_type_privilege\\((\\w+\\.oid), 'USAGE'\\)",
                     "nullif($1 IN (SELECT oid FROM pg_catalog.pg_type), false)"),

@@ -1,31 +1,19 @@
 package dev.tideline.server.system;
 
-import dev.tideline.sql.bind.Namespace;
-import static dev.tideline.columns.Type.BIGINT;
-import static dev.tideline.columns.Type.BOOLEAN;
-import static dev.tideline.columns.Type.INTEGER;
-import static dev.tideline.columns.Type.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tideline.columns.Column;
-import dev.tideline.columns.Type;
-import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statements;
+import dev.tideline.sql.bind.Namespace;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** {@code information_schema} and the part of {@code pg_catalog} that tools read: views, in {@code catalog.sql}, of the {@link ObjectTables}. */
 public final class PostgresCatalog {
-    
 
     private static final Map<String, String> VIEWS = readViews();
 
@@ -35,7 +23,8 @@ public final class PostgresCatalog {
     static Optional<Namespace.View> view(String name) {
         String qualified = name.startsWith("pg_") && !name.contains(".") ? "pg_catalog." + name : name;
         return Optional.ofNullable(VIEWS.get(qualified))
-                .map(query -> new Namespace.View(qualified, query, List.of(), false, Optional.empty(), new BuiltInNames()));
+                .map(query ->
+                        new Namespace.View(qualified, query, List.of(), false, Optional.empty(), new BuiltInNames()));
     }
 
     private static Map<String, String> readViews() {

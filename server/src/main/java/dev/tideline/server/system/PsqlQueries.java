@@ -35,7 +35,8 @@ public final class PsqlQueries {
         if (text.startsWith("SELECT n.nspname as \"Schema\",\n  c.relname as \"Name\",") && kinds.find()) {
             return kinds.group(1).contains("'r'") && !kinds.group(1).contains("'v'")
                     ? "SELECT table_name AS \"Name\", partition_key AS \"Partition key\", partitions AS \"Partitions\","
-                            + " row_count AS \"Rows\" FROM system.tables WHERE table_name IN (SELECT name" + relations(text) + ") ORDER BY 1"
+                            + " row_count AS \"Rows\" FROM system.tables WHERE table_name IN (SELECT name"
+                            + relations(text) + ") ORDER BY 1"
                     : "SELECT name AS \"Name\", CASE WHEN is_view THEN 'view' ELSE 'table' END AS \"Type\""
                             + relations(text) + " AND kind IN " + kinds.group(1) + " ORDER BY 1";
         }
@@ -43,8 +44,12 @@ public final class PsqlQueries {
             return "SELECT relation_id, schema_name, relation_name" + relations(text) + " ORDER BY 2, 3";
         }
         if (text.startsWith("SELECT n.nspname AS \"Name\",")) {
-            return "SELECT schema_name AS \"Name\", owner AS \"Owner\" FROM system.schemas" + filters(text, "schema_name", "schema_name")
-                    + (text.contains("!~ '^pg_'") ? " AND schema_name !~ '^pg_' AND schema_name <> 'information_schema'" : "") + " ORDER BY 1";
+            return "SELECT schema_name AS \"Name\", owner AS \"Owner\" FROM system.schemas"
+                    + filters(text, "schema_name", "schema_name")
+                    + (text.contains("!~ '^pg_'")
+                            ? " AND schema_name !~ '^pg_' AND schema_name <> 'information_schema'"
+                            : "")
+                    + " ORDER BY 1";
         }
         if (text.matches("(?s)SELECT\\s+d\\.datname as \"Name\",.*")) {
             return "SELECT datname AS \"Name\" FROM pg_database";

@@ -1,21 +1,18 @@
 package dev.tideline.server.system;
 
-import dev.tideline.catalog.state.Directory;
-import dev.tideline.sql.bind.Namespace;
-import dev.tideline.columns.table.RelationName;
-import dev.tideline.catalog.state.ViewSource;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.StoredView;
-import dev.tideline.columns.Column;
+import dev.tideline.catalog.state.ViewSource;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.wire.Dialects;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.sql.Planner;
+import dev.tideline.sql.bind.Namespace;
 import dev.tideline.sql.upgrade.ViewUpgrade;
 import dev.tideline.sql.upgrade.ViewUpgrade.Kept;
 import dev.tideline.sql.upgrade.ViewUpgrade.Lost;
@@ -45,9 +42,15 @@ public final class StoredViews {
     public static Namespace.View forPlanner(StoredView view, ViewSource seenAs, Namespace inside, CatalogState state) {
         return switch (translate(view, state)) {
             case Kept kept ->
-                new Namespace.View(RelationName.of(seenAs.name()).qualified(), kept.query(), seenAs.columns().stream().map(ViewSource.SourceColumn::name).toList(),
+                new Namespace.View(
+                        RelationName.of(seenAs.name()).qualified(),
+                        kept.query(),
+                        seenAs.columns().stream()
+                                .map(ViewSource.SourceColumn::name)
+                                .toList(),
                         view.dialect() <= Dialects.IMITATED_ZONES,
-                        view.timeZone().map(Zone::ofSetting), inside);
+                        view.timeZone().map(Zone::ofSetting),
+                        inside);
             case Lost lost -> throw new SqlException(SqlState.WRONG_STATE, message(view, lost));
         };
     }
@@ -81,7 +84,8 @@ public final class StoredViews {
         }
         Outcome outcome = TRANSLATED.get(view);
         if (outcome == null) {
-            outcome = ViewUpgrade.of(view.query(), view.dialect(), view.columns(), context(view, state), Evaluator::fold);
+            outcome =
+                    ViewUpgrade.of(view.query(), view.dialect(), view.columns(), context(view, state), Evaluator::fold);
             TRANSLATED.put(view, outcome);
         }
         return outcome;
@@ -90,7 +94,10 @@ public final class StoredViews {
     private static Planner.Context context(StoredView view, CatalogState state) {
         Directory directory = state.directory();
         return new Planner.Context(
-                new ViewNames(view, directory, (relation, source) -> ViewNames.scanned(directory.definition(relation), source)),
+                new ViewNames(
+                        view,
+                        directory,
+                        (relation, source) -> ViewNames.scanned(directory.definition(relation), source)),
                 name -> Optional.ofNullable(state.aggregates().get(name))
                         .map(SavedAggregate::decode)
                         .map(SavedAggregate::function),

@@ -1,8 +1,5 @@
 package dev.tideline.server.system;
 
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -11,12 +8,15 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.server.access.Account;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A table with one row for each of some things. */
 final class SystemTable<T> {
@@ -28,9 +28,9 @@ final class SystemTable<T> {
     private ToLongFunction<T> owner;
 
     /** Null unless rows are about tables or views. */
-private Function<T, String> relation;
+    private Function<T, String> relation;
 
-private boolean needsCatalog = true;
+    private boolean needsCatalog = true;
 
     SystemTable(String name, BiFunction<SystemTables, Viewer, Stream<T>> things) {
         this.name = name;
@@ -70,15 +70,15 @@ private boolean needsCatalog = true;
     }
 
     List<List<Object>> rows(SystemTables system, Viewer state) {
-Account account = state.account();
-Map<String, Boolean> known = new HashMap<>();
+        Account account = state.account();
+        Map<String, Boolean> known = new HashMap<>();
         if (account != Account.BUILT_IN) {
             checkRights(state);
         }
         return things.apply(system, state)
                 .filter(thing -> owner == null || account.oversees(owner.applyAsLong(thing)))
                 .filter(thing -> relation == null || known.computeIfAbsent(relation.apply(thing), state::knows))
-.map(thing ->
+                .map(thing ->
                         values.stream().map(value -> boxed(value.apply(thing))).toList())
                 .toList();
     }

@@ -14,7 +14,6 @@ import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.User;
 import dev.tideline.catalog.state.Users;
-import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -31,7 +30,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,8 +45,6 @@ public final class SystemTables {
     }
 
     private record Replica(Table table, Segment segment, int node) {}
-
-    
 
     private static final List<SystemTable<?>> OWN = Stream.<SystemTable<?>>of(
                     new SystemTable<Node>("system.nodes", (system, _) -> system.nodes())
@@ -152,14 +148,16 @@ public final class SystemTables {
                             .column(
                                     "bytes",
                                     BIGINT,
-                                    replica -> replica.segment().bytes()).about(replica -> replica.table().name()),
+                                    replica -> replica.segment().bytes())
+                            .about(replica -> replica.table().name()),
                     new SystemTable<TableHealth>(
                                     "system.storage", (system, state) -> system.storage.health(state.get()).stream())
                             .column("table_name", TEXT, TableHealth::table)
                             .column("segments", INTEGER, TableHealth::segments)
                             .column("to_compact", INTEGER, TableHealth::toCompact)
                             .column("to_move", INTEGER, TableHealth::toMove)
-                            .column("under_replicated", INTEGER, TableHealth::underReplicated).about(TableHealth::table),
+                            .column("under_replicated", INTEGER, TableHealth::underReplicated)
+                            .about(TableHealth::table),
                     new SystemTable<TableSnapshot>("system.tables", (_, state) -> tables(state.get()))
                             .column(
                                     "table_name",
@@ -171,10 +169,12 @@ public final class SystemTables {
                                     INTEGER,
                                     content -> content.table().partitions())
                             .column("row_count", BIGINT, TableSnapshot::rows)
-                            .column("bytes", BIGINT, TableSnapshot::bytes).about(content -> content.table().name()),
+                            .column("bytes", BIGINT, TableSnapshot::bytes)
+                            .about(content -> content.table().name()),
                     new SystemTable<StoredView>("system.views", (_, state) -> views(state.get()))
                             .column("view_name", TEXT, StoredView::name)
-                            .column("definition", TEXT, StoredView::query).about(StoredView::name),
+                            .column("definition", TEXT, StoredView::query)
+                            .about(StoredView::name),
                     new SystemTable<StoredViews.OldView>("system.old_views", (_, state) -> StoredViews.old(state.get()))
                             .column("view_name", TEXT, old -> old.view().name())
                             .column("dialect", INTEGER, old -> old.view().dialect())
@@ -185,7 +185,8 @@ public final class SystemTables {
                             .column(
                                     "problem",
                                     TEXT,
-                                    old -> old.outcome() instanceof ViewUpgrade.Lost lost ? lost.reason() : null).about(old -> old.view().name()),
+                                    old -> old.outcome() instanceof ViewUpgrade.Lost lost ? lost.reason() : null)
+                            .about(old -> old.view().name()),
                     new SystemTable<SavedAggregate>("system.aggregates", (_, state) -> aggregates(state.get()))
                             .column(
                                     "name",
@@ -237,8 +238,8 @@ public final class SystemTables {
     }
 
     static Stream<Table> definitions() {
-return ALL.values().stream().map(SystemTable::definition);
-}
+        return ALL.values().stream().map(SystemTable::definition);
+    }
 
     private static Stream<Allowance> allowances(Users all) {
         User builtIn = new User(Account.BUILT_IN.id(), Account.BUILT_IN.name(), Optional.empty(), List.of());
@@ -276,8 +277,6 @@ return ALL.values().stream().map(SystemTable::definition);
     private static Stream<StoredView> views(CatalogState state) {
         return state.views().values().stream();
     }
-
-    
 
     private static String keyText(Table table) {
         return table.partitionKey().stream()

@@ -1,32 +1,40 @@
 package dev.tideline.server.system;
 
-import java.util.function.BiFunction;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Directory;
+import dev.tideline.catalog.state.StoredView;
+import dev.tideline.catalog.state.ViewSource;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.table.Table;
 import dev.tideline.sql.bind.Namespace;
 import java.util.Optional;
-import dev.tideline.columns.table.RelationName;
-import dev.tideline.catalog.state.StoredView;
-import dev.tideline.columns.table.Table;
-import dev.tideline.catalog.state.ViewSource;
+import java.util.function.BiFunction;
+
 /**
  * What the names in a stored view mean: what they meant when it was made, whoever reads it and whatever has been renamed.
  *
  * @param open gives a table or a view that the text names, with the columns that it knows
  */
-public record ViewNames(StoredView view, Directory directory, BiFunction<CatalogObject, ViewSource, Found> open) implements Namespace {
+public record ViewNames(StoredView view, Directory directory, BiFunction<CatalogObject, ViewSource, Found> open)
+        implements Namespace {
     @Override
     public Optional<Found> find(String written) {
         for (ViewSource source : view.sources()) {
             if (source.written().equals(written)) {
                 return source.id() == ViewSource.BUILT_IN
-                        ? new BuiltInNames().find(source.name()).map(found -> found instanceof Scanned all ? scanned(all.table(), source) : found)
+                        ? new BuiltInNames()
+                                .find(source.name())
+                                .map(found -> found instanceof Scanned all ? scanned(all.table(), source) : found)
                         : directory.find(source.id()).map(relation -> open.apply(relation, source));
             }
         }
         // An earlier release made it, which had no search path, and nothing that it reads has been altered since.
         String key = RelationName.of(written).key();
-        return new BuiltInNames().find(key).or(() -> directory.relation(key).map(relation -> open.apply(relation, asItIs(written, relation, directory))));
+        return new BuiltInNames()
+                .find(key)
+                .or(() -> directory
+                        .relation(key)
+                        .map(relation -> open.apply(relation, asItIs(written, relation, directory))));
     }
 
     public static ViewSource asItIs(String written, CatalogObject relation, Directory directory) {

@@ -1,16 +1,17 @@
 package dev.tideline.server.system;
 
-import dev.tideline.server.access.Account;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.tideline.catalog.state.Permissions;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
+import dev.tideline.server.access.Account;
 import dev.tideline.server.access.SearchPath;
-import dev.tideline.columns.SqlException;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /** The catalog as one session sees it. It asks for the state only when it must, since that takes a snapshot. For one thread. */
 public final class Viewer implements Supplier<CatalogState> {
     private final Supplier<CatalogState> state;
@@ -97,6 +98,9 @@ public final class Viewer implements Supplier<CatalogState> {
     }
 
     private boolean mayUse(String schema) {
-        return directory().schema(schema).filter(found -> permissions().has(Privilege.USAGE, found)).isPresent();
+        return directory()
+                .schema(schema)
+                .filter(found -> permissions().has(Privilege.USAGE, found))
+                .isPresent();
     }
 }

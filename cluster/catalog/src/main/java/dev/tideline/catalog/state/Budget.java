@@ -60,7 +60,8 @@ public record Budget(long heapBytes) {
         boolean defines = after.tables.definitionBytes() > before.tables.definitionBytes()
                 || after.views != before.views
                 || after.aggregates() != before.aggregates()
-                || after.users() != before.users() || after.registry != before.registry;
+                || after.users() != before.users()
+                || after.registry != before.registry;
         long mostDefinitions = spareBytes() / 4;
         long definitions = defines ? Footprint.definitions(after) : 0;
         if (definitions > mostDefinitions && definitions > Footprint.definitions(before)) {

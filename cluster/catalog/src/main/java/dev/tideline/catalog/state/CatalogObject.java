@@ -1,11 +1,12 @@
 package dev.tideline.catalog.state;
 
-import java.util.List;
-import java.util.Locale;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
-import java.util.stream.Stream;
 import dev.tideline.columns.table.Table;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
 /**
  * A schema, a table or a view, as one state has it.
  *
@@ -41,7 +42,9 @@ public record CatalogObject(Kind kind, long id, String name) {
 
     /** All that can be granted on it. */
     public List<Privilege> privileges() {
-        return Stream.of(Privilege.values()).filter(privilege -> privilege.isForSchemas() == (kind == Kind.SCHEMA)).toList();
+        return Stream.of(Privilege.values())
+                .filter(privilege -> privilege.isForSchemas() == (kind == Kind.SCHEMA))
+                .toList();
     }
 
     @Override

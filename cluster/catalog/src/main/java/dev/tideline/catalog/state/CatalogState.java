@@ -24,7 +24,8 @@ public final class CatalogState {
             LoadIds.EMPTY,
             SavedLoads.EMPTY,
             Views.EMPTY,
-            Users.NONE, Registry.EMPTY);
+            Users.NONE,
+            Registry.EMPTY);
 
     /** A state, the outcome of the command that led to it, and what that deleted. */
     public record Step(CatalogState state, Outcome outcome, List<Deletion> deletions) {}
@@ -40,7 +41,7 @@ public final class CatalogState {
     final Views views;
     private final Users users;
     final Registry registry;
-final LoadIds loads;
+    final LoadIds loads;
     final SavedLoads savedLoads;
 
     private volatile Snapshot snapshot;
@@ -56,7 +57,8 @@ final LoadIds loads;
             LoadIds loads,
             SavedLoads savedLoads,
             Views views,
-            Users users, Registry registry) {
+            Users users,
+            Registry registry) {
         this.identity = identity;
         this.version = version;
         this.clockMillis = clockMillis;
@@ -69,7 +71,7 @@ final LoadIds loads;
         this.savedLoads = savedLoads;
         this.views = views;
         this.users = users;
-this.registry = registry;
+        this.registry = registry;
     }
 
     /** The next version. The same on every node, since it depends on nothing but its arguments. */
@@ -148,10 +150,10 @@ this.registry = registry;
     }
 
     public Directory directory() {
-return new Directory(tables, views, registry, users);
-}
+        return new Directory(tables, views, registry, users);
+    }
 
-public Users users() {
+    public Users users() {
         return users;
     }
 

@@ -1,16 +1,17 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.table.Alteration;
-import java.util.ArrayList;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
-import java.util.List;
-import dev.tideline.columns.table.Segment;
-import java.util.Set;
 import dev.tideline.columns.SqlState;
-import java.util.stream.Stream;
+import dev.tideline.columns.table.Alteration;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.Widening;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /** The rules for the columns of one relation. None touches a file: see {@link Alteration}. Each gives the directory after it. */
 final class ColumnRules {
     private final Directory directory;
@@ -19,7 +20,8 @@ final class ColumnRules {
     private final long version;
 
     ColumnRules(Directory before, CatalogObject relation, long version) {
-        this.directory = before.with(ViewSources.noted(before, Set.of(relation.name())).withLossAt(version));
+        this.directory =
+                before.with(ViewSources.noted(before, Set.of(relation.name())).withLossAt(version));
         this.relation = relation;
         this.table = before.definition(relation);
         this.version = version;
@@ -35,7 +37,10 @@ final class ColumnRules {
             case ObjectChange.RenameColumn rename -> rename(rename.ordinal(), rename.name());
             case ObjectChange.WidenColumn widen -> widen(widen);
             case ObjectChange.AllowNulls allow ->
-                redefined(table.withColumns(replaced(table.columns(), allow.ordinal(), requireVisible(table, allow.ordinal()).orNull())));
+                redefined(table.withColumns(replaced(
+                        table.columns(),
+                        allow.ordinal(),
+                        requireVisible(table, allow.ordinal()).orNull())));
             case ObjectChange.SetDefault set -> {
                 requireVisible(table, set.ordinal());
                 yield directory.withDetails(table.id(), details -> details.withDefault(set.ordinal(), set.value()));
@@ -56,7 +61,8 @@ final class ColumnRules {
         for (Alteration alteration : table.alterations()) {
             if (alteration instanceof Alteration.Added(int column, Object value)
                     && value == null
-                    && segments.stream().anyMatch(segment -> segment.statistics().size() <= column)
+                    && segments.stream()
+                            .anyMatch(segment -> segment.statistics().size() <= column)
                     && !table.columns().get(successor(table, column)).nullable()) {
                 throw changed(table);
             }
@@ -78,13 +84,16 @@ final class ColumnRules {
             throw changed(table);
         }
         if (!column.nullable() && add.value().isEmpty() && directory.tables.hasSegments(table.id())) {
-            throw new Refusal(SqlState.NOT_NULL_VIOLATION,
-                    "column \"%s\" of relation \"%s\" contains null values. Give it a DEFAULT.".formatted(column.name(), table.name()));
+            throw new Refusal(
+                    SqlState.NOT_NULL_VIOLATION,
+                    "column \"%s\" of relation \"%s\" contains null values. Give it a DEFAULT."
+                            .formatted(column.name(), table.name()));
         }
         Object value = add.value().orElse(null);
         // Raises for a value of another type, which would otherwise fail every scan.
         Batches.constant(column.type(), value, 1);
-        return redefined(table.withColumns(appended(table.columns(), column), new Alteration.Added(add.ordinal(), value)));
+        return redefined(
+                table.withColumns(appended(table.columns(), column), new Alteration.Added(add.ordinal(), value)));
     }
 
     private Directory drop(int ordinal, boolean cascade) {
@@ -94,7 +103,8 @@ final class ColumnRules {
             throw new Refusal(SqlState.NOT_SUPPORTED, "A table without columns is not supported");
         }
         String what = "column %s of %s".formatted(column.name(), relation);
-        Views left = directory.views.withoutUsers(view -> view.reads(table.id(), ordinal), cascade ? null : what, version);
+        Views left =
+                directory.views.withoutUsers(view -> view.reads(table.id(), ordinal), cascade ? null : what, version);
         return redefined(table.withColumns(retired(ordinal), new Alteration.Dropped(ordinal)))
                 .with(left)
                 .withDetails(table.id(), details -> details.withoutColumn(ordinal));
@@ -107,7 +117,9 @@ final class ColumnRules {
         List<Column> columns = view == null ? table.columns() : view.columns();
         Column old = columns.get(ordinal);
         List<Column> renamed = replaced(columns, ordinal, new Column(name, old.type(), old.nullable(), old.longest()));
-        return view == null ? redefined(table.withColumns(renamed)) : directory.with(directory.views.with(view.withColumns(renamed)));
+        return view == null
+                ? redefined(table.withColumns(renamed))
+                : directory.with(directory.views.with(view.withColumns(renamed)));
     }
 
     private Directory widen(ObjectChange.WidenColumn widen) {
@@ -119,7 +131,8 @@ final class ColumnRules {
         Widening widening = new Widening(old.type(), widen.to());
         boolean limitsText = widen.longest() > 0 && (old.longest() <= 0 || widen.longest() < old.longest());
         if (!widening.isPossible() || limitsText) {
-            throw new Refusal(SqlState.NOT_SUPPORTED,
+            throw new Refusal(
+                    SqlState.NOT_SUPPORTED,
                     "ALTER TABLE only widens a column, and the new type does not hold every value of \"%s\", which is %s. Make the table again with a cast."
                             .formatted(old.name(), old.type()));
         }
@@ -131,14 +144,16 @@ final class ColumnRules {
             return redefined(table.withColumns(replaced(table.columns(), ordinal, wider)));
         }
         requireOutsideKey(ordinal, "Storing other numbers in");
-        return redefined(table.withColumns(appended(retired(ordinal), wider), new Alteration.Widened(widen.width(), ordinal)))
+        return redefined(table.withColumns(
+                        appended(retired(ordinal), wider), new Alteration.Widened(widen.width(), ordinal)))
                 .withDetails(table.id(), details -> details.withColumnMoved(ordinal, widen.width()));
     }
 
     private void requireUnread(int ordinal) {
         for (StoredView view : directory.views.byName().values()) {
             if (view.reads(table.id(), ordinal)) {
-                throw new Refusal(SqlState.NOT_SUPPORTED,
+                throw new Refusal(
+                        SqlState.NOT_SUPPORTED,
                         "cannot alter type of a column used by a view. Drop the view %s first.".formatted(view.name()));
             }
         }
@@ -146,13 +161,17 @@ final class ColumnRules {
 
     private void requireOutsideKey(int ordinal, String doing) {
         if (table.partitionKey().contains(ordinal)) {
-            throw new Refusal(SqlState.NOT_SUPPORTED, doing + " a column of the partition key is not supported, since rows would have to move");
+            throw new Refusal(
+                    SqlState.NOT_SUPPORTED,
+                    doing + " a column of the partition key is not supported, since rows would have to move");
         }
     }
 
     private void requireFree(String name) {
         if (table.visibleColumns().stream().anyMatch(column -> column.name().equals(name))) {
-            throw new Refusal(SqlState.DUPLICATE_COLUMN, "column \"%s\" of relation \"%s\" already exists".formatted(name, table.name()));
+            throw new Refusal(
+                    SqlState.DUPLICATE_COLUMN,
+                    "column \"%s\" of relation \"%s\" already exists".formatted(name, table.name()));
         }
     }
 
@@ -162,7 +181,13 @@ final class ColumnRules {
 
     /** The columns, once one of them has no name that a statement could use, and takes NULL from then on. */
     private List<Column> retired(int ordinal) {
-        return replaced(table.columns(), ordinal, new Column("(dropped " + ordinal + ")", table.columns().get(ordinal).type(), true));
+        return replaced(
+                table.columns(),
+                ordinal,
+                new Column(
+                        "(dropped " + ordinal + ")",
+                        table.columns().get(ordinal).type(),
+                        true));
     }
 
     private static List<Column> replaced(List<Column> columns, int ordinal, Column successor) {
@@ -173,8 +198,10 @@ final class ColumnRules {
 
     private static List<Column> appended(List<Column> columns, Column last) {
         if (columns.size() >= Table.MOST_COLUMNS) {
-            throw new Refusal(SqlState.RESOURCE_LIMIT,
-                    "A table may have at most %d columns, counting those that were dropped or replaced.".formatted(Table.MOST_COLUMNS));
+            throw new Refusal(
+                    SqlState.RESOURCE_LIMIT,
+                    "A table may have at most %d columns, counting those that were dropped or replaced."
+                            .formatted(Table.MOST_COLUMNS));
         }
         return Stream.concat(columns.stream(), Stream.of(last)).toList();
     }

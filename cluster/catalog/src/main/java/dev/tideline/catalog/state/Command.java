@@ -118,8 +118,8 @@ public sealed interface Command {
 
     record ChangeUsers(Users.Change change) implements Command {}
 
-@Since(6)
-record ChangeObjects(ObjectChange change) implements Command {}
+    @Since(6)
+    record ChangeObjects(ObjectChange change) implements Command {}
 
     /** What a client asks for. Refused unless its user has the rights at that moment, and it keeps to the {@link Budget}. */
     @Since(2)

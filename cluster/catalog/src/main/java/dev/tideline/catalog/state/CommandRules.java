@@ -1,7 +1,5 @@
 package dev.tideline.catalog.state;
 
-import java.util.stream.Collectors;
-import java.util.TreeSet;
 import dev.tideline.catalog.state.Command.AbortUpload;
 import dev.tideline.catalog.state.Command.BeginUpload;
 import dev.tideline.catalog.state.Command.ChangeReplicas;
@@ -29,6 +27,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 
@@ -46,14 +46,14 @@ final class CommandRules {
     private Tables tables;
     private Views views;
     private Users users;
-private Registry registry;
+    private Registry registry;
     private PSortedMap<String, byte[]> aggregates;
     private PSortedMap<Long, Upload> uploads;
     private LoadIds loads;
     private SavedLoads savedLoads;
 
-/** Whose command it is. The cluster's own commands are as the operator's of an earlier release. */
-private Rights rights = Rights.OPERATOR;
+    /** Whose command it is. The cluster's own commands are as the operator's of an earlier release. */
+    private Rights rights = Rights.OPERATOR;
 
     private CommandRules(CatalogState before, long clockMillis) {
         this(before, before.version() + 1, clockMillis);
@@ -67,7 +67,7 @@ private Rights rights = Rights.OPERATOR;
         this.tables = before.tables;
         this.views = before.views;
         this.users = before.users();
-this.registry = before.registry;
+        this.registry = before.registry;
         this.aggregates = before.aggregates();
         this.uploads = before.uploads();
         this.loads = before.loads.forgetBefore(this.clockMillis - LOAD_IDS_KEPT.toMillis());
@@ -102,7 +102,7 @@ this.registry = before.registry;
     static CatalogState preview(CatalogState before, List<TransactionStep> steps, Rights rights) {
         CommandRules rules = new CommandRules(before, before.version(), before.clockMillis());
         rules.rights = rights;
-steps.forEach(rules::take);
+        steps.forEach(rules::take);
         return rules.state();
     }
 
@@ -112,7 +112,18 @@ steps.forEach(rules::take);
 
     private CatalogState state() {
         return new CatalogState(
-                identity, version, clockMillis, members, tables, aggregates, uploads, loads, savedLoads, views, users, registry);
+                identity,
+                version,
+                clockMillis,
+                members,
+                tables,
+                aggregates,
+                uploads,
+                loads,
+                savedLoads,
+                views,
+                users,
+                registry);
     }
 
     private Outcome run(Command command) {
@@ -169,9 +180,9 @@ steps.forEach(rules::take);
     }
 
     private Outcome onBehalf(Rights asker, Command change) {
-CatalogState before = state();
-asker.check(before);
-rights = asker;
+        CatalogState before = state();
+        asker.check(before);
+        rights = asker;
         Outcome outcome = run(change);
         Budget.of(members).checkGrowth(before, state());
         return outcome;
@@ -204,13 +215,15 @@ rights = asker;
                     && rights.heedsOwners()
                     && tables.byId().get(append.table()) instanceof StoredTable target
                     && !load.rows().containsKey(target.table().name())) {
-                throw new Refusal(SqlState.CONCURRENT_CHANGE, "a table was renamed to \"" + target.table().name() + "\"");
+                throw new Refusal(
+                        SqlState.CONCURRENT_CHANGE,
+                        "a table was renamed to \"" + target.table().name() + "\"");
             }
         }
         new TreeMap<>(load.rows()).forEach((name, rows) -> {
             if (!tables.ids().containsKey(name)) {
-throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + name + "\" was renamed");
-}
+                throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + name + "\" was renamed");
+            }
             savedLoads = savedLoads.plus(load.id(), tables.ids().get(name), rows, load.user(), clockMillis);
         });
         Budget.of(members).checkShare(state(), load.user());
@@ -248,11 +261,8 @@ throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + name + "\" was renamed");
             case Command.ChangeUsers(Users.Change change) -> changeUsers(change, id);
             case Command.ChangeObjects(ObjectChange change) -> changeObjects(change, id);
             case Command.CreateView create -> createView(create, id == 0 ? version : id);
-            case DropTable _,
-                    Command.DeclareScale _,
-                    Command.DropView _,
-                    CreateAggregate _,
-                    DropAggregate _ -> run(command);
+            case DropTable _, Command.DeclareScale _, Command.DropView _, CreateAggregate _, DropAggregate _ ->
+                run(command);
             default -> require(false, "a transaction cannot hold this command");
         }
     }
@@ -279,7 +289,11 @@ throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + name + "\" was renamed");
             dropped.removeAll(after.ids());
             registry = objectRules().withoutUsers(dropped).registry;
             boolean mayHaveOldLoads = rights.heedsOwners() && !loads.isEmpty();
-            after = after.withDropped(mayHaveOldLoads ? Stream.concat(users.dropped().stream(), dropped.stream()).toList() : List.of());
+            after = after.withDropped(
+                    mayHaveOldLoads
+                            ? Stream.concat(users.dropped().stream(), dropped.stream())
+                                    .toList()
+                            : List.of());
         }
         users = after;
     }
@@ -287,7 +301,8 @@ throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + name + "\" was renamed");
     /** The details of any that are gone go too. */
     private void setViews(Views after) {
         if (after.byName().size() < views.byName().size()) {
-            Set<Long> gone = views.byName().values().stream().map(StoredView::id).collect(Collectors.toSet());
+            Set<Long> gone =
+                    views.byName().values().stream().map(StoredView::id).collect(Collectors.toSet());
             after.byName().values().forEach(view -> gone.remove(view.id()));
             registry = registry.without(gone);
         }
@@ -324,12 +339,12 @@ throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + name + "\" was renamed");
     }
 
     private Outcome drop(List<String> names, boolean ifExists, boolean cascade) {
-checkDrop(names);
+        checkDrop(names);
         for (String name : names.stream().distinct().toList()) {
             Long table = tables.ids().get(name);
             if (table != null) {
                 tables = tables.drop(table);
-registry = registry.without(List.of(table));
+                registry = registry.without(List.of(table));
             } else if (views.byName().containsKey(name)) {
                 throw new Refusal(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table. Use DROP VIEW.");
             } else if (!ifExists) {
@@ -354,14 +369,17 @@ registry = registry.without(List.of(table));
         }
         if (rights.heedsOwners()) {
             ViewSources.check(view, directory());
-            view = view.withId(old == null || !create.replace() ? newId : objectRules().owned(old.id()).id());
+            view = view.withId(
+                    old == null || !create.replace()
+                            ? newId
+                            : objectRules().owned(old.id()).id());
         }
         views = views.create(new Command.CreateView(view, create.replace(), create.checkedAt()), version);
         return saved(0);
     }
 
     private Outcome dropViews(Command.DropView drop) {
-checkDrop(drop.names());
+        checkDrop(drop.names());
         for (String name : drop.names()) {
             if (tables.ids().containsKey(name)) {
                 throw new Refusal(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a view. Use DROP TABLE.");

@@ -1,12 +1,13 @@
 package dev.tideline.catalog.state;
 
-import org.pcollections.PSortedMap;
+import dev.tideline.columns.table.Privilege;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.tideline.columns.table.Privilege;
 import java.util.Set;
+import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
+
 /**
  * What the catalog knows of an object beyond its name and its columns. No plan carries any of it.
  *
@@ -15,7 +16,12 @@ import org.pcollections.TreePMap;
  * @param defaults by column ordinal
  * @param futureGrants a schema's, for the relations that are yet to be made in it
  */
-public record Details(long owner, List<Grant> grants, Map<Integer, String> comments, Map<Integer, ColumnDefault> defaults, List<FutureGrant> futureGrants) {
+public record Details(
+        long owner,
+        List<Grant> grants,
+        Map<Integer, String> comments,
+        Map<Integer, ColumnDefault> defaults,
+        List<FutureGrant> futureGrants) {
     /** In place of an ordinal, the object itself. */
     public static final int WHOLE = -1;
 
@@ -36,7 +42,9 @@ public record Details(long owner, List<Grant> grants, Map<Integer, String> comme
     /** Of the schema public, until someone changes them. */
     static final Details OF_PUBLIC = of(
                     Grantees.BUILT_IN,
-                    List.of(new Grant(Grantees.PUBLIC, Privilege.USAGE), new Grant(Grantees.of(User.Role.WRITER), Privilege.CREATE)))
+                    List.of(
+                            new Grant(Grantees.PUBLIC, Privilege.USAGE),
+                            new Grant(Grantees.of(User.Role.WRITER), Privilege.CREATE)))
             .withFutureGrants(List.of(new FutureGrant(Grantees.PUBLIC, FOR_READERS)));
 
     static Details of(long owner, List<Grant> grants) {
@@ -79,9 +87,12 @@ public record Details(long owner, List<Grant> grants, Map<Integer, String> comme
     }
 
     Details withoutGrantees(Set<Long> gone) {
-        return withGrants(grants.stream().filter(grant -> !gone.contains(grant.grantee())).toList())
+        return withGrants(grants.stream()
+                        .filter(grant -> !gone.contains(grant.grantee()))
+                        .toList())
                 .withFutureGrants(futureGrants.stream()
-                        .filter(future -> !gone.contains(future.creator()) && !gone.contains(future.grant().grantee()))
+                        .filter(future -> !gone.contains(future.creator())
+                                && !gone.contains(future.grant().grantee()))
                         .toList());
     }
 

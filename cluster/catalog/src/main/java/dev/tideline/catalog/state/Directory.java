@@ -1,14 +1,15 @@
 package dev.tideline.catalog.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.table.Table;
 import java.util.List;
 import java.util.Optional;
-import dev.tideline.columns.table.RelationName;
-import dev.tideline.columns.SqlState;
-import java.util.stream.Stream;
-import dev.tideline.columns.table.Table;
 import java.util.function.UnaryOperator;
-import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
 
 /** One state's schemas, tables and views, by name and by id. Immutable. */
 public final class Directory {
@@ -27,17 +28,20 @@ public final class Directory {
     public Optional<CatalogObject> schema(String name) {
         return name.equals(RelationName.PUBLIC)
                 ? Optional.of(CatalogObject.PUBLIC)
-                : Optional.ofNullable(registry.schemas().get(name)).map(id -> new CatalogObject(CatalogObject.Kind.SCHEMA, id, name));
+                : Optional.ofNullable(registry.schemas().get(name))
+                        .map(id -> new CatalogObject(CatalogObject.Kind.SCHEMA, id, name));
     }
 
     /** Fails with 3F000 if there is none. */
     public CatalogObject existingSchema(String name) {
-        return schema(name).orElseThrow(() -> new Refusal(SqlState.UNDEFINED_SCHEMA, "schema \"" + name + "\" does not exist"));
+        return schema(name)
+                .orElseThrow(() -> new Refusal(SqlState.UNDEFINED_SCHEMA, "schema \"" + name + "\" does not exist"));
     }
 
     /** Without the temporary ones. */
     public Stream<CatalogObject> schemas() {
-        return Stream.concat(Stream.of(RelationName.PUBLIC), registry.schemas().keySet().stream()).map(this::existingSchema);
+        return Stream.concat(Stream.of(RelationName.PUBLIC), registry.schemas().keySet().stream())
+                .map(this::existingSchema);
     }
 
     public Optional<CatalogObject> relation(String key) {
@@ -49,7 +53,8 @@ public final class Directory {
     /** The tables, and then the views. */
     public Stream<CatalogObject> relations() {
         return Stream.concat(
-                tables.ids().entrySet().stream().map(table -> new CatalogObject(CatalogObject.Kind.TABLE, table.getValue(), table.getKey())),
+                tables.ids().entrySet().stream()
+                        .map(table -> new CatalogObject(CatalogObject.Kind.TABLE, table.getValue(), table.getKey())),
                 views.byName().values().stream().map(CatalogObject::of));
     }
 
@@ -60,7 +65,10 @@ public final class Directory {
     public Optional<CatalogObject> find(long id) {
         return Optional.ofNullable(tables.byId().get(id))
                 .map(stored -> CatalogObject.of(stored.table()))
-                .or(() -> views.byName().values().stream().filter(view -> view.id() == id).findFirst().map(CatalogObject::of))
+                .or(() -> views.byName().values().stream()
+                        .filter(view -> view.id() == id)
+                        .findFirst()
+                        .map(CatalogObject::of))
                 .or(() -> schemas().filter(schema -> schema.id() == id).findFirst());
     }
 
@@ -69,7 +77,12 @@ public final class Directory {
         StoredView view = views.byName().get(relation.name());
         return view == null
                 ? requireNonNull(tables.byId().get(relation.id())).table()
-                : new Table(view.id(), view.name(), view.columns().stream().map(Column::orNull).toList(), List.of(), 1);
+                : new Table(
+                        view.id(),
+                        view.name(),
+                        view.columns().stream().map(Column::orNull).toList(),
+                        List.of(),
+                        1);
     }
 
     public Details details(CatalogObject object) {
@@ -82,7 +95,8 @@ public final class Directory {
     }
 
     CatalogObject existing(long id) {
-        return find(id).orElseThrow(() -> new Refusal(SqlState.CONCURRENT_CHANGE, "something that the statement names has been dropped"));
+        return find(id).orElseThrow(() ->
+                new Refusal(SqlState.CONCURRENT_CHANGE, "something that the statement names has been dropped"));
     }
 
     Directory with(Tables changed) {

@@ -1,11 +1,11 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.table.Alteration;
 import static java.util.function.Predicate.not;
 
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
@@ -24,7 +24,7 @@ public final class Footprint {
 
     private static final long COLUMN = 128;
     private static final long GRANT = 32;
-private static final long PARTITION = 8;
+    private static final long PARTITION = 8;
     private static final long PAGE = 192;
     private static final long INDEXED_SEGMENT = 12;
     /** Of one column in one page. */
@@ -78,7 +78,10 @@ private static final long PARTITION = 8;
     static long of(Table table) {
         return table(table.name(), table.columns(), table.partitions())
                 + table.alterations().stream()
-                        .mapToLong(change -> change instanceof Alteration.Added added && added.value() instanceof String value ? text(value) : 0)
+                        .mapToLong(change ->
+                                change instanceof Alteration.Added added && added.value() instanceof String value
+                                        ? text(value)
+                                        : 0)
                         .sum();
     }
 
@@ -89,15 +92,22 @@ private static final long PARTITION = 8;
                         .mapToLong(saved -> aggregate(saved.getKey(), saved.getValue()))
                         .sum()
                 + OBJECT * state.users().byName().size()
-                + GRANT * state.users().byName().values().stream().mapToLong(user -> user.groups().size()).sum()
+                + GRANT
+                        * state.users().byName().values().stream()
+                                .mapToLong(user -> user.groups().size())
+                                .sum()
                 + OBJECT * state.registry.schemas().size()
-                + state.registry.details().values().stream().mapToLong(Footprint::of).sum();
+                + state.registry.details().values().stream()
+                        .mapToLong(Footprint::of)
+                        .sum();
     }
 
     private static long of(Details details) {
         return GRANT * (details.grants().size() + details.futureGrants().size())
                 + texts(List.copyOf(details.comments().values()))
-                + texts(details.defaults().values().stream().map(Details.ColumnDefault::text).toList());
+                + texts(details.defaults().values().stream()
+                        .map(Details.ColumnDefault::text)
+                        .toList());
     }
 
     static long segmentLists(CatalogState state) {
@@ -193,7 +203,9 @@ private static final long PARTITION = 8;
                 + texts(view.relations())
                 + texts(view.aggregates())
                 + view.sources().stream()
-                        .mapToLong(source -> texts(source.columns().stream().map(ViewSource.SourceColumn::name).toList()))
+                        .mapToLong(source -> texts(source.columns().stream()
+                                .map(ViewSource.SourceColumn::name)
+                                .toList()))
                         .sum();
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.SqlState;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -7,8 +8,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import dev.tideline.columns.SqlState;
 import java.util.stream.Stream;
+
 /** Whoever can own or be granted something, as one number: a user's id, or one of these. */
 public final class Grantees {
     /** The admin who is in no catalog. */
@@ -75,11 +76,13 @@ public final class Grantees {
             return List.of(of(User.Role.WRITER), of(User.Role.READER));
         }
         return users.find(grantee).stream()
-                .flatMap(user -> Stream.concat(user.groups().stream(), user.roles().stream().map(Grantees::of)))
+                .flatMap(user -> Stream.concat(
+                        user.groups().stream(), user.roles().stream().map(Grantees::of)))
                 .toList();
     }
 
     private static Stream<Long> fixed() {
-        return Stream.concat(Stream.of(BUILT_IN, PUBLIC), Stream.of(User.Role.values()).map(Grantees::of));
+        return Stream.concat(
+                Stream.of(BUILT_IN, PUBLIC), Stream.of(User.Role.values()).map(Grantees::of));
     }
 }

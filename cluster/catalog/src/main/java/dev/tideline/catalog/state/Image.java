@@ -32,7 +32,8 @@ record Image(
         List<Remembered> outcomes,
         Map<String, History.Unfinished> unfinished,
         Lineage.Saved lineage,
-        @Since(5) Optional<SavedLoads.Stored> savedLoads, @Since(6) Optional<Registry> registry) {
+        @Since(5) Optional<SavedLoads.Stored> savedLoads,
+        @Since(6) Optional<Registry> registry) {
     private static final Codec<Image> CODEC = Codec.stored(Image.class);
 
     record TableImage(Table table, long arrivals, int pages) {}
@@ -92,7 +93,8 @@ record Image(
                         .toList(),
                 history.unfinished,
                 history.lineage().saved(),
-                Optional.of(state.savedLoads.stored()), Optional.of(state.registry));
+                Optional.of(state.savedLoads.stored()),
+                Optional.of(state.registry));
     }
 
     private History toHistory(Iterator<byte[]> parts) {
@@ -118,7 +120,9 @@ record Image(
                 TreePMap.from(uploads),
                 loads.restore(),
                 savedLoads.map(SavedLoads.Stored::restore).orElse(SavedLoads.EMPTY),
-                views, users, registry.orElse(Registry.EMPTY));
+                views,
+                users,
+                registry.orElse(Registry.EMPTY));
         return new History(state, remembered, TreePMap.from(unfinished), Lineage.restore(lineage, version));
     }
 }

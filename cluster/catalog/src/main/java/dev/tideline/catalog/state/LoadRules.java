@@ -79,7 +79,8 @@ final class LoadRules {
                 .map(LoadScope::table)
                 .toList();
         Stream<Long> users = Stream.concat(
-                Stream.of(Rights.OPERATOR.id()), Stream.concat(before.users().ids().stream(), before.users().dropped().stream()));
+                Stream.of(Rights.OPERATOR.id()),
+                Stream.concat(before.users().ids().stream(), before.users().dropped().stream()));
         if (users.anyMatch(
                 user -> !new LoadScope(load.id(), user, scope).savedIn(before).isEmpty())) {
             throw alreadySaved("by an earlier release, which kept no checksum of its rows");

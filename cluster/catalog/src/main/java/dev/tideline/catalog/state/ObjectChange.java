@@ -1,9 +1,10 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
 import java.util.List;
 import java.util.Optional;
-import dev.tideline.columns.Type;
+
 /** A change to schemas, owners, grants, names or columns. It goes by ids, so it means the same whatever is renamed meanwhile. */
 public sealed interface ObjectChange {
     record CreateSchema(String name, long owner) implements ObjectChange {}
@@ -21,7 +22,8 @@ public sealed interface ObjectChange {
     /** A revocation, unless {@code granted}. */
     record SetGrants(List<Long> objects, List<Details.Grant> grants, boolean granted) implements ObjectChange {}
 
-    record SetFutureGrants(long schema, long creator, List<Details.Grant> grants, boolean granted) implements ObjectChange {}
+    record SetFutureGrants(long schema, long creator, List<Details.Grant> grants, boolean granted)
+            implements ObjectChange {}
 
     /** The column may be {@link Details#WHOLE}. */
     record Comment(long object, int column, Optional<String> text) implements ObjectChange {}
@@ -50,7 +52,8 @@ public sealed interface ObjectChange {
      * @param longest as in {@link Column}
      * @param width how many columns the table had
      */
-    record WidenColumn(long relation, int ordinal, Type from, Type to, int longest, int width) implements ColumnChange {}
+    record WidenColumn(long relation, int ordinal, Type from, Type to, int longest, int width)
+            implements ColumnChange {}
 
     record AllowNulls(long relation, int ordinal) implements ColumnChange {}
 

@@ -1,14 +1,15 @@
 package dev.tideline.catalog.state;
 
-import java.util.stream.Collectors;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.RelationName;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.tideline.columns.table.Privilege;
-import dev.tideline.columns.table.RelationName;
 import java.util.Set;
-import dev.tideline.columns.SqlState;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /** What each {@link ObjectChange} does, and who may make it, or create or drop a relation. Each rule gives the directory after it. */
 final class ObjectRules {
     private final Directory directory;
@@ -32,8 +33,10 @@ final class ObjectRules {
             case ObjectChange.ReassignOwned(long from, long to) -> reassign(from, to);
             case ObjectChange.SetGrants grants -> setGrants(grants);
             case ObjectChange.SetFutureGrants grants -> setFutureGrants(grants);
-            case ObjectChange.Comment(long object, int column, Optional<String> text) -> comment(owned(object), column, text);
-            case ObjectChange.ColumnChange column -> new ColumnRules(directory, owned(column.relation()), version).apply(column);
+            case ObjectChange.Comment(long object, int column, Optional<String> text) ->
+                comment(owned(object), column, text);
+            case ObjectChange.ColumnChange column ->
+                new ColumnRules(directory, owned(column.relation()), version).apply(column);
         };
     }
 
@@ -45,14 +48,19 @@ final class ObjectRules {
                     .filter(future -> future.creator() == user || future.creator() == Grantees.PUBLIC)
                     .map(Details.FutureGrant::grant);
         }
-        return Details.of(user, Stream.concat(everything(user, relation), promised).distinct().toList());
+        return Details.of(
+                user,
+                Stream.concat(everything(user, relation), promised).distinct().toList());
     }
 
     /** A schema's owner may drop what is in it. */
     void checkDrop(List<String> relations) {
         relations.stream()
                 .flatMap(name -> directory.relation(name).stream())
-                .filter(relation -> directory.schema(relation.schema()).filter(permissions::owns).isEmpty())
+                .filter(relation -> directory
+                        .schema(relation.schema())
+                        .filter(permissions::owns)
+                        .isEmpty())
                 .forEach(permissions::requireOwner);
     }
 
@@ -65,12 +73,15 @@ final class ObjectRules {
     /** Grants go with their users. What they own must be given to someone first, or views would lose the rights that they run with. */
     Directory withoutUsers(Set<Long> dropped) {
         Stream.concat(directory.schemas(), directory.relations())
-                .filter(object -> !object.isTemporary() && dropped.contains(directory.details(object).owner()))
+                .filter(object -> !object.isTemporary()
+                        && dropped.contains(directory.details(object).owner()))
                 .findFirst()
                 .ifPresent(object -> {
                     String owner = Grantees.name(directory.details(object).owner(), directory.users);
-                    throw new Refusal(SqlState.DEPENDENT_OBJECTS,
-                            "user \"%s\" cannot be dropped, being the owner of %s. Run REASSIGN OWNED first.".formatted(owner, object));
+                    throw new Refusal(
+                            SqlState.DEPENDENT_OBJECTS,
+                            "user \"%s\" cannot be dropped, being the owner of %s. Run REASSIGN OWNED first."
+                                    .formatted(owner, object));
                 });
         return directory.with(directory.registry.withEach(details -> details.withoutGrantees(dropped)));
     }
@@ -80,15 +91,20 @@ final class ObjectRules {
         requireMayGiveTo(owner);
         requireFreeSchema(name);
         CatalogObject schema = new CatalogObject(CatalogObject.Kind.SCHEMA, id, name);
-        return directory.with(directory.registry.withSchema(name, id).with(id, Details.of(owner, everything(owner, schema).toList())));
+        return directory.with(directory
+                .registry
+                .withSchema(name, id)
+                .with(id, Details.of(owner, everything(owner, schema).toList())));
     }
 
     private Directory dropSchema(CatalogObject schema) {
         requireOrdinarySchema(schema);
         List<CatalogObject> content = directory.relationsIn(schema.name());
         if (!content.isEmpty()) {
-            throw new Refusal(SqlState.DEPENDENT_OBJECTS,
-                    "cannot drop %s because %s is in it. Use DROP SCHEMA ... CASCADE.".formatted(schema, content.getFirst()));
+            throw new Refusal(
+                    SqlState.DEPENDENT_OBJECTS,
+                    "cannot drop %s because %s is in it. Use DROP SCHEMA ... CASCADE."
+                            .formatted(schema, content.getFirst()));
         }
         return directory.with(directory.registry.withoutSchema(schema.name()).without(List.of(schema.id())));
     }
@@ -117,8 +133,11 @@ final class ObjectRules {
         requireFreeSchema(name);
         Map<String, String> keys = directory.relationsIn(schema.name()).stream()
                 .map(CatalogObject::name)
-                .collect(Collectors.toMap(key -> key, key -> new RelationName(name, RelationName.of(key).name()).key()));
-        return renamed(keys).with(directory.registry.withoutSchema(schema.name()).withSchema(name, schema.id()));
+                .collect(Collectors.toMap(
+                        key -> key,
+                        key -> new RelationName(name, RelationName.of(key).name()).key()));
+        return renamed(keys)
+                .with(directory.registry.withoutSchema(schema.name()).withSchema(name, schema.id()));
     }
 
     private Directory renamed(Map<String, String> keys) {
@@ -129,7 +148,9 @@ final class ObjectRules {
                 tables = tables.redefine(directory.definition(relation).withName(key.getValue()));
             }
         }
-        return directory.with(tables).with(ViewSources.noted(directory, keys.keySet()).renamed(keys, version));
+        return directory
+                .with(tables)
+                .with(ViewSources.noted(directory, keys.keySet()).renamed(keys, version));
     }
 
     private Directory setOwner(CatalogObject object, long owner) {
@@ -141,9 +162,12 @@ final class ObjectRules {
         requireMayGiveTo(from);
         requireMayGiveTo(to);
         if (from == Grantees.BUILT_IN) {
-            throw new Refusal(SqlState.DEPENDENT_OBJECTS, "cannot reassign all that the built-in admin owns. Use ALTER ... OWNER TO.");
+            throw new Refusal(
+                    SqlState.DEPENDENT_OBJECTS,
+                    "cannot reassign all that the built-in admin owns. Use ALTER ... OWNER TO.");
         }
-        return directory.with(directory.registry.withEach(details -> details.owner() == from ? details.withOwner(to) : details));
+        return directory.with(
+                directory.registry.withEach(details -> details.owner() == from ? details.withOwner(to) : details));
     }
 
     private Directory setGrants(ObjectChange.SetGrants change) {
@@ -151,7 +175,8 @@ final class ObjectRules {
         for (long id : change.objects()) {
             CatalogObject object = owned(id);
             checkGrants(change.grants(), object.kind() == CatalogObject.Kind.SCHEMA);
-            changed = changed.withDetails(id, details -> details.withGrants(updated(details.grants(), change.grants(), change.granted())));
+            changed = changed.withDetails(
+                    id, details -> details.withGrants(updated(details.grants(), change.grants(), change.granted())));
         }
         return changed;
     }
@@ -164,16 +189,22 @@ final class ObjectRules {
             requireMayGiveTo(change.creator());
         }
         checkGrants(change.grants(), false);
-        List<Details.FutureGrant> listed = change.grants().stream().map(grant -> new Details.FutureGrant(change.creator(), grant)).toList();
-        return directory.withDetails(change.schema(), details -> details.withFutureGrants(updated(details.futureGrants(), listed, change.granted())));
+        List<Details.FutureGrant> listed = change.grants().stream()
+                .map(grant -> new Details.FutureGrant(change.creator(), grant))
+                .toList();
+        return directory.withDetails(
+                change.schema(),
+                details -> details.withFutureGrants(updated(details.futureGrants(), listed, change.granted())));
     }
 
     private void checkGrants(List<Details.Grant> grants, boolean onSchema) {
         for (Details.Grant grant : grants) {
             Grantees.require(grant.grantee(), directory.users);
             if (grant.privilege().isForSchemas() != onSchema) {
-                throw new Refusal(SqlState.INVALID_GRANT,
-                        "invalid privilege type %s for %s".formatted(grant.privilege(), onSchema ? "schema" : "relation"));
+                throw new Refusal(
+                        SqlState.INVALID_GRANT,
+                        "invalid privilege type %s for %s"
+                                .formatted(grant.privilege(), onSchema ? "schema" : "relation"));
             }
         }
     }
@@ -204,7 +235,8 @@ final class ObjectRules {
             throw new Refusal(SqlState.UNDEFINED_OBJECT, "role \"public\" does not exist");
         }
         if (!permissions.actsAs(owner)) {
-            throw new Refusal(SqlState.NO_PRIVILEGE, "must be member of role \"" + Grantees.name(owner, directory.users) + "\"");
+            throw new Refusal(
+                    SqlState.NO_PRIVILEGE, "must be member of role \"" + Grantees.name(owner, directory.users) + "\"");
         }
     }
 

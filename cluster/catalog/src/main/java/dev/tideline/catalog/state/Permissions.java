@@ -1,10 +1,11 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import java.util.Set;
-import dev.tideline.columns.SqlState;
 import java.util.stream.Stream;
+
 /** What one user may do, in one state. Every check of an owner or a privilege is made here. */
 public final class Permissions {
     private final Directory directory;
@@ -45,8 +46,13 @@ public final class Permissions {
 
     public void require(Privilege privilege, CatalogObject object) {
         if (!has(privilege, object)) {
-            throw new Refusal(SqlState.NO_PRIVILEGE, "permission denied for %s. Its owner, %s, can GRANT %s on it."
-                    .formatted(object, Grantees.name(directory.details(object).owner(), directory.users), privilege));
+            throw new Refusal(
+                    SqlState.NO_PRIVILEGE,
+                    "permission denied for %s. Its owner, %s, can GRANT %s on it."
+                            .formatted(
+                                    object,
+                                    Grantees.name(directory.details(object).owner(), directory.users),
+                                    privilege));
         }
     }
 
@@ -67,6 +73,8 @@ public final class Permissions {
 
     private boolean mayDoAnythingTo(CatalogObject object) {
         return has(User.Role.ADMIN)
-                || (ownsPublic && object.kind() != CatalogObject.Kind.SCHEMA && object.schema().equals(RelationName.PUBLIC));
+                || (ownsPublic
+                        && object.kind() != CatalogObject.Kind.SCHEMA
+                        && object.schema().equals(RelationName.PUBLIC));
     }
 }

@@ -32,7 +32,8 @@ public sealed interface Premise {
             case Users.Drop drop -> drop.names();
             case Users.SetPassword password -> List.of(password.name());
             case Users.Grant grant -> grant.names();
-case Users.Join join -> Stream.concat(join.names().stream(), join.groups().stream()).toList();
+            case Users.Join join ->
+                Stream.concat(join.names().stream(), join.groups().stream()).toList();
             case Users.SetLimit limit -> limit.name().stream().toList();
         };
         return names.stream()

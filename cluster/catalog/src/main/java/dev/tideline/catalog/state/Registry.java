@@ -1,10 +1,11 @@
 package dev.tideline.catalog.state;
 
-import org.pcollections.PSortedMap;
 import java.util.Collection;
 import java.util.Map;
-import org.pcollections.TreePMap;
 import java.util.function.UnaryOperator;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
+
 /**
  * The schemas, and every object's {@link Details}. Immutable.
  *

@@ -1,11 +1,11 @@
 package dev.tideline.catalog.state;
 
-import java.util.List;
-import dev.tideline.columns.table.Privilege;
-import dev.tideline.columns.Since;
 import dev.tideline.catalog.state.User.Role;
+import dev.tideline.columns.Since;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Privilege;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -18,8 +18,13 @@ import java.util.stream.Stream;
  * @param heedsOwners false in the logs of earlier releases, in which nothing had an owner
  * @param needs the privileges that writes relied on
  */
-public record Rights(String user, long id, Optional<Role> role, @Since(6) boolean heedsOwners, @Since(6) List<Need> needs) {
-public record Need(long table, Privilege privilege) {}
+public record Rights(
+        String user,
+        long id,
+        Optional<Role> role,
+        @Since(6) boolean heedsOwners,
+        @Since(6) List<Need> needs) {
+    public record Need(long table, Privilege privilege) {}
 
     /** The built-in admin's, who is in no catalog and may do anything. */
     public static final Rights OPERATOR = new Rights("", 0, Optional.empty());
@@ -56,7 +61,8 @@ public record Need(long table, Privilege privilege) {}
             throw denied("needs the role " + role.get().name().toLowerCase(Locale.ROOT));
         }
         // A table that is missing is the transaction's own, or has been dropped, which the commit finds out.
-        needs.forEach(need -> directory.find(need.table()).ifPresent(table -> permissions.require(need.privilege(), table)));
+        needs.forEach(
+                need -> directory.find(need.table()).ifPresent(table -> permissions.require(need.privilege(), table)));
     }
 
     private Refusal denied(String why) {

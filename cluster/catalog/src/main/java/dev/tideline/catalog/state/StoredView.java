@@ -1,12 +1,12 @@
 package dev.tideline.catalog.state;
 
-import java.nio.charset.StandardCharsets;
-import java.util.UUID;
-import java.util.function.UnaryOperator;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Since;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
 
 /**
  * A named query. The catalog keeps its text without reading it.
@@ -31,11 +31,20 @@ public record StoredView(
     /** Earlier releases gave views no id. One made of the name is the same on every node, whenever it took its last snapshot. */
     public StoredView {
         if (id == 0 && name != null) {
-            id = Long.MIN_VALUE | UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+            id = Long.MIN_VALUE
+                    | UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8))
+                            .getLeastSignificantBits();
         }
     }
 
-    public StoredView(String name, String query, List<Column> columns, List<String> relations, List<String> aggregates, int dialect, Optional<String> timeZone) {
+    public StoredView(
+            String name,
+            String query,
+            List<Column> columns,
+            List<String> relations,
+            List<String> aggregates,
+            int dialect,
+            Optional<String> timeZone) {
         this(name, query, columns, relations, aggregates, dialect, timeZone, 0, List.of());
     }
 
@@ -64,6 +73,7 @@ public record StoredView(
         return sources.stream()
                 .filter(source -> source.id() == relation)
                 .flatMap(source -> source.columns().stream())
-                .anyMatch(column -> column.ordinal() == ordinal && column.readAs().isPresent());
+                .anyMatch(
+                        column -> column.ordinal() == ordinal && column.readAs().isPresent());
     }
 }

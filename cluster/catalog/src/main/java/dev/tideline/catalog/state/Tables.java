@@ -89,7 +89,7 @@ record Tables(PSortedMap<Long, StoredTable> byId, PSortedMap<String, Long> ids, 
     }
 
     Tables append(long table, List<Segment> added) {
-ColumnRules.checkOlderRows(byId.get(table).table(), added);
+        ColumnRules.checkOlderRows(byId.get(table).table(), added);
         return added.isEmpty() ? this : with(byId.get(table).append(added));
     }
 }

@@ -23,7 +23,9 @@ public sealed interface TransactionStep {
         /** The command, tied to what its names mean in the state that its statement saw. */
         public static Define of(Command command, CatalogState seen, LongSupplier newId) {
             return switch (command) {
-                case Command.CreateTable _, Command.ChangeUsers(Users.Create _), Command.ChangeObjects(ObjectChange.CreateSchema _) ->
+                case Command.CreateTable _,
+                        Command.ChangeUsers(Users.Create _),
+                        Command.ChangeObjects(ObjectChange.CreateSchema _) ->
                     new Define(command, newId.getAsLong(), List.of());
                 case Command.DropTable(List<String> names, boolean ifExists, boolean cascade) -> {
                     List<String> found = ifExists ? existing(names, seen) : names;
@@ -35,7 +37,10 @@ public sealed interface TransactionStep {
                 }
                 // The premises do the work of checkedAt, which could not tell the transaction's own drops from others'.
                 case Command.CreateView(StoredView view, boolean replace, long _) ->
-                    new Define(new Command.CreateView(view, replace, Long.MAX_VALUE), newId.getAsLong(), Premise.toCreate(view, seen));
+                    new Define(
+                            new Command.CreateView(view, replace, Long.MAX_VALUE),
+                            newId.getAsLong(),
+                            Premise.toCreate(view, seen));
                 case Command.DeclareScale declare ->
                     new Define(command, 0, List.of(Premise.table(declare.table(), seen)));
                 case Command.DropAggregate(String name, boolean _) ->

@@ -1,9 +1,9 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Since;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Someone who may log in, or a group of others. As in PostgreSQL, the two are one kind of thing.
@@ -14,7 +14,13 @@ import java.util.Optional;
  * @param groups the ids of those whose rights it has too
  * @param heedsOwners false if it has been a writer since before there were owners
  */
-public record User(long id, String name, Optional<String> verifier, List<Role> roles, @Since(6) List<Long> groups, @Since(6) boolean heedsOwners) {
+public record User(
+        long id,
+        String name,
+        Optional<String> verifier,
+        List<Role> roles,
+        @Since(6) List<Long> groups,
+        @Since(6) boolean heedsOwners) {
     /** Each includes those before it. */
     public enum Role {
         READER,

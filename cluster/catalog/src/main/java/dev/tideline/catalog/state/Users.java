@@ -1,7 +1,7 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.Since;
 import dev.tideline.catalog.state.User.Role;
+import dev.tideline.columns.Since;
 import dev.tideline.columns.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,12 +20,15 @@ import java.util.stream.Stream;
  *
  * @param dropped the ids of former users, while load ids that an earlier release kept by user may be theirs
  */
-public record Users(Map<String, User> byName, List<Limit> limits, @Since(6) List<Long> dropped) {
+public record Users(
+        Map<String, User> byName,
+        List<Limit> limits,
+        @Since(6) List<Long> dropped) {
     static final Users NONE = new Users(Map.of(), List.of());
 
-public Users(Map<String, User> byName, List<Limit> limits) {
-this(byName, limits, List.of());
-}
+    public Users(Map<String, User> byName, List<Limit> limits) {
+        this(byName, limits, List.of());
+    }
 
     public sealed interface Change {}
 
@@ -84,7 +87,8 @@ this(byName, limits, List.of());
                 value.ifPresent(most -> nextLimits.add(new Limit(kind, user, Math.max(most, 0))));
             }
             case Create(String name, Optional<String> verifier, List<Role> roles) -> {
-                if (next.put(name, new User(newId, name, verifier, rolesWhere(roles::contains), List.of(), underOwners)) != null) {
+                if (next.put(name, new User(newId, name, verifier, rolesWhere(roles::contains), List.of(), underOwners))
+                        != null) {
                     throw new Refusal(SqlState.DUPLICATE_OBJECT, "user \"" + name + "\" already exists");
                 }
             }
@@ -106,7 +110,9 @@ this(byName, limits, List.of());
         }
         Set<Long> ids = next.values().stream().map(User::id).collect(Collectors.toSet());
         nextLimits.removeIf(limit -> limit.user() != Limit.EVERYONE && !ids.contains(limit.user()));
-        next.replaceAll((_, user) -> ids.containsAll(user.groups()) ? user : user.withGroups(user.groups().stream().filter(ids::contains)));
+        next.replaceAll((_, user) -> ids.containsAll(user.groups())
+                ? user
+                : user.withGroups(user.groups().stream().filter(ids::contains)));
         return new Users(Collections.unmodifiableMap(next), List.copyOf(nextLimits), dropped);
     }
 

@@ -1,12 +1,13 @@
 package dev.tideline.catalog.state;
 
-import java.util.ArrayList;
 import dev.tideline.columns.Column;
-import java.util.function.IntPredicate;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.Type;
+import java.util.function.IntPredicate;
+
 /**
  * What a name in a view's text meant when the view was made, and so always means.
  *
@@ -26,7 +27,10 @@ public record ViewSource(String written, String name, long id, List<SourceColumn
         List<SourceColumn> columns = new ArrayList<>();
         for (int ordinal : relation.visibleOrdinals()) {
             Column column = relation.columns().get(ordinal);
-            columns.add(new SourceColumn(ordinal, column.name(), isRead.test(columns.size()) ? Optional.of(column.type()) : Optional.empty()));
+            columns.add(new SourceColumn(
+                    ordinal,
+                    column.name(),
+                    isRead.test(columns.size()) ? Optional.of(column.type()) : Optional.empty()));
         }
         return new ViewSource(written, relation.name(), id, List.copyOf(columns));
     }

@@ -1,10 +1,11 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.table.RelationName;
-import java.util.Set;
 import dev.tideline.columns.SqlState;
-import java.util.stream.Stream;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /** Keeps views tied to what they read. */
 final class ViewSources {
     private ViewSources() {}
@@ -19,8 +20,11 @@ final class ViewSources {
             if (view.sources().isEmpty() && view.relations().stream().anyMatch(relations::contains)) {
                 views = views.with(view.withSources(view.relations().stream()
                         .flatMap(name -> directory.relation(name).stream())
-                        .flatMap(relation -> Stream.of(relation.name(), RelationName.of(relation.name()).qualified())
-                                .map(written -> ViewSource.of(written, relation.id(), directory.definition(relation), _ -> true)))
+                        .flatMap(relation -> Stream.of(
+                                        relation.name(),
+                                        RelationName.of(relation.name()).qualified())
+                                .map(written -> ViewSource.of(
+                                        written, relation.id(), directory.definition(relation), _ -> true)))
                         .toList()));
             }
         }
@@ -31,8 +35,10 @@ final class ViewSources {
     static void check(StoredView view, Directory directory) {
         for (ViewSource source : view.sources()) {
             if (source.id() != ViewSource.BUILT_IN
-                    && directory.relation(source.name())
-                            .filter(relation -> relation.id() == source.id() && hasColumns(directory.definition(relation), source))
+                    && directory
+                            .relation(source.name())
+                            .filter(relation ->
+                                    relation.id() == source.id() && hasColumns(directory.definition(relation), source))
                             .isEmpty()) {
                 throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + source.name() + "\" has changed");
             }
@@ -43,7 +49,11 @@ final class ViewSources {
         Set<Integer> visible = Set.copyOf(relation.visibleOrdinals());
         return source.columns().stream()
                 .allMatch(column -> column.readAs()
-                        .map(type -> visible.contains(column.ordinal()) && relation.columns().get(column.ordinal()).type().equals(type))
+                        .map(type -> visible.contains(column.ordinal())
+                                && relation.columns()
+                                        .get(column.ordinal())
+                                        .type()
+                                        .equals(type))
                         .orElse(column.ordinal() < relation.columns().size()));
     }
 }

@@ -10,7 +10,9 @@ public record RelationName(String schema, String name) {
     /** Takes a {@link #key}, or a name with its schema. */
     public static RelationName of(String key) {
         int dot = key.lastIndexOf('.');
-        return dot < 0 ? new RelationName(PUBLIC, key) : new RelationName(key.substring(0, dot), key.substring(dot + 1));
+        return dot < 0
+                ? new RelationName(PUBLIC, key)
+                : new RelationName(key.substring(0, dot), key.substring(dot + 1));
     }
 
     /** As in {@link Table#name}: without the schema, if that is public. */

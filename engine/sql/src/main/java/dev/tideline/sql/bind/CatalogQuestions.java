@@ -1,22 +1,22 @@
 package dev.tideline.sql.bind;
 
-import java.util.ArrayList;
 import dev.tideline.columns.DeepStack;
-import dev.tideline.plan.Expression;
-import java.util.List;
-import dev.tideline.sql.typing.Literals;
-import java.util.Locale;
-import java.util.Optional;
-import dev.tideline.columns.table.Privilege;
-import java.util.Set;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import java.util.stream.Stream;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Literal;
 import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.syntax.Tokens;
-import dev.tideline.columns.Type;
+import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
-import dev.tideline.plan.Expression.Literal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** The functions whose values come from the session's view of the catalog. They are constants of a statement. */
 final class CatalogQuestions {
@@ -35,13 +35,16 @@ final class CatalogQuestions {
             return TypedExpression.of(new Literal(names.currentSchema().orElse(null), Type.TEXT));
         }
         if (function.equals("current_schema") || arguments.size() < 2 || arguments.size() > 3) {
-            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "%s does not take %d arguments".formatted(function, arguments.size()));
+            throw new SqlException(
+                    SqlState.UNDEFINED_FUNCTION, "%s does not take %d arguments".formatted(function, arguments.size()));
         }
         List<TypedExpression> withUser = new ArrayList<>(arguments);
         if (arguments.size() == 2) {
             withUser.addFirst(binding.library().call("current_user", List.of()));
         }
-        List<String> texts = withUser.stream().flatMap(term -> text(binding, function, term).stream()).toList();
+        List<String> texts = withUser.stream()
+                .flatMap(term -> text(binding, function, term).stream())
+                .toList();
         if (texts.size() < withUser.size()) {
             return TypedExpression.of(new Literal(null, Type.BOOLEAN));
         }
@@ -67,7 +70,8 @@ final class CatalogQuestions {
                         .findFirst()
                         .orElseThrow(() -> word.matches("REFERENCES|TRIGGER|.* WITH GRANT OPTION")
                                 ? SqlException.notSupported("The privilege " + word)
-                                : new SqlException(SqlState.INVALID_PARAMETER, "unrecognized privilege type: \"" + word + "\"")))
+                                : new SqlException(
+                                        SqlState.INVALID_PARAMETER, "unrecognized privilege type: \"" + word + "\"")))
                 .toList();
     }
 }

@@ -1,11 +1,10 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.columns.table.Privilege;
-import dev.tideline.columns.table.RelationName;
-import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
@@ -15,6 +14,7 @@ import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.tree.Correction;
 import dev.tideline.sql.tree.Correction.Action;
 import dev.tideline.sql.tree.Correction.Assignment;
@@ -45,7 +45,7 @@ import java.util.stream.IntStream;
 public final class CorrectionBinder {
     private final Correction correction;
     private final Namespace.Target target;
-private final Table table;
+    private final Table table;
     private final Scope outer;
     private final List<Expression> old;
     private final Expression segment;
@@ -60,10 +60,11 @@ private final Table table;
     private final Block block;
 
     private CorrectionBinder(Scope outer, Correction correction) {
-this.outer = outer;
+        this.outer = outer;
         this.correction = correction;
-        this.target = correction.privileges().stream().map(this::target).toList().getFirst();
-this.table = target.table();
+        this.target =
+                correction.privileges().stream().map(this::target).toList().getFirst();
+        this.table = target.table();
         int width = table.columns().size();
         Result scan = Result.of(outer.binding(), new Plan.Scan(table, Plans.positions(0, width + Table.HIDDEN.size())));
         old = scan.values().subList(0, width);
@@ -99,10 +100,12 @@ this.table = target.table();
     }
 
     private Namespace.Target target(Privilege needed) {
-return outer.binding().lookups().target(TableNames.of(correction.target().path()), needed);
-}
+        return outer.binding()
+                .lookups()
+                .target(TableNames.of(correction.target().path()), needed);
+    }
 
-private Plan changes() {
+    private Plan changes() {
         if (correction.where() != null) {
             new Subqueries(scopeOf(Sides.BOTH)).restrict(correction.where(), "WHERE");
         }
@@ -261,7 +264,7 @@ private Plan changes() {
 
     private TypedExpression defaultOf(int ordinal) {
         return TypedExpression.of(Defaults.of(outer.binding(), target, ordinal));
-}
+    }
 
     /** The target's names stand for the row as it is afterwards. */
     private List<Field> returned(List<Expression> row) {
@@ -292,8 +295,11 @@ private Plan changes() {
                 .map(ordinal -> new Field(table.column(ordinal).name(), TypedExpression.of(row.get(ordinal))))
                 .toList();
         fields.forEach(field -> outer.binding().lookups().whenRead(field, () -> target(Privilege.SELECT)));
-boolean hasAlias = !correction.alias().equals(correction.target().path().getLast());
-return Names.ofRelation(correction.alias(), hasAlias ? correction.alias() : RelationName.of(table.name()).qualified(), fields);
+        boolean hasAlias = !correction.alias().equals(correction.target().path().getLast());
+        return Names.ofRelation(
+                correction.alias(),
+                hasAlias ? correction.alias() : RelationName.of(table.name()).qualified(),
+                fields);
     }
 
     private Scope scopeOf(Sides sides) {

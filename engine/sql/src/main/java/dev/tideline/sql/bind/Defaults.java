@@ -1,14 +1,14 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.typing.Coercions;
 import dev.tideline.columns.Column;
-import dev.tideline.plan.Expression;
-import dev.tideline.sql.tree.ExpressionNode;
-import java.util.Optional;
-import dev.tideline.sql.typing.SessionZone;
 import dev.tideline.columns.SqlException;
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.QueryNode.ValuesList;
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.SessionZone;
+import java.util.Optional;
 
 /** Binds columns' defaults. Each has one value for a whole statement, so a task that runs twice writes the same rows. */
 public final class Defaults {
@@ -29,7 +29,9 @@ public final class Defaults {
         }
         Scope scope = Scope.top(binding, tree).inside(new Block(Relation.unit(binding)), Names.NONE);
         try {
-            return SessionZone.inView(Optional.of(saved.writtenIn()), () -> binding.fold(Coercions.store(new ExpressionBinder(scope).term(node), column)));
+            return SessionZone.inView(
+                    Optional.of(saved.writtenIn()),
+                    () -> binding.fold(Coercions.store(new ExpressionBinder(scope).term(node), column)));
         } catch (LocatedError insideDefault) {
             throw insideDefault.error();
         }

@@ -209,7 +209,9 @@ final class ExpressionBinder {
         }
         List<TypedExpression> terms =
                 call.name().equals("coalesce") ? fallbacks(call.arguments()) : all(call.arguments());
-        return CatalogQuestions.has(call.name()) ? CatalogQuestions.call(scope.binding(), call.name(), terms) : scope.binding().library().call(call.name(), terms);
+        return CatalogQuestions.has(call.name())
+                ? CatalogQuestions.call(scope.binding(), call.name(), terms)
+                : scope.binding().library().call(call.name(), terms);
     }
 
     private Expression comparison(Comparison comparison) {

@@ -2,15 +2,11 @@ package dev.tideline.sql.bind;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.Plans;
-import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.FromNode;
 import dev.tideline.sql.tree.FromNode.Aliased;
@@ -111,17 +107,15 @@ final class FromBinder {
         List<String> path = place.path();
         if (path.size() == 1 && outer.commonTables().containsKey(path.getFirst())) {
             return named(outer.commonTables().get(path.getFirst()).get(), path.getFirst());
-}
-try {
-return outer.binding().lookups().rowsOf(place, outer);
+        }
+        try {
+            return outer.binding().lookups().rowsOf(place, outer);
         } catch (SqlException error) {
             throw LocatedError.at(place.span(), error);
         } catch (LocatedError insideView) {
             throw LocatedError.at(place.span(), insideView.error());
         }
     }
-
-    
 
     private static Source named(Result result, String name) {
         return new Source(result.relation(), new Names(result.fields(), Map.of(name, result.fields())));
@@ -196,10 +190,9 @@ return outer.binding().lookups().rowsOf(place, outer);
         List<Expression> merged = new ArrayList<>();
         for (String name : shared) {
             List<TypedExpression> terms = Stream.of(leftNames, right.names())
-                    .map(side -> Names.find(side.columns(), name)
-                            .orElseThrow(() -> Scope.undefinedColumn(name)))
-.map(outer::read)
-.toList();
+                    .map(side -> Names.find(side.columns(), name).orElseThrow(() -> Scope.undefinedColumn(name)))
+                    .map(outer::read)
+                    .toList();
             List<Expression> pair = Coercions.unify(terms, "JOIN/USING");
             equalities.add(Conditions.compare(Function.EQUAL, terms.getFirst(), terms.getLast()));
             Expression value = switch (type) {

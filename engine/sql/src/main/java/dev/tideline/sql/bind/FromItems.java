@@ -211,7 +211,8 @@ final class FromItems {
     }
 
     private void restrict(Block block, Conjunct conjunct) {
-        Scope inside = new Scope(scope.binding(), scope.namespace(), scope.outer(), block, scope.names(), scope.commonTables());
+        Scope inside = new Scope(
+                scope.binding(), scope.namespace(), scope.outer(), block, scope.names(), scope.commonTables());
         scope.binding().within(block, () -> {
             new Subqueries(inside).restrictBySubquery(conjunct.node(), clause);
             return block;

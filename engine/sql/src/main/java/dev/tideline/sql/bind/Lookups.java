@@ -1,36 +1,33 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.plan.Plans;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import dev.tideline.plan.Plan;
-import dev.tideline.columns.table.Privilege;
-import dev.tideline.sql.syntax.TableNames;
-import java.util.TreeMap;
-import dev.tideline.sql.typing.TypedExpression;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.Zone;
+import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.Table;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.tree.FromNode.TableName;
 import dev.tideline.sql.tree.QueryNode;
 import dev.tideline.sql.typing.SessionZone;
+import dev.tideline.sql.typing.TypedExpression;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Finds what the catalog holds, and remembers what the statement itself named, as opposed to its views. */
 public final class Lookups {
     /** What a place in the text names, with its query if that is a view. */
     private record Named(Namespace.Found found, Optional<QueryNode> query) {}
-
-    
 
     /** Reads the stored text of a query. */
     public interface Parser {
@@ -41,14 +38,14 @@ public final class Lookups {
     private static final int MOST_OUTPUTS = 1664;
 
     private final Namespace names;
-private final Parser parser;
+    private final Parser parser;
     private final Function<String, Optional<Defined>> aggregates;
 
     /** A WITH query is bound at each use. A view inside it must be the same tree each time, to draw the same random(). */
     private final Map<TableName, Named> namedAt = new IdentityHashMap<>();
 
     private final Map<String, Set<Integer>> relationsNamed = new TreeMap<>();
-private final Map<TypedExpression, Runnable> onRead = new IdentityHashMap<>();
+    private final Map<TypedExpression, Runnable> onRead = new IdentityHashMap<>();
     private final Set<String> aggregatesNamed = new TreeSet<>();
     private int openViews;
     private int mostOutputs = MOST_OUTPUTS;
@@ -80,8 +77,8 @@ private final Map<TypedExpression, Runnable> onRead = new IdentityHashMap<>();
             // An earlier build made it, and it must stay readable.
             mostOutputs = Math.clamp(
                     table.columns().size() + MOST_OUTPUTS - Table.MOST_COLUMNS, mostOutputs, Short.MAX_VALUE);
-}
-}
+        }
+    }
 
     /** Stars multiply, so this is asked as a select list grows. */
     void checkOutputs(int count) {
@@ -107,26 +104,33 @@ private final Map<TypedExpression, Runnable> onRead = new IdentityHashMap<>();
         };
         if (openViews == 0) {
             Set<Integer> read = relationsNamed.computeIfAbsent(written, _ -> new TreeSet<>());
-Plans.positions(0, rows.fields().size()).forEach(position -> whenRead(rows.fields().get(position), () -> read.add(position)));
+            Plans.positions(0, rows.fields().size())
+                    .forEach(position -> whenRead(rows.fields().get(position), () -> read.add(position)));
         }
-        return new FromBinder.Source(rows.relation(), Names.ofRelation(place.path().getLast(), named.found().name(), rows.fields()));
+        return new FromBinder.Source(
+                rows.relation(),
+                Names.ofRelation(place.path().getLast(), named.found().name(), rows.fields()));
     }
 
     /** Call for each column that the text names, by a star too. */
     void noteRead(Field field) {
         if (onRead.remove(field.term()) instanceof Runnable first) {
-first.run();
-}
-}
+            first.run();
+        }
+    }
 
-/** The action runs when the text first names the column. */
-void whenRead(Field field, Runnable action) {
-onRead.put(field.term(), action);
-}
+    /** The action runs when the text first names the column. */
+    void whenRead(Field field, Runnable action) {
+        onRead.put(field.term(), action);
+    }
 
     private Named find(String written, Namespace namespace) {
         Namespace.Found found = ask(namespace::find, written).orElseThrow(() -> Namespace.undefined(written));
-        return new Named(found, found instanceof Namespace.View view ? Optional.of(parser.parse(view.query(), view.hasOldGrammar())) : Optional.empty());
+        return new Named(
+                found,
+                found instanceof Namespace.View view
+                        ? Optional.of(parser.parse(view.query(), view.hasOldGrammar()))
+                        : Optional.empty());
     }
 
     private Result scan(Namespace.Scanned scanned, Binding binding) {
@@ -137,14 +141,18 @@ onRead.put(field.term(), action);
             ordinals.add(table.placeOrdinal());
         }
         Relation all = Relation.of(binding, new Plan.Scan(table, List.copyOf(ordinals)));
-        return Result.of(all, scanned.columns(), scanned.ordinals().stream()
-                .map(ordinal -> all.variables().get(Collections.binarySearch(ordinals, ordinal)))
-                .toList());
+        return Result.of(
+                all,
+                scanned.columns(),
+                scanned.ordinals().stream()
+                        .map(ordinal -> all.variables().get(Collections.binarySearch(ordinals, ordinal)))
+                        .toList());
     }
 
     private Result expand(Namespace.View view, QueryNode query, Binding binding) {
         openViews++;
-        Result result = SessionZone.inView(view.writtenIn(), () -> QueryBinder.bind(Scope.top(binding, query, view.inside()), query))
+        Result result = SessionZone.inView(
+                        view.writtenIn(), () -> QueryBinder.bind(Scope.top(binding, query, view.inside()), query))
                 .computed()
                 .renamed(view.columns());
         openViews--;
@@ -162,9 +170,9 @@ onRead.put(field.term(), action);
     }
 
     /** Each name as it is written, with the positions of the columns that are read. */
-public Map<String, Set<Integer>> relationsNamed() {
-return relationsNamed;
-}
+    public Map<String, Set<Integer>> relationsNamed() {
+        return relationsNamed;
+    }
 
     public List<String> aggregatesNamed() {
         return List.copyOf(aggregatesNamed);

@@ -22,7 +22,9 @@ record Names(List<Field> columns, Map<String, List<Field>> tables) {
     private static final List<Field> AMBIGUOUS = List.of();
 
     static Names ofRelation(String written, String qualified, List<Field> fields) {
-        return new Names(fields, written.equals(qualified) ? Map.of(written, fields) : Map.of(written, fields, qualified, fields));
+        return new Names(
+                fields,
+                written.equals(qualified) ? Map.of(written, fields) : Map.of(written, fields, qualified, fields));
     }
 
     /** Null if no table has that name. */
@@ -36,7 +38,9 @@ record Names(List<Field> columns, Map<String, List<Field>> tables) {
 
     private boolean isStored(String name) {
         List<Field> fields = tables.get(name);
-        return !name.contains(".") && (fields.isEmpty() || tables.values().stream().filter(fields::equals).count() > 1);
+        return !name.contains(".")
+                && (fields.isEmpty()
+                        || tables.values().stream().filter(fields::equals).count() > 1);
     }
 
     Names plus(Names other) {
@@ -48,7 +52,8 @@ record Names(List<Field> columns, Map<String, List<Field>> tables) {
                 return;
             }
             if (!isStored(name) || !other.isStored(name)) {
-                throw new SqlException(SqlState.DUPLICATE_ALIAS, "table name \"" + name + "\" specified more than once");
+                throw new SqlException(
+                        SqlState.DUPLICATE_ALIAS, "table name \"" + name + "\" specified more than once");
             }
             allTables.put(name, AMBIGUOUS);
         });

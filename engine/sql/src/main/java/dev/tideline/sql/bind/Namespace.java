@@ -1,15 +1,15 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Zone;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.table.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.tideline.columns.table.Privilege;
-import dev.tideline.columns.table.RelationName;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.Zone;
 import java.util.function.Function;
 
 /** What the names of tables and views mean to one user, or inside one view. It refuses those that may not be used. */
@@ -39,7 +39,14 @@ public interface Namespace {
      * @param writtenIn the zone of its quoted times, if that is not the reader's
      * @param inside what the names in the query mean
      */
-    record View(String name, String query, List<String> columns, boolean hasOldGrammar, Optional<Zone> writtenIn, Namespace inside) implements Found {}
+    record View(
+            String name,
+            String query,
+            List<String> columns,
+            boolean hasOldGrammar,
+            Optional<Zone> writtenIn,
+            Namespace inside)
+            implements Found {}
 
     /** The text of a column's default, and the zone of its quoted times. */
     record Default(String text, Zone writtenIn) {}

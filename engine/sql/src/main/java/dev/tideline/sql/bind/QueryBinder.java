@@ -12,7 +12,6 @@ import dev.tideline.sql.tree.QueryNode.SetOperation;
 import dev.tideline.sql.tree.QueryNode.ValuesList;
 import dev.tideline.sql.tree.QueryNode.With;
 import dev.tideline.sql.typing.Coercions;
-import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -38,11 +37,12 @@ public final class QueryBinder {
      */
     public static Plan rowsFor(
             Binding binding, QueryNode query, Namespace.Target target, List<Integer> targets, boolean allNeeded) {
-Table table = target.table();
+        Table table = target.table();
         Scope scope = Scope.top(binding, query);
         List<Column> columns = targets.stream().map(table.columns()::get).toList();
-        Result result =
-                query instanceof ValuesList listed ? ValuesBinder.bind(scope, listed, columns, output -> Defaults.of(binding, target, targets.get(output))) : bind(scope, query);
+        Result result = query instanceof ValuesList listed
+                ? ValuesBinder.bind(scope, listed, columns, output -> Defaults.of(binding, target, targets.get(output)))
+                : bind(scope, query);
         int given = result.fields().size();
         if (given > targets.size() || allNeeded && given < targets.size()) {
             throw Syntax.syntaxError(
@@ -51,7 +51,10 @@ Table table = target.table();
         List<Expression> values = new ArrayList<>();
         for (Column column : table.columns()) {
             int output = targets.subList(0, given).indexOf(values.size());
-            values.add(output < 0 ? Defaults.of(binding, target, values.size()) : Coercions.store(result.fields().get(output).term(), column));
+            values.add(
+                    output < 0
+                            ? Defaults.of(binding, target, values.size())
+                            : Coercions.store(result.fields().get(output).term(), column));
         }
         return result.relation()
                 .project(values, table.columns().stream().map(Column::name).toList(), "INSERT");

@@ -18,15 +18,21 @@ import java.util.function.Supplier;
  * @param outer where names that are not found here are looked for; null at the top
  * @param commonTables each binds its query afresh
  */
-record Scope(Binding binding, Namespace namespace, Scope outer, Block block, Names names, Map<String, Supplier<Result>> commonTables) {
+record Scope(
+        Binding binding,
+        Namespace namespace,
+        Scope outer,
+        Block block,
+        Names names,
+        Map<String, Supplier<Result>> commonTables) {
     /** Names that PostgreSQL always knows. */
     private static final Set<String> BUILT_IN = Set.of("ctid", "tableoid");
 
     static Scope top(Binding binding, QueryNode query) {
-return top(binding, query, binding.lookups().names());
-}
+        return top(binding, query, binding.lookups().names());
+    }
 
-static Scope top(Binding binding, QueryNode query, Namespace namespace) {
+    static Scope top(Binding binding, QueryNode query, Namespace namespace) {
         binding.draws().prepareFor(query);
         return new Scope(binding, namespace, null, null, Names.NONE, Map.of());
     }
@@ -42,12 +48,11 @@ static Scope top(Binding binding, QueryNode query, Namespace namespace) {
     }
 
     TypedExpression column(List<String> path) {
-        
+
         String name = path.getLast();
         for (Scope scope = this; scope != null; scope = scope.outer) {
-            List<Field> candidates = path.size() == 1
-                    ? scope.names.columns()
-                    : scope.table(path.subList(0, path.size() - 1));
+            List<Field> candidates =
+                    path.size() == 1 ? scope.names.columns() : scope.table(path.subList(0, path.size() - 1));
             Optional<Field> field = candidates == null ? Optional.empty() : Names.find(candidates, name);
             if (field.isPresent()) {
                 scope.block.noteRead(read(field.get()));
@@ -85,19 +90,19 @@ static Scope top(Binding binding, QueryNode query, Namespace namespace) {
             return names.columns();
         }
         if (table(path) instanceof List<Field> fields) {
-return fields;
-}
+            return fields;
+        }
         for (Scope scope = outer; scope != null; scope = scope.outer) {
             Block owner = scope.block;
             if (scope.table(path) instanceof List<Field> fields) {
-fields.forEach(field -> owner.noteRead(read(field)));
+                fields.forEach(field -> owner.noteRead(read(field)));
                 return fields.stream()
                         .map(field -> new Field(field.name(), field.term().map(owner::overGroups)))
                         .toList();
             }
         }
         throw missingTable(path.getLast());
-}
+    }
 
     /** Null if this scope has no such table. Earlier builds did not look at the schema, and their views must go on working. */
     private List<Field> table(List<String> path) {

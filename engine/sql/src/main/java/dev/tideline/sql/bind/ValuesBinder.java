@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import java.util.function.IntFunction;
 import dev.tideline.columns.Column;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
@@ -13,6 +12,7 @@ import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Binds VALUES. */
@@ -39,9 +39,10 @@ final class ValuesBinder {
             rows.add(binding.within(
                     scope.block(),
                     () -> IntStream.range(0, row.size())
-                            .mapToObj(index -> row.get(index) instanceof ExpressionNode.DefaultValue && index < targets.size()
-                                    ? TypedExpression.of(defaults.apply(index))
-                                    : new ExpressionBinder(scope).term(row.get(index)))
+                            .mapToObj(index ->
+                                    row.get(index) instanceof ExpressionNode.DefaultValue && index < targets.size()
+                                            ? TypedExpression.of(defaults.apply(index))
+                                            : new ExpressionBinder(scope).term(row.get(index)))
                             .toList()));
             sources.add(scope.block().relation());
             if (rows.getLast().size() != rows.getFirst().size()) {

@@ -37,7 +37,7 @@ public final class Tokens {
     private final boolean ofOldView;
     private final List<Integer> parameters = new ArrayList<>();
     private Optional<Into> into = Optional.empty();
-private int at;
+    private int at;
     private int depth;
     private int looks;
 

@@ -1,9 +1,9 @@
 package dev.tideline.sql.tree;
 
 import dev.tideline.columns.table.Privilege;
-import java.util.stream.Stream;
 import dev.tideline.sql.tree.FromNode.TableName;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +61,10 @@ public record Correction(
 
     /** At least one. SELECT is needed too if a column of the target is read. */
     public List<Privilege> privileges() {
-        List<Privilege> needed = Stream.of(Effect.DELETE, Effect.UPDATE, Effect.INSERT).filter(this::has).map(effect -> Privilege.valueOf(effect.name())).toList();
+        List<Privilege> needed = Stream.of(Effect.DELETE, Effect.UPDATE, Effect.INSERT)
+                .filter(this::has)
+                .map(effect -> Privilege.valueOf(effect.name()))
+                .toList();
         return needed.isEmpty() ? List.of(Privilege.SELECT) : needed;
     }
 

@@ -139,7 +139,7 @@ public final class Library {
         return switch (name) {
             case "pi" -> number(Math.PI);
             case "version" -> text("PostgreSQL 15.0 (Tideline)");
-            
+
             case "current_database", "current_catalog" -> text("tideline");
             case "current_user", "session_user" -> text(user);
             default -> Signatures.call(name);

@@ -1,6 +1,5 @@
 package dev.tideline.sql.upgrade;
 
-import dev.tideline.sql.bind.Namespace;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Interval;
@@ -15,6 +14,7 @@ import dev.tideline.plan.estimate.ZoneRanges;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
+import dev.tideline.sql.bind.Namespace;
 import java.math.BigInteger;
 import java.util.EnumSet;
 import java.util.List;

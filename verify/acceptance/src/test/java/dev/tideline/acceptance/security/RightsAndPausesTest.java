@@ -34,7 +34,8 @@ class RightsAndPausesTest {
                 "CREATE USER ada PASSWORD 'x'",
                 "CREATE USER bob PASSWORD 'x' IN ROLE writer",
                 "CREATE USER eve PASSWORD 'x' IN ROLE admin",
-                "CREATE TABLE payroll (k INTEGER)", "ALTER TABLE payroll OWNER TO writer");
+                "CREATE TABLE payroll (k INTEGER)",
+                "ALTER TABLE payroll OWNER TO writer");
         List<WithheldSync> writes = new ArrayList<>();
         writes.add(new WithheldSync(url(1, "ada"), "ALTER USER ada PASSWORD 'stolen'"));
         for (String sql : List.of(

@@ -59,7 +59,11 @@ class SecurityTest extends SecuredCluster {
     @Test
     void eachRoleAllowsOnlyItsOwnStatements(@TempDir Path folder) throws Exception {
         CLUSTER.execute(
-                0, "CREATE TABLE kept (x INTEGER)", "INSERT INTO kept VALUES (1)", "GRANT INSERT ON kept TO writer", "CREATE USER bo PASSWORD 'b'");
+                0,
+                "CREATE TABLE kept (x INTEGER)",
+                "INSERT INTO kept VALUES (1)",
+                "GRANT INSERT ON kept TO writer",
+                "CREATE USER bo PASSWORD 'b'");
         String bo = url(2, "bo", "b");
         List<List<String>> statements = List.of(
                 List.of(
@@ -91,11 +95,12 @@ class SecurityTest extends SecuredCluster {
                     assertFails("42501", () -> session.run(sql));
                 }
                 if (level == 1) {
-                    assertThat(psql(bo, "COPY kept FROM STDIN;\n3\n\\.\n").errors()).contains("permission denied for table kept");
-assertThat(Finished.tideline("load", "--url", bo, "kept", file)
+                    assertThat(psql(bo, "COPY kept FROM STDIN;\n3\n\\.\n").errors())
+                            .contains("permission denied for table kept");
+                    assertThat(Finished.tideline("load", "--url", bo, "kept", file)
                                     .errors())
                             .contains("permission denied for table kept");
-}
+                }
                 CLUSTER.execute(0, "GRANT " + roles.get(level) + " TO bo");
                 for (String sql : statements.get(level)) {
                     session.run(sql);
@@ -133,7 +138,11 @@ assertThat(Finished.tideline("load", "--url", bo, "kept", file)
 
     @Test
     void revokingReachesOpenBlocks() throws SQLException {
-        CLUSTER.execute(0, "CREATE TABLE held (x INTEGER)", "GRANT INSERT ON held TO writer", "CREATE USER blocker PASSWORD 'b' IN ROLE writer");
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE held (x INTEGER)",
+                "GRANT INSERT ON held TO writer",
+                "CREATE USER blocker PASSWORD 'b' IN ROLE writer");
         try (StreamingClient writing = new StreamingClient(url(3, "blocker", "b"));
                 StreamingClient reading = new StreamingClient(url(4, "blocker", "b"))) {
             writing.run("BEGIN; INSERT INTO held VALUES (1)");

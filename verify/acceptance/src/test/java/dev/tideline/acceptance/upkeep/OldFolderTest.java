@@ -203,7 +203,8 @@ class OldFolderTest {
                 0,
                 "CREATE TABLE fresh (n INTEGER)",
                 "INSERT INTO fresh VALUES (0)",
-                "CREATE USER newcomer PASSWORD 'p' IN ROLE writer", "GRANT INSERT ON ALL TABLES IN SCHEMA public TO newcomer");
+                "CREATE USER newcomer PASSWORD 'p' IN ROLE writer",
+                "GRANT INSERT ON ALL TABLES IN SCHEMA public TO newcomer");
         try (Connection newcomer = Connections.open("postgresql://newcomer:p@127.0.0.1:%d/tideline"
                 .formatted(cluster.local().sqlPort(2)))) {
             for (String loadId : List.of("early", "tick-1", "tick-4400", "late", "tick-1", "late")) {
