@@ -31,9 +31,6 @@ class SettingsTest extends SharedCluster {
 
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '`', textBlock = """
-            0A000; SET search_path = archive
-            0A000; SET search_path = system, public
-            0A000; SET search_path = ''
             0A000; SET IntervalStyle = iso_8601
             0A000; SET DateStyle = 'ISO, German'
             0A000; SELECT set_config('search_path', 'archive', false)
@@ -50,7 +47,7 @@ class SettingsTest extends SharedCluster {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"-c search_path=archive", "-c IntervalStyle=sql_standard", "-e"})
+    @ValueSource(strings = {"-c IntervalStyle=sql_standard", "-e"})
     void soIsItOnConnecting(String options) {
         assertFails("0A000", () -> connectWith(options).close());
     }

@@ -2,15 +2,11 @@ package dev.tideline.sql.bind;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.Plans;
-import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.FromNode;
 import dev.tideline.sql.tree.FromNode.Aliased;
@@ -72,7 +68,7 @@ final class FromBinder {
             return source;
         }
         return switch (node) {
-            case TableName name -> named(table(name), name.path().getLast());
+            case TableName name -> table(name);
             case TableFunction function -> named(Series.bind(lateral, function), Series.NAME);
             case DerivedTable table -> derived(table, lateral);
             case Aliased aliased -> aliased(aliased, lateral);
@@ -107,30 +103,18 @@ final class FromBinder {
                 .within(block, () -> combine.apply(block, item(right, lateral.inside(block, left.names()))));
     }
 
-    private Result table(TableName place) {
+    private Source table(TableName place) {
         List<String> path = place.path();
         if (path.size() == 1 && outer.commonTables().containsKey(path.getFirst())) {
-            return outer.commonTables().get(path.getFirst()).get();
+            return named(outer.commonTables().get(path.getFirst()).get(), path.getFirst());
         }
-        String name = TableNames.of(path);
         try {
-            return outer.binding()
-                    .lookups()
-                    .view(place, name, outer.binding())
-                    .orElseGet(() -> scan(outer.binding().lookups().table(name)));
+            return outer.binding().lookups().rowsOf(place, outer);
         } catch (SqlException error) {
             throw LocatedError.at(place.span(), error);
         } catch (LocatedError insideView) {
             throw LocatedError.at(place.span(), insideView.error());
         }
-    }
-
-    private Result scan(Table table) {
-        int width = table.columns().size();
-        Result all = Result.of(
-                outer.binding(),
-                new Plan.Scan(table, Plans.positions(0, outer.binding().draws().areExpected() ? width + 1 : width)));
-        return new Result(all.relation(), all.fields().subList(0, width));
     }
 
     private static Source named(Result result, String name) {
@@ -206,9 +190,8 @@ final class FromBinder {
         List<Expression> merged = new ArrayList<>();
         for (String name : shared) {
             List<TypedExpression> terms = Stream.of(leftNames, right.names())
-                    .map(side -> Names.find(side.columns(), name)
-                            .orElseThrow(() -> Scope.undefinedColumn(name))
-                            .term())
+                    .map(side -> Names.find(side.columns(), name).orElseThrow(() -> Scope.undefinedColumn(name)))
+                    .map(outer::read)
                     .toList();
             List<Expression> pair = Coercions.unify(terms, "JOIN/USING");
             equalities.add(Conditions.compare(Function.EQUAL, terms.getFirst(), terms.getLast()));
