@@ -10,6 +10,7 @@ import dev.tideline.server.access.UserChanges;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.system.QueryLog;
+import dev.tideline.sql.ObjectStatement;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statement.AboutUsers;
@@ -25,6 +26,7 @@ final class Writes {
     private static final long LONGEST_PAUSE_MILLIS = 250;
 
     private final Catalog catalog;
+    private final Planner planner;
     private final QueryLog log;
     private final RowWrites rows;
     private final RowCorrections corrections;
@@ -33,11 +35,14 @@ final class Writes {
 
     Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log, SpillSpace disk) {
         this.catalog = catalog;
+        this.planner = planner;
         this.log = log;
         this.rows = new RowWrites(planner, queries, disk);
         this.corrections = new RowCorrections(planner, queries);
-        this.tables = new TableChanges(catalog, planner, rows);
-        this.views = new ViewChanges(planner);
+        TemporarySchemas temporary = new TemporarySchemas(catalog);
+        temporary.start();
+        this.tables = new TableChanges(catalog, planner, rows, temporary);
+        this.views = new ViewChanges(planner, tables);
     }
 
     /** Returns the command tag. */
@@ -51,11 +56,11 @@ final class Writes {
             try (StatementSnapshot view = snapshots.next(caller, rights)) {
                 return run(request, new WriteStatement(catalog, view, alone, caller, rights));
             } catch (SqlException e) {
-                // If what a lone view names has changed between its check and its commit, it is checked again.
+                // If what a lone definition names has changed between its check and its commit, it is checked again.
                 // A lone delete that lost its rows to another runs again after that one, as it would have waited in
                 // PostgreSQL.
                 boolean again =
-                        (request.statement() instanceof Statement.CreateView || (deletes && attempt < MOST_ATTEMPTS))
+                        (request.statement() instanceof Statement.Defines || (deletes && attempt < MOST_ATTEMPTS))
                                 && e.state() == SqlState.CONCURRENT_CHANGE
                                 && !caller.settings().repeatableRead()
                                 && alone.getAsBoolean();
@@ -83,9 +88,11 @@ final class Writes {
 
     private String run(Request request, WriteStatement write) throws IOException {
         return switch ((Statement.Change) request.statement()) {
-            case Statement.CreateTable create -> tables.create(create, write);
+            case Statement.CreateTable create -> tables.create(create, request, write);
+            case Statement.CreateTableLike create -> tables.create(create, request, write);
             case Statement.CreateTableAs create -> tables.create(create, request, write);
-            case Statement.AlterColumnType alter -> tables.alter(alter, write);
+            case Statement.ChangeObjects(ObjectStatement change) ->
+                new ObjectChanges(new ColumnChanges(planner, request, write), write).run(change);
             case Statement.DropTable drop -> tables.drop(drop, write);
             case Statement.CreateView create -> views.create(create, request, write);
             case Statement.DropView drop -> views.drop(drop, write);
@@ -95,8 +102,8 @@ final class Writes {
             case Statement.Insert insert -> "INSERT 0 " + rows.insert(insert, request, write);
             case Statement.Correct correct -> corrections.correct(correct, request, write);
             case Statement.Truncate truncate -> corrections.truncate(truncate, write);
-            case Statement.CopyFrom copy -> "COPY " + rows.copyText(copy, write);
-            case Statement.CopyBatches copy -> "COPY " + rows.copyBatches(copy.table(), write);
+            case Statement.CopyFrom copy -> "COPY " + rows.copyText(copy, request, write);
+            case Statement.CopyBatches copy -> "COPY " + rows.copyBatches(copy.table(), request, write);
             case Statement.AlterNode alter -> new NodeChanges(catalog).run(alter, write);
             case AboutUsers statement ->
                 run(statement, new UserChanges(write::define), write.caller().account());

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import java.util.stream.Stream;
 import dev.tideline.columns.Since;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
@@ -9,6 +10,16 @@ import java.util.Optional;
 
 /** The codec lets any reference be null. One that got into the catalog would trip every node that read it, for ever. */
 final class WellFormed {
+    /** A command that was logged before a component was added has none, and must be applied as it was then. */
+    private static final ClassValue<List<RecordComponent>> REQUIRED = new ClassValue<>() {
+        @Override
+        protected List<RecordComponent> computeValue(Class<?> type) {
+            return Stream.of(type.getRecordComponents())
+                    .filter(component -> !component.getName().equals("loadId") && !component.isAnnotationPresent(Since.class))
+                    .toList();
+        }
+    };
+
     private WellFormed() {}
 
     static void check(Object value) {
@@ -19,13 +30,7 @@ final class WellFormed {
             case List<?> list -> list.forEach(WellFormed::check);
             case Optional<?> optional -> optional.ifPresent(WellFormed::check);
             case Record record -> {
-                for (RecordComponent component : record.getClass().getRecordComponents()) {
-                    // A command that was logged before a component was added has none, and must be applied as it was
-                    // then.
-                    if (!component.getName().equals("loadId") && !component.isAnnotationPresent(Since.class)) {
-                        check(read(component, record));
-                    }
-                }
+                REQUIRED.get(record.getClass()).forEach(component -> check(read(component, record)));
             }
             default -> {}
         }

@@ -1,7 +1,9 @@
 package dev.tideline.sql.tree;
 
+import dev.tideline.columns.table.Privilege;
 import dev.tideline.sql.tree.FromNode.TableName;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,15 @@ public record Correction(
 
     public boolean has(Effect effect) {
         return actions.stream().anyMatch(action -> action.effect() == effect);
+    }
+
+    /** At least one. SELECT is needed too if a column of the target is read. */
+    public List<Privilege> privileges() {
+        List<Privilege> needed = Stream.of(Effect.DELETE, Effect.UPDATE, Effect.INSERT)
+                .filter(this::has)
+                .map(effect -> Privilege.valueOf(effect.name()))
+                .toList();
+        return needed.isEmpty() ? List.of(Privilege.SELECT) : needed;
     }
 
     public boolean addsRows() {
