@@ -125,7 +125,7 @@ final class StatementSnapshot implements AutoCloseable {
         }
         try {
             committed = catalog.local();
-            rights.check(committed.users());
+            rights.check(committed);
             return Optional.of(work.get());
         } catch (SqlException _) {
             return Optional.empty();

@@ -71,7 +71,7 @@ class LoadRulesTest {
         CatalogState state = history.state();
         CatalogState loaded = new CatalogState(
                 state.identity(), state.version(), state.clockMillis(), state.members(), state.tables, state.aggregates(), state.uploads(), state.loads,
-                new SavedLoads(List.of(), Collections.nCopies(packs, full), Recent.empty()), state.views, state.users());
+                new SavedLoads(List.of(), Collections.nCopies(packs, full), Recent.empty()), state.views, state.users(), state.registry);
         assertThat(verdict(loaded.apply(load("one more", 1, "t", 0), 0).outcome())).isEqualTo("saved");
     }
 
@@ -101,9 +101,9 @@ class LoadRulesTest {
         }
     }
 
-    /** Logs from before revision 6 keep their verdicts. Since then an id counts for three sixteenths as much. */
+    /** Logs from before revision 6 keep their verdicts. Since then an id counts for under a quarter as much. */
     @ParameterizedTest
-    @CsvSource({"5, 16", "6, 3"})
+    @CsvSource({"5, 16", "6, 4"})
     void oneUserCannotUseUpTheRoomOfAll(int revision, int heapMegabytes) {
         run(new Command.SetRevision(1, revision));
         run(new Command.SetHeap(0, heapMegabytes << 20));
