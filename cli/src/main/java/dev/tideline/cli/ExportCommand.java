@@ -47,7 +47,7 @@ final class ExportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, SQLException {
         OutputFormat format = format();
-        String query = source.matches("[\\w.]+|\"[^\"]+\"") ? "SELECT * FROM " + source : source;
+        String query = source.matches("(?U)(?:[\\w.]++|\"[^\"]++\")++") ? "SELECT * FROM " + source : source;
         if (!(Statements.parse(query) instanceof Statement.Query)) {
             throw new IllegalArgumentException("Give a table's name, or one query.");
         }

@@ -1,5 +1,7 @@
 package dev.tideline.cli;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
@@ -28,6 +30,11 @@ import org.postgresql.copy.CopyIn;
 /** Loads batches into a table as one commit, and repeats the load safely if its reply is lost. Thread-safe. */
 public final class Loader {
     private static final int ATTEMPTS = 6;
+
+    /** A name without a schema is looked for as a statement's would be. */
+    private static final String COLUMNS_OF_TABLE = """
+            system.columns JOIN system.relations ON full_name = table_name
+            WHERE ? IN (schema_name || '.' || relation_name, CASE WHEN is_on_path THEN relation_name END)""";
 
     /** The rows of one load. After a failure it is asked again, and must give the same rows. */
     @FunctionalInterface
@@ -75,7 +82,7 @@ public final class Loader {
 
     private static List<Column> columns(String url, String table) throws SQLException {
         String query =
-                "SELECT column_name, kind, digits, decimals, nullable, refuses_rounding FROM system.columns WHERE table_name = ? ORDER BY ordinal_position";
+                "SELECT column_name, kind, digits, decimals, nullable, refuses_rounding FROM " + COLUMNS_OF_TABLE + " ORDER BY ordinal_position";
         try (Connection connection = Connections.open(url);
                 PreparedStatement statement = connection.prepareStatement(query)) {
             statement.setString(1, table);
@@ -86,10 +93,36 @@ public final class Loader {
                 columns.add(rows.getBoolean(6) ? column.withoutRounding() : column);
             }
             if (columns.isEmpty()) {
-                throw new SQLException("There is no table \"" + table + "\".", SqlState.UNDEFINED_TABLE.code());
+                throw new SQLException("There is no table \"" + table + "\" that you may use.", SqlState.UNDEFINED_TABLE.code());
             }
             return columns;
         }
+    }
+
+    /** The values that the table's defaults have now, as texts, by the names of their columns. */
+    Map<String, String> defaults(String table) throws SQLException, IOException {
+        return persistently(url -> {
+            try (Connection connection = Connections.open(url);
+                    PreparedStatement listing = connection.prepareStatement("SELECT column_name FROM " + COLUMNS_OF_TABLE + " AND column_default IS NOT NULL");
+                    PreparedStatement value = connection.prepareStatement("SELECT column_default_value(?, ?)::text")) {
+                listing.setString(1, table);
+                value.setString(1, quoted(table));
+                Map<String, String> values = new HashMap<>();
+                for (ResultSet columns = listing.executeQuery(); columns.next(); ) {
+                    value.setString(2, columns.getString(1));
+                    ResultSet row = value.executeQuery();
+                    if (row.next() && row.getString(1) != null) {
+                        values.put(columns.getString(1), row.getString(1));
+                    }
+                }
+                return values;
+            }
+        });
+    }
+
+    /** No table or schema has a dot in its name, so a dot divides the two. */
+    private static String quoted(String table) {
+        return '"' + table.replace("\"", "\"\"").replace(".", "\".\"") + '"';
     }
 
     /** Returns the number of rows once they are saved. */
@@ -197,7 +230,7 @@ public final class Loader {
                 PGConnection postgres = connection.unwrap(PGConnection.class);
                 statement.execute("SET tideline.load_id = '" + postgres.escapeLiteral(loadId) + "'");
                 CopyIn copy = postgres.getCopyAPI()
-                        .copyIn("COPY " + postgres.escapeIdentifier(table) + " FROM STDIN (FORMAT batches)");
+                        .copyIn("COPY " + quoted(table) + " FROM STDIN (FORMAT batches)");
                 // If the source fails, closing the connection abandons the load.
                 source.writeTo(batch -> send(copy, batch));
                 maybeSaved = true;

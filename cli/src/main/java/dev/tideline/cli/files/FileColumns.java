@@ -1,5 +1,6 @@
 package dev.tideline.cli.files;
 
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
@@ -165,6 +166,8 @@ final class FileColumns {
             boolean inFile = given.contains(column);
             if (text != null && !inFile) {
                 constants.put(column, FolderColumns.value(file, column, text, options));
+            } else if (!inFile && options.defaults.get(column.name()) instanceof String value) {
+                constants.put(column, Vector.of(column.type(), List.of(ValueText.parse(column.type(), value))));
             }
             warn(column, inFile, text);
         }
@@ -182,7 +185,7 @@ final class FileColumns {
 
     private void warn(Column column, boolean inFile, @Nullable String folderText) {
         if (folderText == null && !inFile) {
-            warnings.accept("Column \"%s\" is not given, so it is NULL".formatted(column.name()));
+            warnings.accept("Column \"%s\" is not given, so it %s".formatted(column.name(), options.defaults.containsKey(column.name()) ? "has its default" : "is NULL"));
         } else if (folderText != null && inFile) {
             warnings.accept(
                     "Column \"%s\" is read from the file, and not from its folder's name".formatted(column.name()));

@@ -1,5 +1,6 @@
 package dev.tideline.cli.files;
 
+import java.util.Map;
 import dev.tideline.columns.Zone;
 import dev.tideline.sql.Encodings;
 import dev.tideline.sql.Statement.CopyFormat;
@@ -69,6 +70,9 @@ public final class ReadOptions {
     DatePattern datePattern;
 
     Charset encoding = StandardCharsets.UTF_8;
+    /** The table's, as texts, by the names of their columns. */
+    Map<String, String> defaults = Map.of();
+
     private @Nullable Zone zone;
     private char escape = '"';
 
@@ -139,5 +143,10 @@ public final class ReadOptions {
             throw new IllegalArgumentException(option + " must be one ASCII character, other than a line break.");
         }
         return text.charAt(0);
+    }
+
+    /** For the columns that a file does not give. */
+    public void useDefaults(Map<String, String> texts) {
+        defaults = texts;
     }
 }

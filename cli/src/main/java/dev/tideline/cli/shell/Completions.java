@@ -76,10 +76,11 @@ final class Completions implements Completer {
     private void readNames() {
         try {
             client.run(
-                    "SELECT table_schema, table_name, column_name FROM information_schema.columns",
+                    "SELECT CASE WHEN NOT is_on_path THEN schema_name END, relation_name, column_name"
+ + " FROM system.relations JOIN system.attributes USING (relation_id)",
                     row -> columnsByTable
                             .computeIfAbsent(
-                                    (row[0].equals("public") ? "" : row[0] + ".") + spelled(row[1]),
+                                    (row[0] == null ? "" : spelled(row[0]) + ".") + spelled(row[1]),
                                     _ -> new ArrayList<>())
                             .add(spelled(row[2])));
         } catch (SQLException _) {

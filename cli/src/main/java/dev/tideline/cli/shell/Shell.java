@@ -30,11 +30,14 @@ public final class Shell {
               \\format table|csv|json  chooses how rows look; raw_csv is CSV for programs
               \\q, Ctrl-D              leaves""";
     private static final String TABLES =
-            "SELECT table_name, table_type FROM information_schema.tables WHERE table_schema = 'public' ORDER BY 1";
+            """
+            SELECT CASE WHEN is_on_path THEN relation_name ELSE schema_name || '.' || relation_name END AS table_name,
+                CASE WHEN is_view THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type
+            FROM system.relations WHERE schema_name <> 'system' ORDER BY 1""";
     private static final String COLUMNS = """
             SELECT attname AS column_name, atttypname AS type, NOT attnotnull AS nullable
             FROM pg_attribute JOIN system.relations ON relation_id = attrelid
-            WHERE '%s' IN (relation_name, schema_name || '.' || relation_name) ORDER BY schema_name, attnum""";
+            WHERE '%s' IN (CASE WHEN is_on_path THEN relation_name END, schema_name || '.' || relation_name) ORDER BY attnum""";
 
     private final StatementRunner runner;
     private final Completions completions;

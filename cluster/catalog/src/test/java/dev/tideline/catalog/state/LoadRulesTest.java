@@ -86,6 +86,10 @@ class LoadRulesTest {
         assertThat(send(load("old", veteran, "t", 0))).isEqualTo("23505");
         assertThat(send(load("old", 0, "t", 0))).isEqualTo("23505");
         assertThat(send(load("old", veteran, "u", 0))).isEqualTo("saved");
+
+        Rights admin = new Rights("tideline", 0, Optional.empty(), true, List.of());
+        run(new Command.OnBehalf(admin, new Command.ChangeUsers(new Users.Drop(List.of("veteran"), false)))).orThrow();
+        assertThat(send(load("old", 0, "t", 0))).as("once its user is dropped").isEqualTo("23505");
     }
 
     private static Command load(String id, long user, String table, long rows) {

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** The functions whose values come from the session's view of the catalog. They are constants of a statement. */
 final class CatalogQuestions {
-    private static final Set<String> NAMES = Set.of("current_schema", "has_table_privilege", "has_schema_privilege");
+    private static final Set<String> NAMES = Set.of("column_default_value", "current_schema",  "has_table_privilege", "has_schema_privilege");
 
     private CatalogQuestions() {}
 
@@ -34,7 +34,10 @@ final class CatalogQuestions {
         if (function.equals("current_schema") && arguments.isEmpty()) {
             return TypedExpression.of(new Literal(names.currentSchema().orElse(null), Type.TEXT));
         }
-        if (function.equals("current_schema") || arguments.size() < 2 || arguments.size() > 3) {
+        if (function.equals("column_default_value") && arguments.size() == 2) {
+            return defaultValue(binding, arguments.stream().flatMap(term -> text(binding, function, term).stream()).toList());
+        }
+        if (!function.startsWith("has_") || arguments.size() < 2 || arguments.size() > 3) {
             throw new SqlException(
                     SqlState.UNDEFINED_FUNCTION, "%s does not take %d arguments".formatted(function, arguments.size()));
         }
@@ -49,9 +52,31 @@ final class CatalogQuestions {
             return TypedExpression.of(new Literal(null, Type.BOOLEAN));
         }
         boolean ofSchema = function.equals("has_schema_privilege");
-        String name = ofSchema ? texts.get(1) : TableNames.of(new Tokens(texts.get(1)).dottedName());
+        String name = ofSchema ? texts.get(1) : relation(texts.get(1));
         boolean has = names.hasAny(texts.getFirst(), name, privileges(texts.getLast(), ofSchema));
         return TypedExpression.of(has ? Expression.TRUE : Literals.FALSE);
+    }
+
+    /** What an INSERT that left the column out would store now. A loader asks for it, since it sends whole rows. */
+    private static TypedExpression defaultValue(Binding binding, List<String> tableAndColumn) {
+        if (tableAndColumn.size() < 2) {
+            return new TypedExpression.Untyped(null);
+        }
+        Namespace.Target target = binding.lookups().target(relation(tableAndColumn.getFirst()), Privilege.INSERT);
+        int ordinal = target.table().visibleOrdinals().stream()
+                .filter(each -> target.table().column(each).name().equals(tableAndColumn.getLast()))
+                .findFirst()
+                .orElseThrow(() -> Scope.undefinedColumn(tableAndColumn.getLast()));
+        return TypedExpression.of(Defaults.of(binding, target, ordinal));
+    }
+
+    private static String relation(String text) {
+        Tokens tokens = new Tokens(text);
+        List<String> path = tokens.dottedName();
+        if (!tokens.atEnd()) {
+            throw Syntax.syntaxError("invalid name syntax: " + text);
+        }
+        return TableNames.of(path);
     }
 
     /** Empty for NULL. */

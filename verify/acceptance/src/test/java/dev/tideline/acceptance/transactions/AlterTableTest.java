@@ -1,0 +1,136 @@
+package dev.tideline.acceptance.transactions;
+
+import org.junit.jupiter.api.AfterAll;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.sql.SQLException;
+import java.util.Set;
+import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.acceptance.TestCluster;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.provider.ValueSource;
+import static dev.tideline.acceptance.TestCluster.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.sql.Connection;
+import java.sql.Statement;
+import org.junit.jupiter.api.Test;
+
+/** ALTER TABLE beside open blocks, running writers, merges and crashes. What it does by itself is in alter.sql. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class AlterTableTest {
+    private static final TestCluster CLUSTER = TestCluster.start(5, "512m");
+
+    @AfterAll
+    static void stop() {
+        CLUSTER.close();
+    }
+
+    @Test
+    void anOpenBlocksRowsTakeWhateverShapeTheTableHasGot() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE fares (id int, gone text, amount decimal(6,2))");
+        try (StreamingClient block = new StreamingClient(CLUSTER.url(1))) {
+            block.run("BEGIN; INSERT INTO fares VALUES (1, 'a', 1.25)");
+            CLUSTER.execute(0, "ALTER TABLE fares ADD kind text DEFAULT 'old', DROP gone, ALTER amount TYPE decimal(20,3)", "ALTER TABLE fares RENAME TO prices");
+            block.run("INSERT INTO prices VALUES (2, 2.125, 'new'); COMMIT");
+        }
+        assertThat(CLUSTER.query(2, "TABLE prices ORDER BY id")).containsExactly("1|1.250|old", "2|2.125|new");
+        assertThat(CLUSTER.query(2, "SELECT id FROM prices WHERE amount = 1.25 AND kind = 'old'")).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            ALTER TABLE t ADD a int; INSERT INTO t (a) VALUES (1)                 | ALTER TABLE t ADD b text
+            ALTER TABLE t ALTER x TYPE bigint; INSERT INTO t VALUES (5000000000)  | ALTER TABLE t ALTER x TYPE decimal(12,2)
+            INSERT INTO t VALUES (1)                                              | ALTER TABLE t ADD must int NOT NULL
+            ALTER TABLE t ADD must int NOT NULL                                   | INSERT INTO t VALUES (1)
+            CREATE VIEW v AS SELECT y FROM t                                      | ALTER TABLE t DROP y
+            CREATE VIEW v AS SELECT y FROM t                                      | ALTER TABLE t ALTER y TYPE bigint
+            ALTER TABLE t DROP y                                                  | CREATE VIEW v AS SELECT y FROM t
+            DROP TABLE t                                                          | ALTER TABLE t RENAME TO u; CREATE TABLE t (z int)
+            SET tideline.load_id = 'id'; INSERT INTO t VALUES (1)                 | ALTER TABLE t RENAME TO u; CREATE TABLE t (z int)
+            """)
+    void theLaterOfTwoThatConflictSavesNothing(String later, String earlier) throws SQLException {
+        CLUSTER.execute(0, "DROP TABLE IF EXISTS t, u CASCADE; CREATE TABLE t (x int, y int)");
+        try (StreamingClient block = new StreamingClient(CLUSTER.url(1))) {
+            block.run("BEGIN; " + later);
+            CLUSTER.execute(0, earlier);
+            assertFails("40001", () -> block.run("COMMIT"));
+        }
+    }
+
+    @Test
+    void aLoadIdFollowsItsTableThroughARename() throws SQLException {
+        CLUSTER.execute(0, "CREATE TABLE model AS SELECT 0 AS x");
+        String swap = """
+                SET tideline.load_id = 'build'; BEGIN; CREATE TABLE next AS SELECT 1 AS x;
+                ALTER TABLE model RENAME TO last; ALTER TABLE next RENAME TO model; DROP TABLE last; COMMIT""";
+        CLUSTER.execute(1, swap);
+        CLUSTER.execute(2, "INSERT INTO model VALUES (2)");
+        CLUSTER.execute(3, swap);
+        assertThat(CLUSTER.query(0, "TABLE model ORDER BY x")).containsExactly("1", "2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 32})
+    void everyAnswerHoldsWhileWritersMergesAndAltersGoOn(int partitions) throws Exception {
+        String table = "events" + partitions;
+        CLUSTER.execute(0, "CREATE TABLE " + table + " (id int, amount decimal(9,0), spare int) PARTITION BY HASH (id) PARTITIONS " + partitions,
+                "CREATE VIEW " + table + "_ids AS SELECT id FROM " + table);
+        AtomicBoolean altering = new AtomicBoolean(true);
+        AtomicInteger batches = new AtomicInteger();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Future<?>> writers = new ArrayList<>();
+            for (int node : List.of(1, 2)) {
+                writers.add(threads.submit(() -> {
+                    while (altering.get()) {
+                        int first = 100 * batches.getAndIncrement();
+                        CLUSTER.execute(node, "INSERT INTO %s (id, amount) SELECT n, n FROM generate_series(%d, %d) n".formatted(table, first, first + 99));
+                    }
+                    return null;
+                }));
+            }
+            try {
+                for (int step = 1; step <= 12; step++) {
+                    while (batches.get() < 8 * step && writers.stream().noneMatch(Future::isDone)) {
+                        Thread.sleep(10);
+                    }
+                    CLUSTER.execute(3, "ALTER TABLE %s ADD c%d int NOT NULL DEFAULT %<d, ALTER amount TYPE decimal(%d,%d), DROP spare, ADD spare int".formatted(table, step, 9 + step, step));
+                    assertConsistent(table, step);
+                    if (step == 6) {
+                        CLUSTER.kill(4);
+                    }
+                }
+            } finally {
+                altering.set(false);
+            }
+            for (Future<?> writer : writers) {
+                writer.get();
+            }
+        }
+        CLUSTER.restart();
+        String pending = "SELECT to_compact + under_replicated FROM system.storage WHERE table_name = '" + table + "'";
+        while (!CLUSTER.query(0, pending).equals(List.of("0"))) {
+            Thread.sleep(200);
+        }
+        assertConsistent(table, 12);
+        assertThat(CLUSTER.query(4, "SELECT count(DISTINCT id), count(*) FROM " + table + "_ids")).containsExactly("%d|%<d".formatted(100 * batches.get()));
+        assertThat(Integer.parseInt(CLUSTER.query(0, "SELECT segments FROM system.storage WHERE table_name = '" + table + "'").getFirst()))
+                .as("segments, which merges have made fewer").isLessThan(batches.get() * partitions / 2);
+    }
+
+    /** Each count has a filter that statistics could settle, so false ones would show. */
+    private static void assertConsistent(String table, int step) throws SQLException {
+        String counts = """
+                SELECT (SELECT count(*) FROM %1$s), (SELECT count(*) FROM %1$s WHERE c%2$d = %2$d AND c1 = 1 AND spare IS NULL),
+                    (SELECT count(*) FROM %1$s WHERE amount = id), (SELECT count(*) FROM %1$s WHERE amount >= 300) + (SELECT count(*) FROM %1$s WHERE id < 300)""";
+        assertThat(Set.copyOf(List.of(CLUSTER.query(0, counts.formatted(table, step)).getFirst().split("\\|", -1)))).hasSize(1);
+    }
+}
