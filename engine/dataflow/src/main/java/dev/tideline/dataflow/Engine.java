@@ -187,10 +187,11 @@ public final class Engine {
                         past.hasSentRows(),
                         certificate,
                         snapshot,
+                        options.samples(),
                         capacity,
                         options.allBarriers(),
                         large)
-                : PhysicalPlanner.plan(certificate, snapshot, capacity, options.allBarriers(), large);
+                : PhysicalPlanner.plan(certificate, snapshot, options.samples(), capacity, options.allBarriers(), large);
     }
 
     /** Call on the control thread. */

@@ -64,7 +64,7 @@ public final class Gateway implements Database {
         this.catalog = catalog;
         this.storage = storage;
         this.memory = memory;
-        this.queries = new Queries(engine, system, log, queue);
+        this.queries = new Queries(engine, storage, system, log, queue);
         this.writes = new Writes(catalog, planner, queries, log, disk);
     }
 

@@ -1,5 +1,7 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.storage.Storage;
+import dev.tideline.plan.estimate.Samples;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
@@ -34,8 +36,10 @@ final class Queries {
     private final QueryLog log;
     private final QueryQueue queue;
     private final IdleQueries idle = new IdleQueries();
+    private final TableSamples samples;
 
-    Queries(Engine engine, SystemTables system, QueryLog log, QueryQueue queue) {
+    Queries(Engine engine, Storage storage, SystemTables system, QueryLog log, QueryQueue queue) {
+        this.samples = new TableSamples(storage, new TableSampler(engine));
         this.engine = engine;
         this.system = system;
         this.log = log;
@@ -76,7 +80,7 @@ final class Queries {
             StatementSnapshot view,
             Caller caller) {
         QueryOptions options =
-                options(caller.settings(), false, target.map(table -> new QueryOptions.Target(table, 0)));
+                options(caller.settings(), false, target.map(table -> new QueryOptions.Target(table, 0))).plannedBy(samplesFor(certificate.plan(), view));
         return new Explain(
                 certificate,
                 engine.plan(certificate, view.taken(), options),
@@ -123,7 +127,12 @@ final class Queries {
         Plan filled = filledIn(plan, view, caller);
         Snapshot snapshot = view.taken();
         boolean allBarriers = caller.settings().allBarriers();
-        return DeepStack.call(() -> QueryPlans.of(filled, snapshot, Repeatable::of, allBarriers, measured));
+        Samples seen = samplesFor(filled, view);
+        return DeepStack.call(() -> QueryPlans.of(filled, snapshot, seen, Repeatable::of, allBarriers, measured));
+    }
+
+    private Samples samplesFor(Plan plan, StatementSnapshot view) {
+        return samples.forPlanning(plan, view.taken(), _ -> true);
     }
 
     private Execution start(
@@ -155,7 +164,7 @@ final class Queries {
                     caller.settings(),
                     measured,
                     into.map(table ->
-                            new QueryOptions.Target(table, view.changes().openUpload())));
+                            new QueryOptions.Target(table, view.changes().openUpload()))).plannedBy(samplesFor(certificate.plan(), view));
             execution.follow(
                     plan.columns(),
                     certificate,

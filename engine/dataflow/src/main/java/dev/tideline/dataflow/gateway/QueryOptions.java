@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.plan.estimate.Samples;
 import dev.tideline.columns.table.Table;
 import java.time.Duration;
 import java.util.Optional;
@@ -21,12 +22,30 @@ public record QueryOptions(
         boolean measured,
         Optional<Target> target,
         boolean watched,
-        boolean reuse) {
+        boolean reuse,
+        Samples samples) {
 
     /** A table whose columns the rows have, and the open upload under which to store them. */
     public record Target(Table table, long upload) {}
 
     public static final QueryOptions DEFAULT = new QueryOptions(false, true, 0, Duration.ofSeconds(30));
+
+    public QueryOptions(
+            boolean allBarriers,
+            boolean hedging,
+            double taskFailureRate,
+            Duration partitionDeadline,
+            boolean measured,
+            Optional<Target> target,
+            boolean watched,
+            boolean reuse) {
+        this(allBarriers, hedging, taskFailureRate, partitionDeadline, measured, target, watched, reuse, Samples.NONE);
+    }
+
+    public QueryOptions plannedBy(Samples others) {
+        return new QueryOptions(
+                allBarriers, hedging, taskFailureRate, partitionDeadline, measured, target, watched, reuse, others);
+    }
 
     public QueryOptions(
             boolean allBarriers,

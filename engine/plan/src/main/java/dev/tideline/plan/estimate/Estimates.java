@@ -1,5 +1,6 @@
 package dev.tideline.plan.estimate;
 
+import dev.tideline.plan.JoinKind;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Snapshot;
@@ -32,18 +33,21 @@ public final class Estimates {
     private final Snapshot snapshot;
     private final Predicate<Plan> provedLarge;
     private final Bounds bounds;
+    private final SampleEstimates sampled;
+    private final Map<Plan, Map<List<Integer>, Double>> knownGroups = new IdentityHashMap<>();
     private final Map<Plan, Double> knownRows = new IdentityHashMap<>();
     private final Map<Plan, Map<Integer, Double>> knownDomains = new IdentityHashMap<>();
 
     public Estimates(Snapshot snapshot) {
-        this(snapshot, _ -> false);
+        this(snapshot, Samples.NONE, _ -> false);
     }
 
     /** @param provedLarge the recursions that have outgrown one node */
-    public Estimates(Snapshot snapshot, Predicate<Plan> provedLarge) {
+    public Estimates(Snapshot snapshot, Samples samples, Predicate<Plan> provedLarge) {
         this.snapshot = snapshot;
         this.provedLarge = provedLarge;
         this.bounds = new Bounds(snapshot);
+        this.sampled = new SampleEstimates(samples, this, bounds);
     }
 
     public double rows(Plan plan) {
@@ -66,7 +70,7 @@ public final class Estimates {
             case Plan.Filter filter ->
                 RankLimit.of(filter)
                         .map(limit -> firstRows(filter, limit))
-                        .orElseGet(() -> rows(filter.input()) * share(filter.input(), filter.condition()));
+                        .orElseGet(() -> rows(filter.input()) * share(filter));
             case Plan.Project project -> rows(project.input());
             case Plan.Aggregate grouped -> distinct(grouped.input(), grouped.keys());
             case Plan.Having grouped -> distinct(grouped.input(), grouped.keys()) * UNKNOWN_SHARE;
@@ -96,11 +100,17 @@ public final class Estimates {
 
     /** How many groups these columns form. Errs high. */
     public double distinct(Plan plan, List<Integer> columns) {
-        double groups = 1;
-        for (int column : columns) {
-            groups *= domain(plan, column);
+        if (columns.isEmpty()) {
+            return 1;
         }
-        return columns.isEmpty() ? 1 : Math.min(groups, rows(plan));
+        Map<List<Integer>, Double> known = knownGroups.computeIfAbsent(plan, _ -> new HashMap<>());
+        if (!known.containsKey(columns)) {
+            double groups = sampled.combinations(plan, columns).orElseGet(() -> columns.stream()
+                    .mapToDouble(column -> domain(plan, column))
+                    .reduce(1, (all, values) -> all * values));
+            known.put(columns, Math.min(groups, rows(plan)));
+        }
+        return known.get(columns);
     }
 
     /** How many values a column had before any filter or join dropped rows. */
@@ -108,8 +118,7 @@ public final class Estimates {
         return switch (plan) {
             case Plan.Scan scan ->
                 Bounds.statistics(snapshot, scan)
-                        .map(table ->
-                                domain(scan.table(), table, scan.ordinals().get(column)))
+                        .map(table -> domain(scan, table, scan.ordinals().get(column)))
                         .orElse(UNKNOWN_ROWS);
             case Plan.Project project -> projected(project, column);
             case Plan.Grouped grouped ->
@@ -160,6 +169,12 @@ public final class Estimates {
                 values, expression.type().kind() == Type.Kind.BOOLEAN ? 3 : width(range.low(), range.high()) + 1);
     }
 
+    private double domain(Plan.Scan scan, TableStatistics table, int ordinal) {
+        double most = domain(scan.table(), table, ordinal);
+        double inOneSegment = table.statistics(ordinal).distinctHint();
+        return Math.max(1, Math.min(most, Math.max(inOneSegment, sampled.domain(scan, ordinal).orElse(most))));
+    }
+
     private static double domain(Table definition, TableStatistics table, int ordinal) {
         ColumnStatistics statistics = table.statistics(ordinal);
         double segments = Math.max(1, table.parts());
@@ -184,8 +199,8 @@ public final class Estimates {
         double left = rows(join.left());
         double right = rows(join.right());
         double matchesPerRow = right
-                / new KeyCounts(this, snapshot).of(join)
-                * (Expressions.isTrue(join.residual()) ? 1 : UNKNOWN_SHARE);
+                / new KeyCounts(this, sampled, snapshot).of(join)
+                * residualShare(join);
         return switch (join.kind()) {
             case INNER -> left * matchesPerRow;
             case LEFT -> left * Math.max(1, matchesPerRow);
@@ -193,6 +208,19 @@ public final class Estimates {
             case SEMI -> left * Math.min(1, matchesPerRow);
             case ANTI, NOT_IN -> left;
         };
+    }
+
+    private double residualShare(Plan.Join join) {
+        if (Expressions.isTrue(join.residual())) {
+            return 1;
+        }
+        Plan pairs = new Plan.Join(JoinKind.INNER, join.left(), join.right(), join.keys(), Expression.TRUE);
+        return sampled.hasAny() ? share(pairs, join.residual()) : UNKNOWN_SHARE;
+    }
+
+    private double share(Plan.Filter filter) {
+        return sampled.share(filter, conjuncts -> shareOfAll(filter.input(), conjuncts))
+                .orElseGet(() -> share(filter.input(), filter.condition()));
     }
 
     /** The share of the input's rows that meet the condition. */

@@ -1,5 +1,6 @@
 package dev.tideline.plan.placement;
 
+import dev.tideline.plan.estimate.Samples;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Plan;
@@ -43,12 +44,12 @@ public final class PhysicalPlanner {
 
     final RecursionPlacement recursions = new RecursionPlacement(this);
 
-    PhysicalPlanner(Snapshot snapshot, Capacity capacity, boolean allBarriers, LargeSteps large, boolean cautious) {
+    PhysicalPlanner(Snapshot snapshot, Samples samples, Capacity capacity, boolean allBarriers, LargeSteps large, boolean cautious) {
         this.cautious = cautious;
         this.snapshot = snapshot;
         this.capacity = capacity;
         this.large = large;
-        this.estimates = new Estimates(snapshot, large::contains);
+        this.estimates = new Estimates(snapshot, samples, large::contains);
         this.nodes = new NodeFactory(estimates, allBarriers);
         this.scans = new ScanPlacement(snapshot, nodes);
     }
@@ -56,8 +57,13 @@ public final class PhysicalPlanner {
     /** @param allBarriers as a conventional engine would: every exchange waits for all its input */
     public static PhysicalPlan plan(
             Certificate root, Snapshot snapshot, Capacity capacity, boolean allBarriers, LargeSteps large) {
+        return plan(root, snapshot, Samples.NONE, capacity, allBarriers, large);
+    }
+
+    public static PhysicalPlan plan(
+            Certificate root, Snapshot snapshot, Samples samples, Capacity capacity, boolean allBarriers, LargeSteps large) {
         return checked(root, !allBarriers, cautious -> {
-            PhysicalPlanner planner = new PhysicalPlanner(snapshot, capacity, allBarriers, large, cautious);
+            PhysicalPlanner planner = new PhysicalPlanner(snapshot, samples, capacity, allBarriers, large, cautious);
             return planner.planOf(root, allBarriers);
         });
     }
@@ -72,11 +78,12 @@ public final class PhysicalPlanner {
             boolean gatewayHasRows,
             Certificate root,
             Snapshot snapshot,
+            Samples samples,
             Capacity capacity,
             boolean allBarriers,
             LargeSteps large) {
         return checked(root, false, cautious -> {
-            PhysicalPlanner planner = new PhysicalPlanner(snapshot, capacity, allBarriers, large, cautious);
+            PhysicalPlanner planner = new PhysicalPlanner(snapshot, samples, capacity, allBarriers, large, cautious);
             return planner.withScans(new WritePlacement(planner, target).place(new Step(root, false), gatewayHasRows));
         });
     }

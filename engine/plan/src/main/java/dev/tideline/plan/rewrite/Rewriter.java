@@ -1,5 +1,6 @@
 package dev.tideline.plan.rewrite;
 
+import dev.tideline.plan.estimate.Samples;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.Expressions;
@@ -20,17 +21,21 @@ public final class Rewriter {
     private Rewriter() {}
 
     public static Plan rewrite(Plan original, Snapshot snapshot) {
+        return rewrite(original, snapshot, Samples.NONE);
+    }
+
+    public static Plan rewrite(Plan original, Snapshot snapshot, Samples samples) {
+        Estimates estimates = new Estimates(snapshot, samples, _ -> false);
         Bounds bounds = new Bounds(snapshot);
-        Plan best = rewrite(original, snapshot, bounds);
+        Plan best = rewrite(original, snapshot, bounds, estimates);
         Plan onePass = Plans.transformUp(original, step -> DistinctInOnePass.apply(step, bounds));
         if (onePass != original) {
-            best = unlessItCostsAStream(best, rewrite(onePass, snapshot, bounds), snapshot);
+            best = unlessItCostsAStream(best, rewrite(onePass, snapshot, bounds, estimates), snapshot);
         }
         return named(best, original.columns());
     }
 
-    private static Plan rewrite(Plan original, Snapshot snapshot, Bounds bounds) {
-        Estimates estimates = new Estimates(snapshot);
+    private static Plan rewrite(Plan original, Snapshot snapshot, Bounds bounds, Estimates estimates) {
 
         Plan plan = Plans.transformUp(original, step -> NotInAsAntiJoin.apply(SortRemoval.apply(step), bounds));
         plan = new PushFilters(bounds).apply(SimplifyOuterJoins.apply(plan));

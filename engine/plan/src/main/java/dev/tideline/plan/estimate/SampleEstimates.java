@@ -1,0 +1,208 @@
+package dev.tideline.plan.estimate;
+
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expressions;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.function.ToDoubleFunction;
+
+/** The part of {@link Estimates} that goes by samples. Each answer is empty where they show too little. */
+final class SampleEstimates {
+    /** With fewer, a count of pairs is mostly chance. */
+    private static final double ENOUGH_MATCHES = 8;
+
+    /** Fewer rows say nothing of how many values there are, unless they are all the rows. */
+    private static final int ENOUGH_ROWS = 16;
+
+    private record Pairing(SampledRows left, int leftOrdinal, SampledRows right, int rightOrdinal) {}
+
+    private final Samples samples;
+    private final Estimates estimates;
+    private final Bounds bounds;
+    private final Map<Plan, Optional<SampledRows>> knownRows = new IdentityHashMap<>();
+    private final Map<Pairing, Double> knownMatches = new HashMap<>();
+
+    SampleEstimates(Samples samples, Estimates estimates, Bounds bounds) {
+        this.samples = samples;
+        this.estimates = estimates;
+        this.bounds = bounds;
+    }
+
+    boolean hasAny() {
+        return !samples.byTableId().isEmpty();
+    }
+
+    /**
+     * The share of a table's rows that pass a filter on its scan.
+     *
+     * @param guess gives that share for some conjuncts without a sample
+     */
+    OptionalDouble share(Plan.Filter filter, ToDoubleFunction<List<Expression>> guess) {
+        if (!(filter.input() instanceof Plan.Scan scan && rows(filter, scan).orElse(null) instanceof SampledRows passing)) {
+            return OptionalDouble.empty();
+        }
+        TableSample sample = passing.sample();
+        List<Expression> conjuncts = Expressions.conjuncts(filter.condition());
+        double rest = guess.applyAsDouble(conjuncts.stream()
+                .filter(conjunct -> !sample.canTry(overOrdinals(conjunct, scan)))
+                .toList());
+        if (passing.count() > 0) {
+            return OptionalDouble.of(rest * passing.count() / passing.tested());
+        }
+        // The rows that came after the sample was drawn may be just those that are wanted.
+        double unseen = 1 - sample.tableRows() / estimates.rows(scan);
+        return OptionalDouble.of(Math.min(guess.applyAsDouble(conjuncts), Math.max(0.5 / passing.tested(), unseen)));
+    }
+
+    /** How many values a column has in its whole table. */
+    OptionalDouble domain(Plan.Scan scan, int ordinal) {
+        return rows(scan, scan).filter(rows -> rows.sample().has(ordinal)).stream()
+                .mapToDouble(rows -> rows.distinct(List.of(ordinal)))
+                .findFirst();
+    }
+
+    /**
+     * The share of all pairs of rows whose keys are equal. It goes by the filtered tables that the keys come from, so it is
+     * the same in whatever order they are joined.
+     *
+     * @param guess stands in for a pair of tables whose samples seldom meet
+     */
+    OptionalDouble matchingShare(Plan.Join join, Plan.Join.Key key, double guess) {
+        if (!hasAny()) {
+            return OptionalDouble.empty();
+        }
+        double matching = 0;
+        double pairs = 0;
+        for (ColumnOrigin left : ColumnOrigin.ofBranches(join.left(), key.left())) {
+            for (ColumnOrigin right : ColumnOrigin.ofBranches(join.right(), key.right())) {
+                double these = estimates.rows(left.base()) * estimates.rows(right.base());
+                matching += these * matchingShare(left, right, guess);
+                pairs += these;
+            }
+        }
+        return pairs == 0 ? OptionalDouble.empty() : OptionalDouble.of(matching / pairs);
+    }
+
+    private double matchingShare(ColumnOrigin leftKey, ColumnOrigin rightKey, double guess) {
+        if (!(rows(leftKey).orElse(null) instanceof SampledRows left
+                && rows(rightKey).orElse(null) instanceof SampledRows right
+                && left.count() > 0
+                && right.count() > 0)) {
+            return guess;
+        }
+        double matches = knownMatches.computeIfAbsent(
+                new Pairing(left, leftKey.ordinal(), right, rightKey.ordinal()),
+                _ -> left.matches(leftKey.ordinal(), right, rightKey.ordinal()));
+        double pairs = (double) left.count() * right.count();
+        return matches >= ENOUGH_MATCHES
+                ? matches / pairs
+                : Math.clamp(guess, matches / 2 / pairs, (matches + 3) / pairs);
+    }
+
+    /**
+     * How many combinations of these columns a step's rows are drawn from. Columns of one table are counted together,
+     * among the rows that its filter and its joins leave.
+     */
+    OptionalDouble combinations(Plan plan, List<Integer> columns) {
+        if (!hasAny()) {
+            return OptionalDouble.empty();
+        }
+        Map<SampledRows, List<Integer>> byTable = new LinkedHashMap<>();
+        double all = 1;
+        for (int column : columns) {
+            Optional<SampledRows> rows = ColumnOrigin.of(plan, column).flatMap(this::rows);
+            if (rows.isPresent()) {
+                byTable.computeIfAbsent(rows.get(), _ -> new ArrayList<>()).add(column);
+            } else {
+                all *= estimates.domain(plan, column);
+            }
+        }
+        for (Map.Entry<SampledRows, List<Integer>> table : byTable.entrySet()) {
+            all *= ofOneTable(plan, table.getValue(), table.getKey());
+        }
+        return byTable.isEmpty() ? OptionalDouble.empty() : OptionalDouble.of(all);
+    }
+
+    private double ofOneTable(Plan plan, List<Integer> columns, SampledRows filtered) {
+        List<Integer> ordinals = new ArrayList<>();
+        SampledRows rows = filtered;
+        double most = 1;
+        double fewest = 1;
+        Plan base = plan;
+        for (int column : columns) {
+            ColumnOrigin origin = ColumnOrigin.of(plan, column).orElseThrow();
+            base = origin.base();
+            ordinals.add(origin.ordinal());
+            double values = estimates.domain(plan, column);
+            // A long tail of rare values hides from a sample, but not from the segments' own counts.
+            fewest = Math.max(fewest, values * estimates.rows(base) / estimates.rows(origin.scan()));
+            for (Partner partner : partners(plan, column, origin)) {
+                Range keys = bounds.column(partner.input, partner.column);
+                if (keys.low() instanceof Long low && keys.high() instanceof Long high) {
+                    rows = rows.within(partner.ownOrdinal, low, high);
+                }
+                if (partner.ownOrdinal == origin.ordinal()) {
+                    values = Math.min(values, estimates.distinct(partner.input, List.of(partner.column)));
+                }
+            }
+            most *= values;
+        }
+        boolean shows = rows.count() >= ENOUGH_ROWS || rows.rate() == 1;
+        double seen = shows ? rows.distinct(ordinals) : estimates.rows(base);
+        return Math.max(1, Math.min(most, rows == filtered ? Math.max(seen, fewest) : seen));
+    }
+
+    /** A column that a join has shown to equal one of a table's. */
+    private record Partner(int ownOrdinal, Plan input, int column) {}
+
+    /** Those of the joins between a step and the table that its column comes from. */
+    private List<Partner> partners(Plan plan, int column, ColumnOrigin origin) {
+        List<Partner> partners = new ArrayList<>();
+        ColumnOrigin.Source at = new ColumnOrigin.Source(plan, column);
+        while (at.input() != origin.base()) {
+            if (at.input() instanceof Plan.Join join && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI)) {
+                boolean onLeft = at.column() < Plans.width(join.left());
+                for (Plan.Join.Key key : join.keys()) {
+                    ColumnOrigin.of(onLeft ? join.left() : join.right(), onLeft ? key.left() : key.right())
+                            .filter(own -> own.base() == origin.base() && rows(own).isPresent())
+                            .ifPresent(own -> partners.add(new Partner(
+                                    own.ordinal(),
+                                    onLeft ? join.right() : join.left(),
+                                    onLeft ? key.right() : key.left())));
+                }
+            }
+            at = ColumnOrigin.source(at.input(), at.column()).orElseThrow();
+        }
+        return partners;
+    }
+
+    private Optional<SampledRows> rows(ColumnOrigin origin) {
+        return rows(origin.base(), origin.scan()).filter(rows -> rows.sample().has(origin.ordinal()));
+    }
+
+    private Optional<SampledRows> rows(Plan base, Plan.Scan scan) {
+        if (!scan.isStored() || !hasAny()) {
+            return Optional.empty();
+        }
+        return knownRows.computeIfAbsent(base, _ -> samples.of(scan.table()).flatMap(sample -> {
+            List<Expression> conjuncts = base instanceof Plan.Filter filter
+                    ? Expressions.conjuncts(overOrdinals(filter.condition(), scan))
+                    : List.of();
+            return sample.where(
+                    Expressions.and(conjuncts.stream().filter(sample::canTry).toList()));
+        }));
+    }
+
+    private static Expression overOrdinals(Expression condition, Plan.Scan scan) {
+        return Expressions.remap(condition, scan.ordinals()::get);
+    }
+}

@@ -1,0 +1,150 @@
+package dev.tideline.plan.estimate;
+
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.RowHash;
+import dev.tideline.columns.Vector;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Those among the first rows of a sample that met a condition. Thread-safe. */
+final class SampledRows {
+    private record Stretch(int ordinal, long low, long high) {}
+
+    private static final int MOST_RESULTS_KEPT = 16;
+
+    private final TableSample sample;
+    private final int tested;
+    private final int[] hits;
+    private final Map<Integer, long[]> sortedKeys = new ConcurrentHashMap<>();
+    private final Map<List<Integer>, Double> distinctCounts = new ConcurrentHashMap<>();
+    private final Map<Stretch, SampledRows> stretches = new ConcurrentHashMap<>();
+
+    SampledRows(TableSample sample, int tested, int[] hits) {
+        this.sample = sample;
+        this.tested = tested;
+        this.hits = hits;
+    }
+
+    TableSample sample() {
+        return sample;
+    }
+
+    int count() {
+        return hits.length;
+    }
+
+    int tested() {
+        return tested;
+    }
+
+    /** The share of the table's rows that were tested. */
+    double rate() {
+        return Math.min(1, (double) tested / Math.max(1, sample.tableRows()));
+    }
+
+    /** Those whose value in a column of whole numbers is between the two. */
+    SampledRows within(int ordinal, long low, long high) {
+        if (!(sample.column(ordinal) instanceof LongVector column)) {
+            return this;
+        }
+        return bounded(stretches).computeIfAbsent(new Stretch(ordinal, low, high), _ -> {
+            long[] values = column.values();
+            int[] kept = Arrays.stream(hits)
+                    .filter(row -> values[row] >= low && values[row] <= high)
+                    .toArray();
+            return kept.length == hits.length ? this : new SampledRows(sample, tested, kept);
+        });
+    }
+
+    /**
+     * How many combinations these columns have in all the table's rows that meet the condition. Those that the sample
+     * missed are judged by those that it saw once and twice, as in Chao and Lin's bound for drawing without replacement.
+     */
+    double distinct(List<Integer> ordinals) {
+        return bounded(distinctCounts).computeIfAbsent(ordinals, _ -> {
+            List<Vector> columns = ordinals.stream()
+                    .map(ordinal -> sample.column(ordinal).gather(hits, hits.length))
+                    .toList();
+            long[] hashes = Arrays.copyOf(RowHash.of(columns, hits.length), hits.length);
+            Arrays.sort(hashes);
+            double seen = 0;
+            double once = 0;
+            double twice = 0;
+            for (int from = 0, to; from < hashes.length; from = to) {
+                to = endOfRun(hashes, from);
+                seen++;
+                once += to - from == 1 ? 1 : 0;
+                twice += to - from == 2 ? 1 : 0;
+            }
+            return once == 0 || rate() == 1 ? seen : seen + once * once / (2 * twice + once * rate() / (1 - rate()));
+        });
+    }
+
+    /** How many pairs of one of these rows and one of the others have equal keys. A row is not paired with itself. */
+    double matches(int ordinal, SampledRows others, int otherOrdinal) {
+        long[] left = keys(ordinal);
+        long[] right = others.keys(otherOrdinal);
+        double pairs = 0;
+        int at = 0;
+        int otherAt = 0;
+        while (at < left.length && otherAt < right.length) {
+            if (left[at] < right[otherAt]) {
+                at++;
+            } else if (left[at] > right[otherAt]) {
+                otherAt++;
+            } else {
+                int end = endOfRun(left, at);
+                int otherEnd = endOfRun(right, otherAt);
+                pairs += (double) (end - at) * (otherEnd - otherAt);
+                at = end;
+                otherAt = otherEnd;
+            }
+        }
+        if (sample != others.sample || ordinal != otherOrdinal) {
+            return pairs;
+        }
+        // Both sides were drawn together, so a row meets itself far more often than it meets any other.
+        double themselves = Math.min(pairs, sharedWith(others));
+        return pairs - themselves + themselves * Math.max(rate(), others.rate());
+    }
+
+    private long sharedWith(SampledRows others) {
+        return others == this
+                ? hits.length
+                : Arrays.stream(hits)
+                        .filter(row -> Arrays.binarySearch(others.hits, row) >= 0)
+                        .count();
+    }
+
+    /** The hashes of the values that are not NULL, in order. */
+    private long[] keys(int ordinal) {
+        return bounded(sortedKeys).computeIfAbsent(ordinal, _ -> {
+            Vector column = sample.column(ordinal);
+            boolean[] nulls = column.nulls();
+            int[] present = nulls == null
+                    ? hits
+                    : Arrays.stream(hits).filter(row -> !nulls[row]).toArray();
+            long[] hashes = Arrays.copyOf(
+                    RowHash.of(List.of(column.gather(present, present.length)), present.length), present.length);
+            Arrays.sort(hashes);
+            return hashes;
+        });
+    }
+
+    private static int endOfRun(long[] sorted, int from) {
+        int to = from + 1;
+        while (to < sorted.length && sorted[to] == sorted[from]) {
+            to++;
+        }
+        return to;
+    }
+
+    private static <K, V> Map<K, V> bounded(Map<K, V> results) {
+        if (results.size() > MOST_RESULTS_KEPT) {
+            results.clear();
+        }
+        return results;
+    }
+}
