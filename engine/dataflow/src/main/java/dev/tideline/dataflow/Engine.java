@@ -1,5 +1,6 @@
 package dev.tideline.dataflow;
 
+import dev.tideline.dataflow.execution.SharedNodes;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
@@ -191,7 +192,7 @@ public final class Engine {
                         capacity,
                         options.allBarriers(),
                         large)
-                : PhysicalPlanner.plan(certificate, snapshot, options.samples(), capacity, options.allBarriers(), large);
+                : SharedNodes.merged(PhysicalPlanner.plan(certificate, snapshot, options.samples(), capacity, options.allBarriers(), large));
     }
 
     /** Call on the control thread. */

@@ -1,6 +1,6 @@
 package dev.tideline.dataflow;
 
-import dev.tideline.plan.estimate.Samples;
+import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.execution.Fallback;
@@ -27,9 +27,9 @@ public record QueryPlans(Certificate certificate, Fallback fallback) {
      * @param measured for EXPLAIN ANALYZE, which tells steps apart by identity
      */
     public static QueryPlans of(
-            Plan plan, Snapshot snapshot, Samples samples, UnaryOperator<Plan> repeatable, boolean allBarriers, boolean measured) {
+            Plan plan, Snapshot snapshot, RewriteOptions options, UnaryOperator<Plan> repeatable, boolean allBarriers, boolean measured) {
         UnaryOperator<Plan> apart = steps -> measured ? Plans.unshared(steps) : steps;
-        Plan rewritten = Rewriter.rewrite(plan, snapshot, samples);
+        Plan rewritten = Rewriter.rewrite(plan, snapshot, options);
         PlanSize.check(rewritten);
         Certificate usual = Certifier.certify(apart.apply(rewritten), snapshot, allBarriers);
         CarefulSubqueries careful =

@@ -1,6 +1,6 @@
 package dev.tideline.dataflow;
 
-import dev.tideline.plan.estimate.Samples;
+import dev.tideline.plan.rewrite.RewriteOptions;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -129,7 +129,7 @@ final class Trial {
 
     /** As a gateway makes them, with a careful plan to fall back on. */
     QueryPlans plans(String sql) {
-        return QueryPlans.of(bind(sql), snapshot, Samples.NONE, Repeatable::of, false, false);
+        return QueryPlans.of(bind(sql), snapshot, RewriteOptions.DEFAULT, Repeatable::of, false, false);
     }
 
     Plan bind(String sql) {

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.storage.Storage;
 import dev.tideline.plan.estimate.Samples;
 import dev.tideline.columns.DeepStack;
@@ -127,7 +128,7 @@ final class Queries {
         Plan filled = filledIn(plan, view, caller);
         Snapshot snapshot = view.taken();
         boolean allBarriers = caller.settings().allBarriers();
-        Samples seen = samplesFor(filled, view);
+        RewriteOptions seen = RewriteOptions.of(samplesFor(filled, view), queue.nodeCount());
         return DeepStack.call(() -> QueryPlans.of(filled, snapshot, seen, Repeatable::of, allBarriers, measured));
     }
 

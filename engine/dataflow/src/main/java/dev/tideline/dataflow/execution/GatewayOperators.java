@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.execution;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -45,6 +47,9 @@ public final class GatewayOperators {
         }
     }
 
+    /** A node that gives its rows to several others. */
+    private record FanOut(GatewayFrontiers.Source source, List<Sink> readers) {}
+
     /** No input waits longer than this for another, whose partitions may be late. */
     private static final long HEAD_START = 2 * Durations.SECOND;
 
@@ -57,6 +62,7 @@ public final class GatewayOperators {
     private final GatewayFrontiers frontiers;
     private final boolean hasSeals;
     private final boolean hasRecursion;
+    private final Map<Integer, FanOut> fannedOut = new HashMap<>();
     private final Set<Integer> unionsInTurn = new HashSet<>();
 
     /** Takes what must happen when the part of the plan that is being connected starts. */
@@ -109,6 +115,22 @@ public final class GatewayOperators {
     }
 
     GatewayFrontiers.Source connect(PhysicalNode node, Downstream downstream) {
+        if (!tables.plan().shared().contains(node.id())) {
+            return connectOnce(node, downstream);
+        }
+        if (!fannedOut.containsKey(node.id())) {
+            List<Sink> readers = new ArrayList<>();
+            Sink all = Sink.of(
+                    rows -> readers.forEach(reader -> reader.accept(rows)), () -> readers.forEach(Sink::finish));
+            // One reader's LIMIT must not stop it for the others.
+            fannedOut.put(node.id(), new FanOut(connectOnce(node, Downstream.to(all)), readers));
+        }
+        FanOut shared = fannedOut.get(node.id());
+        shared.readers.add(downstream.sink());
+        return shared.source;
+    }
+
+    private GatewayFrontiers.Source connectOnce(PhysicalNode node, Downstream downstream) {
         GatewayFrontiers.Source source = frontiers.source(node);
         if (recursions.connectIfFixedInput(node, downstream)) {
             return source;

@@ -17,9 +17,11 @@ final class KeptForWorkers {
 
     KeptForWorkers(PhysicalPlan plan) {
         this.bounds = new SizeBounds(plan);
+        Set<Integer> seen = new HashSet<>();
         this.exchanges = plan.root().subtree().stream()
                 .filter(node -> node.operation() instanceof Operation.Exchange
                         && node.input().isOnGateway())
+                .filter(node -> seen.add(node.id()))
                 .toList();
         // The rows of a recursion's bursts are scattered once, and so can spill.
         exchanges.stream()

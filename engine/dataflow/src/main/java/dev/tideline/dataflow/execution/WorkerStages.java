@@ -50,6 +50,9 @@ final class WorkerStages {
     /** Every stage so far that is sure to start, each after those that feed it. */
     private final List<Stage> made = new ArrayList<>();
 
+    /** Those that several stages read, by the id of the node whose rows they hold. */
+    private final Map<Integer, Shuffle> shuffles = new HashMap<>();
+
     /** By the id of the recursion. */
     private final Map<Integer, Rounds> recursions = new HashMap<>();
 
@@ -262,8 +265,14 @@ final class WorkerStages {
         OutputSpec output = new OutputSpec(how.form(), new OutputSpec.Route.Hold(keys));
         PhysicalNode reader = readers.isEmpty() ? null : readers.getFirst();
 
+        if (shuffles.get(exchange.input().id()) instanceof Shuffle shared) {
+            return watched(shared, exchange, reader);
+        }
         List<Pipeline> pipelines = pipelines(exchange.input());
         Shuffle shuffle = new Shuffle(pipelines.size(), output);
+        if (tables.plan().shared().contains(exchange.input().id())) {
+            shuffles.put(exchange.input().id(), shuffle);
+        }
         boolean isSealed = false;
         if (reader != null
                 && reader.operation() instanceof Operation.Sealable step
@@ -283,6 +292,11 @@ final class WorkerStages {
         if (!isSealed || isOnlyFollowed(exchange.id())) {
             Turns.ifWide(query, stages);
         }
+        return watched(shuffle, exchange, reader);
+    }
+
+    private Shuffle watched(Shuffle shuffle, PhysicalNode exchange, PhysicalNode reader) {
+        Operation.Exchange how = (Operation.Exchange) exchange.operation();
         if (reader != null && (!how.eager() || isOnlyFollowed(exchange.id())) && suffersFromHotKey(reader, exchange)) {
             shuffle.watch(new HotKeyWatch(query, () -> replanning.foundHotKey(reader)));
         }

@@ -26,6 +26,7 @@ import java.util.function.Predicate;
 public final class Estimates {
     private static final double UNKNOWN_ROWS = 1000;
     private static final double LARGE_RECURSION_ROWS = 1e8;
+    private static final double MOST_GATHERED_ROWS = 100_000;
     private static final double UNKNOWN_SHARE = 0.3;
     private static final double PATTERN_SHARE = 0.1;
     private static final double MOST_SHARED_VALUES = 1024;
@@ -48,6 +49,22 @@ public final class Estimates {
         this.provedLarge = provedLarge;
         this.bounds = new Bounds(snapshot);
         this.sampled = new SampleEstimates(samples, this, bounds);
+    }
+
+    /** Without samples, a grouping's size errs high, often a hundredfold, and a join's errs either way. */
+    public boolean hasSamples() {
+        return sampled.hasAny();
+    }
+
+    /** Whether a step that is read twice has so few rows, and takes such work, that the gateway should collect them once. */
+    public boolean isWorthGathering(Plan step) {
+        return takesWork(step) && rows(step) <= MOST_GATHERED_ROWS;
+    }
+
+    private static boolean takesWork(Plan step) {
+        return step instanceof Plan.Join
+                || step instanceof Plan.Grouped
+                || step.inputs().stream().anyMatch(Estimates::takesWork);
     }
 
     public double rows(Plan plan) {

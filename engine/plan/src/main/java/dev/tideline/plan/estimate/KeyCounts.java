@@ -66,6 +66,12 @@ record KeyCounts(Estimates estimates, SampleEstimates sampled, Snapshot snapshot
                     estimates.domain(plan, column),
                     (some, more) -> Math.min(some * more, estimates.rows(table)));
         }
-        return byTable.values().stream().reduce(1.0, (all, some) -> all * some);
+        double product = byTable.values().stream().reduce(1.0, (all, some) -> all * some);
+        // Those of several tables depend on each other in ways that only their rows show.
+        return byTable.size() == 1 ? product : Math.min(product, estimates.rows(unfiltered(plan)));
+    }
+
+    private static Plan unfiltered(Plan plan) {
+        return Plans.isRowByRow(plan) ? unfiltered(plan.inputs().getFirst()) : plan;
     }
 }

@@ -1,5 +1,7 @@
 package dev.tideline.plan.explain;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.tideline.columns.Column;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
@@ -38,6 +40,9 @@ final class StageText {
     private final PhysicalPlan plan;
     private final List<Stage> stages = new ArrayList<>();
 
+    /** A stage that several others read is shown once. */
+    private final Map<String, Integer> sharedStages = new HashMap<>();
+
     private StageText(PhysicalPlan plan) {
         this.plan = plan;
     }
@@ -64,6 +69,12 @@ final class StageText {
     }
 
     private int add(PhysicalNode top, String sends, int readBy) {
+        if (sharedStages.get(top.id() + sends) instanceof Integer known) {
+            return known;
+        }
+        if (!plan.shared().isEmpty()) {
+            sharedStages.put(top.id() + sends, stages.size() + 1);
+        }
         Stage stage = new Stage(stages.size() + 1, place(top), sends, readBy, new ArrayList<>());
         stages.add(stage);
         addLines(top, 0, stage);

@@ -13,9 +13,15 @@ import java.util.Set;
  * @param scans what each scan reads, by its node's id. Statistics prove that the rest holds no wanted row.
  * @param followed the ids of the gateway's joins and EXCEPTs that release rows by their frontiers, and of the shuffles
  *     that are taken in passes only to pass a frontier on, and so only when the query stands still
+ * @param shared the ids of the nodes that stand in several places, and run once: on the gateway, or beneath a shuffle
  */
 public record PhysicalPlan(
-        PhysicalNode root, Map<Integer, ScanInput> scans, Optional<Overruling> overruling, Set<Integer> followed) {
+        PhysicalNode root, Map<Integer, ScanInput> scans, Optional<Overruling> overruling, Set<Integer> followed, Set<Integer> shared) {
+
+    public PhysicalPlan(
+            PhysicalNode root, Map<Integer, ScanInput> scans, Optional<Overruling> overruling, Set<Integer> followed) {
+        this(root, scans, overruling, followed, Set.of());
+    }
     /** Why the checker has put this plan, or this label, in place of the planner's. */
     public record Overruling(Wait waits, String reason) {}
 

@@ -76,6 +76,11 @@ final class NodeFactory {
         return allBarriers ? barrier(arriving) : arriving;
     }
 
+    /** Brings a step's rows to the gateway only so that its readers can share them. */
+    PhysicalNode gatherShared(PhysicalNode input, Plan step) {
+        return exchange(input, Distribution.SINGLE, OutputForm.Rows.ALL, false).thinkingSmall(List.of(step));
+    }
+
     PhysicalNode shuffle(PhysicalNode input, OutputForm form, List<Integer> keys, boolean eager) {
         return exchange(spread(input, eager), Distribution.shuffledBy(keys, eager), form, eager);
     }
@@ -100,7 +105,9 @@ final class NodeFactory {
     /** The steps on the gateway that make these rows, and that workers could take over. */
     private static Stream<Plan> movableSteps(PhysicalNode node) {
         if (!node.origin().thoughtSmall().isEmpty()) {
-            return node.origin().step().stream();
+            return node.origin().step().isPresent() || !(node.operation() instanceof Operation.Exchange)
+                    ? node.origin().step().stream()
+                    : node.origin().thoughtSmall().stream();
         }
         return node.operation() instanceof Operation.Exchange
                 ? Stream.empty()

@@ -1,5 +1,6 @@
 package dev.tideline.plan.placement;
 
+import dev.tideline.plan.RepeatedSteps;
 import dev.tideline.plan.estimate.Samples;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
@@ -41,6 +42,8 @@ public final class PhysicalPlanner {
 
     /** The last step, if an earlier run has given rows to the gateway. Should it be a LIMIT, it must go on from those. */
     Optional<Plan> resumed = Optional.empty();
+
+    private RepeatedSteps repeated = RepeatedSteps.NONE;
 
     final RecursionPlacement recursions = new RecursionPlacement(this);
 
@@ -98,6 +101,7 @@ public final class PhysicalPlanner {
     }
 
     PhysicalPlan planOf(Certificate root, boolean allBarriers) {
+        repeated = RepeatedSteps.of(root.plan());
         PhysicalNode result = gather(new Step(root, !allBarriers));
         PhysicalPlan plan = withScans(allBarriers ? nodes.barrier(result) : result);
         return allBarriers || cautious ? plan : Following.addedTo(plan, root);
@@ -118,7 +122,17 @@ public final class PhysicalPlanner {
         if (needsBarrier(step)) {
             return nodes.barrier(gather(step.wanted(false)));
         }
-        return recursions.placeLookup(step).or(() -> scans.match(step.plan())).orElseGet(() -> byKind(step));
+        PhysicalNode placed =
+                recursions.placeLookup(step).or(() -> scans.match(step.plan())).orElseGet(() -> byKind(step));
+        return isGatheredForAll(step) && !placed.isOnGateway() ? nodes.gatherShared(placed, step.plan()) : placed;
+    }
+
+    /** Its readers then all begin at the same exchange, which runs once. */
+    private boolean isGatheredForAll(Step step) {
+        return !step.early()
+                && repeated.hasManyReaders(step.plan())
+                && estimates.isWorthGathering(step.plan())
+                && repeated.copies(step.plan()).stream().noneMatch(large::contains);
     }
 
     /** Whether a step's rows are few enough to be worked on by the gateway. */

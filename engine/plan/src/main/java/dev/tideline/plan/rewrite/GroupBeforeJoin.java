@@ -1,6 +1,6 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.algebra.AggregateFunction;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
@@ -10,12 +10,11 @@ import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.Estimates;
 import dev.tideline.plan.estimate.Partitioning;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Groups a join's left input first, if all the aggregates read only that side and few groups result. Left
@@ -40,78 +39,162 @@ final class GroupBeforeJoin {
 
     private static final double LEAST_ROWS_PER_COPIED_GROUP = 4;
 
-    private GroupBeforeJoin() {}
+    /** Groups that are merged on reducers cost a shuffle, though of narrow rows. */
+    private static final double LEAST_ROWS_PER_SHUFFLED_GROUP = 5;
 
-    static Plan whereItPays(Plan plan, Bounds bounds, Estimates estimates) {
-        return Plans.transformUp(plan, step -> apply(MergeProjections.apply(step), bounds, estimates, _ -> true));
+    /** A right side of more rows is likely to be shuffled, and the left rows with it. */
+    private static final double LEAST_SHUFFLED_ROWS = 40_000;
+
+    private final Bounds bounds;
+    private final Estimates estimates;
+    private final boolean ignoresCosts;
+
+    /** A grouping, with its aggregates restated over the groups of its join's left input. */
+    private record Split(TwoStepTotals subtotals, Plan early, int earlyKeys, Plan whole) {}
+
+    GroupBeforeJoin(Bounds bounds, Estimates estimates, boolean ignoresCosts) {
+        this.bounds = bounds;
+        this.estimates = estimates;
+        this.ignoresCosts = ignoresCosts;
     }
 
-    static Plan whereItSparesAShuffle(Plan plan, Bounds bounds, Estimates estimates) {
-        Predicate<Plan.Join> shuffles =
-                join -> estimates.rows(join.right()) > MOST_BROADCAST_ROWS && !BroadcastSmallSide.isCoLocated(join);
-        return Plans.transformUp(plan, step -> apply(MergeProjections.apply(step), bounds, estimates, shuffles));
+    Plan whereItPays(Plan plan) {
+        return rewrite(Plans.transformUp(plan, MergeProjections::apply), true);
     }
 
-    private static Plan apply(Plan plan, Bounds bounds, Estimates estimates, Predicate<Plan.Join> chosen) {
-        // A DISTINCT streams as it is. Without keys, a COUNT of nothing would become a NULL sum.
-        if (!(plan instanceof Plan.Aggregate grouping)
-                || grouping.calls().isEmpty()
-                || grouping.keys().isEmpty()) {
-            return plan;
+    Plan whereItSparesAShuffle(Plan plan) {
+        return rewrite(Plans.transformUp(plan, MergeProjections::apply), false);
+    }
+
+    private Plan rewrite(Plan plan, boolean everywhere) {
+        Plan rolledUp = plan instanceof Plan.Union union && everywhere ? rollUp(union) : plan;
+        if (rolledUp != plan) {
+            return rolledUp;
         }
-        Plan.Project between = Projector.view(grouping.input());
-        if (!(between.input() instanceof Plan.Join join) || join.kind() != JoinKind.INNER || !chosen.test(join)) {
-            return plan;
+        return split(plan, everywhere)
+                .map(Split::whole)
+                .orElseGet(() -> Plans.mapInputs(plan, input -> rewrite(input, everywhere)));
+    }
+
+    /**
+     * ROLLUP and CUBE are a grouping of rows that are repeated for each set, in a union with a grand total of the same
+     * rows. Both can start from the finest groups.
+     */
+    private Plan rollUp(Plan.Union union) {
+        if (!(union.inputs().size() == 2
+                && Projector.view(union.inputs().getFirst()) instanceof Plan.Project ofSets
+                && Projector.view(union.inputs().getLast()) instanceof Plan.Project ofAll
+                && ofSets.input() instanceof Plan.Aggregate sets
+                && ofAll.input() instanceof Plan.Aggregate all
+                && all.keys().isEmpty()
+                && Projector.view(sets.input()) instanceof Plan.Project between
+                && between.input() instanceof Plan.Join join
+                && copies(join) > 0
+                && Projector.view(join.left()) instanceof Plan.Project repeated
+                && Projector.view(all.input()) instanceof Plan.Project totalled
+                && repeated.input().equals(totalled.input())
+                && sets.calls().size() == all.calls().size())) {
+            return union;
+        }
+        for (int index = 0; index < all.calls().size(); index++) {
+            AggregateCall ofSet = sets.calls().get(index);
+            AggregateCall total = all.calls().get(index);
+            List<Expression> arguments = Lists.map(ofSet.arguments(), between.expressions()::get);
+            if (!ofSet.function().equals(total.function())
+                    || !ofSet.result().type().equals(total.result().type())
+                    || !arguments.stream().allMatch(value -> Expressions.readsOnly(value, 0, Plans.width(repeated)))
+                    || !Lists.map(arguments, value -> Expressions.substitute(value, repeated.expressions()))
+                            .equals(Lists.map(total.arguments(), totalled.expressions()::get))) {
+                return union;
+            }
+        }
+        return split(sets, true)
+                .map(split -> Plans.withInputs(
+                        union,
+                        List.of(
+                                Plans.withInputs(ofSets, List.of(split.whole)),
+                                Plans.withInputs(
+                                        ofAll,
+                                        List.of(split.subtotals.totals(
+                                                split.early, split.earlyKeys, List.of(), UnaryOperator.identity()))))))
+                .orElse(union);
+    }
+
+    private Optional<Split> split(Plan plan, boolean everywhere) {
+        // A DISTINCT streams as it is, and a lone total is no dearer after the join.
+        if (!(plan instanceof Plan.Aggregate grouping
+                && !grouping.calls().isEmpty()
+                && !grouping.keys().isEmpty()
+                && Projector.view(grouping.input()) instanceof Plan.Project between
+                && between.input() instanceof Plan.Join join
+                && join.kind() == JoinKind.INNER
+                && (everywhere
+                        || estimates.rows(join.right()) > MOST_BROADCAST_ROWS && !BroadcastSmallSide.isCoLocated(join)))) {
+            return Optional.empty();
         }
         int leftWidth = Plans.width(join.left());
         List<Expression> keys = Lists.map(grouping.keys(), between.expressions()::get);
+        TwoStepTotals subtotals = new TwoStepTotals(join.left(), bounds);
         BitSet used = Expressions.columnsUsed(join.residual());
         keys.forEach(key -> Expressions.addColumnsUsed(key, used));
         join.keys().forEach(key -> used.set(key.left()));
         List<Integer> earlyKeys = Lists.of(used.get(0, leftWidth));
-        boolean splits = keys.stream().anyMatch(Regrouping::splitsGroups) || Regrouping.splitsGroups(join.residual());
-        if (earlyKeys.isEmpty() || splits || !pays(join, earlyKeys, estimates)) {
-            return plan;
+        if (earlyKeys.isEmpty()
+                || keys.stream().anyMatch(Regrouping::splitsGroups)
+                || Regrouping.splitsGroups(join.residual())
+                || !(ignoresCosts || pays(join, earlyKeys) || everywhere && narrowsAShuffle(grouping, join, earlyKeys))
+                || !grouping.calls().stream()
+                        .allMatch(call ->
+                                add(subtotals, call, Lists.map(call.arguments(), between.expressions()::get), join))) {
+            return Optional.empty();
         }
-
-        Projector left = Projector.extending(join.left());
-        List<AggregateCall> earlyCalls = new ArrayList<>();
-        List<AggregateCall> lateCalls = new ArrayList<>();
-        for (AggregateCall call : grouping.calls()) {
-            List<Expression> arguments = Lists.map(call.arguments(), between.expressions()::get);
-            for (Expression argument : arguments) {
-                // It must not fail on a row that the join drops.
-                if (!Expressions.readsOnly(argument, 0, leftWidth)
-                        || copies(join) == 0 && bounds.mayFail(join.left(), argument)) {
-                    return plan;
-                }
-            }
-            AggregateCall early = new AggregateCall(call.function(), Lists.map(arguments, left::add), call.result());
-            Optional<AggregateFunction> combiner = Regrouping.combiner(early, left.build(), bounds);
-            if (combiner.isEmpty()) {
-                return plan;
-            }
-            lateCalls.add(
-                    new AggregateCall(combiner.get(), List.of(earlyKeys.size() + earlyCalls.size()), call.result()));
-            earlyCalls.add(early);
-        }
-
-        int earlyWidth = earlyKeys.size() + earlyCalls.size();
+        Plan.Aggregate finest = subtotals.by(earlyKeys);
+        // Beneath grouping sets lies the query's own grouping, which may in turn go before a join.
+        Plan early = copies(join) > 0
+                ? rewrite(Plans.mapInputs(finest, MergeProjections::apply), everywhere)
+                : Plans.mapInputs(finest, input -> rewrite(input, everywhere));
+        int earlyWidth = Plans.width(early);
         IntUnaryOperator moved =
                 column -> column < leftWidth ? earlyKeys.indexOf(column) : column - leftWidth + earlyWidth;
-        Projector joined = Projector.extending(new Plan.Join(
+        Plan joined = new Plan.Join(
                 JoinKind.INNER,
-                new Plan.Aggregate(left.build(), earlyKeys, earlyCalls),
-                join.right(),
+                early,
+                rewrite(join.right(), everywhere),
                 Lists.map(
                         join.keys(),
                         key -> new Plan.Join.Key(moved.applyAsInt(key.left()), key.right(), key.nullsMatch())),
-                Expressions.remap(join.residual(), moved)));
-        List<Integer> lateKeys = Lists.map(keys, key -> joined.add(Expressions.remap(key, moved)));
-        return new Plan.Aggregate(joined.build(), lateKeys, lateCalls);
+                Expressions.remap(join.residual(), moved));
+        UnaryOperator<Expression> restated = value -> Expressions.remap(value, moved);
+        Plan whole = subtotals.totals(joined, earlyKeys.size(), Lists.map(keys, restated), restated);
+        return Optional.of(new Split(subtotals, early, earlyKeys.size(), whole));
     }
 
-    private static boolean pays(Plan.Join join, List<Integer> keys, Estimates estimates) {
+    /** A pivot, as in {@code sum(CASE WHEN day_name = 'Monday' THEN price END)}, may choose its rows by the right side. */
+    private boolean add(TwoStepTotals subtotals, AggregateCall call, List<Expression> arguments, Plan.Join join) {
+        int leftWidth = Plans.width(join.left());
+        Expression condition = Expression.TRUE;
+        if (arguments.size() == 1
+                && arguments.getFirst() instanceof Expression.Call choice
+                && choice.function() == Function.CASE
+                && choice.arguments().size() == 3
+                && choice.arguments().getLast() instanceof Expression.Literal otherwise
+                && otherwise.value() == null
+                && !Expressions.readsOnly(choice, 0, leftWidth)
+                && Expressions.readsOnly(choice.arguments().getFirst(), leftWidth, Plans.width(join))) {
+            condition = choice.arguments().getFirst();
+            arguments = List.of(choice.arguments().get(1));
+        }
+        boolean seesEveryRow = copies(join) > 0 && Expressions.isTrue(condition);
+        for (Expression argument : arguments) {
+            // It must not fail on a row that the join or the condition drops.
+            if (!Expressions.readsOnly(argument, 0, leftWidth) || !seesEveryRow && bounds.mayFail(join.left(), argument)) {
+                return false;
+            }
+        }
+        return subtotals.add(call, arguments, condition);
+    }
+
+    private boolean pays(Plan.Join join, List<Integer> keys) {
         double rows = estimates.rows(join.left());
         double groups = estimates.distinct(join.left(), keys);
         boolean staysInPartitions = Partitioning.of(join.left())
@@ -120,11 +203,25 @@ final class GroupBeforeJoin {
         boolean shrinks = staysInPartitions
                 ? rows >= groups * LEAST_ROWS_PER_LOCAL_GROUP
                 : groups <= MOST_GROUPS && rows >= groups * LEAST_ROWS_PER_GROUP;
-        return sparesCopies(join, keys, estimates) || shrinks && estimates.rows(join) >= rows * LEAST_SHARE_MATCHED;
+        return sparesCopies(join, keys) || shrinks && keepsMostRows(join);
+    }
+
+    /** Whether the rows would be shuffled anyway, for the join or for as many groups above it, and with more columns. */
+    private boolean narrowsAShuffle(Plan.Aggregate grouping, Plan.Join join, List<Integer> keys) {
+        double groups = estimates.distinct(join.left(), keys);
+        return estimates.hasSamples()
+                && estimates.rows(join.left()) >= groups * LEAST_ROWS_PER_SHUFFLED_GROUP
+                && keepsMostRows(join)
+                && !BroadcastSmallSide.isCoLocated(join)
+                && (estimates.rows(join.right()) > LEAST_SHUFFLED_ROWS || 2 * estimates.rows(grouping) >= groups);
+    }
+
+    private boolean keepsMostRows(Plan.Join join) {
+        return estimates.rows(join) >= estimates.rows(join.left()) * LEAST_SHARE_MATCHED;
     }
 
     /** The guess for several keys errs far too high. So before many copies, only a key that is nearly unique by itself deters. */
-    private static boolean sparesCopies(Plan.Join join, List<Integer> keys, Estimates estimates) {
+    private boolean sparesCopies(Plan.Join join, List<Integer> keys) {
         double fewGroups = estimates.rows(join.left()) / LEAST_ROWS_PER_COPIED_GROUP;
         if (copies(join) < MANY_COPIES) {
             return copies(join) > 1 && estimates.distinct(join.left(), keys) <= fewGroups;

@@ -23,7 +23,7 @@ final class JoinSearch {
     private static final double BUILD = 15;
     private static final double EMIT = 10;
     private static final double SHUFFLE = 60;
-    private static final double BROADCAST = 200;
+    private static final double BROADCAST_PER_NODE = 40;
 
     /** How rows lie: by which of the graph's sets of equal columns, in how many partitions. */
     private record Lie(int partitions, List<Integer> equalities) {
@@ -34,6 +34,7 @@ final class JoinSearch {
     private record Tree(int inputs, double cost, Tree left, Tree right) {}
 
     private final JoinGraph graph;
+    private final int nodes;
 
     /** Each input is a bit, the smallest first. */
     private final List<Part> inputs;
@@ -43,7 +44,8 @@ final class JoinSearch {
 
     private final List<Map<Lie, Tree>> cheapest = new ArrayList<>();
 
-    private JoinSearch(JoinGraph graph) {
+    private JoinSearch(JoinGraph graph, int nodes) {
+        this.nodes = nodes;
         this.graph = graph;
         this.inputs = graph.inputs.stream()
                 .sorted(Comparator.comparingDouble(Part::rows))
@@ -52,16 +54,16 @@ final class JoinSearch {
     }
 
     /** Empty if there is nothing to choose, or too much, or nothing to go by, or no way round a cross product. */
-    static Optional<Part> cheapest(JoinGraph graph) {
+    static Optional<Part> cheapest(JoinGraph graph, int nodes, boolean hasSamples) {
         if (graph.inputs.size() < 3
                 || graph.inputs.size() > MOST_INPUTS
-                || graph.inputs.stream().anyMatch(input -> input.recursive() || hasGrouping(input.plan()))) {
+                || graph.inputs.stream().anyMatch(input -> input.recursive() || !hasSamples && hasGrouping(input.plan()))) {
             return Optional.empty();
         }
-        return new JoinSearch(graph).search();
+        return new JoinSearch(graph, nodes).search();
     }
 
-    /** The guess at a grouping's size errs high, often a hundredfold, and a search would build its whole tree on that. */
+    /** Without samples, the guess at a grouping's size errs high, often a hundredfold, and a search would build its whole tree on that. */
     private static boolean hasGrouping(Plan plan) {
         return plan instanceof Plan.Grouped || plan.inputs().stream().anyMatch(JoinSearch::hasGrouping);
     }
@@ -104,7 +106,7 @@ final class JoinSearch {
         double rightRows = joined[rightSet].rows();
         // Beside each other, whichever side is smaller filters the other's scan.
         double local = TEST * Math.max(leftRows, rightRows) + BUILD * Math.min(leftRows, rightRows) + rightRows;
-        double broadcast = TEST * leftRows + BROADCAST * rightRows;
+        double broadcast = TEST * leftRows + BROADCAST_PER_NODE * nodes * rightRows;
         double shuffle = SHUFFLE * (leftRows + rightRows) + BUILD * rightRows;
         cheapest.get(leftSet)
                 .forEach((leftLie, left) -> cheapest.get(rightSet).forEach((rightLie, right) -> {

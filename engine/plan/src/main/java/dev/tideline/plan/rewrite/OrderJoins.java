@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  * Otherwise, since right sides are built and sent to every worker, start from the largest input, and keep adding whichever other leaves the fewest rows.
  * Runs after {@link PushFilters}, which leaves nothing that can fail in an inner join's residual.
  */
-record OrderJoins(Estimates estimates) {
+record OrderJoins(Estimates estimates, int nodes) {
     /** Between two large guesses, a filter on the input is likelier to be underrated than the largest table is to vanish. */
     private static final double MOST_ROWS_TO_TURN = 20_000;
 
@@ -25,7 +25,7 @@ record OrderJoins(Estimates estimates) {
             return Plans.mapInputs(plan, this::apply);
         }
         JoinGraph graph = new JoinGraph(plan, estimates, this::apply);
-        return graph.finish(JoinSearch.cheapest(graph).orElseGet(() -> greedily(graph)));
+        return graph.finish(JoinSearch.cheapest(graph, nodes, estimates.hasSamples()).orElseGet(() -> greedily(graph)));
     }
 
     private static Part greedily(JoinGraph graph) {

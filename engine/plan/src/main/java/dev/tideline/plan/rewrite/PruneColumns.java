@@ -1,5 +1,7 @@
 package dev.tideline.plan.rewrite;
 
+import java.util.IdentityHashMap;
+import java.util.Map;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
@@ -15,14 +17,50 @@ import java.util.List;
  * {@link Plan.Having}: its rows hold no value that can still move, so they may be able to leave early.
  */
 final class PruneColumns {
-    private PruneColumns() {}
+    /** By identity, the steps that must also keep what their copies' readers want. Each adds what its own does. */
+    private final Map<Plan, BitSet> shared;
+
+    private PruneColumns(Map<Plan, BitSet> shared) {
+        this.shared = shared;
+    }
 
     static Plan apply(Plan plan) {
+        return apply(plan, new IdentityHashMap<>());
+    }
+
+    static Plan apply(Plan plan, Map<Plan, BitSet> shared) {
+        return new PruneColumns(shared).keepAll(plan);
+    }
+
+    /** Only those of the projection directly beneath a grouping. */
+    static Plan beneath(Plan.Aggregate grouping) {
+        Plan.Project project = (Plan.Project) grouping.input();
+        BitSet arguments = new BitSet();
+        grouping.calls().forEach(call -> call.arguments().forEach(arguments::set));
+        List<Integer> read = with(arguments, grouping.keys());
+        return new Plan.Aggregate(
+                MergeProjections.apply(Plans.select(project, read)),
+                Lists.map(grouping.keys(), read::indexOf),
+                Lists.map(
+                        grouping.calls(),
+                        call -> new AggregateCall(
+                                call.function(), Lists.map(call.arguments(), read::indexOf), call.result())));
+    }
+
+    private Plan keepAll(Plan plan) {
         return keep(plan, Plans.positions(0, Plans.width(plan)));
     }
 
     /** A plan with exactly the wanted columns, which are in ascending order. */
-    private static Plan keep(Plan plan, List<Integer> wanted) {
+    private Plan keep(Plan plan, List<Integer> wanted) {
+        if (shared.get(plan) instanceof BitSet ofAllReaders) {
+            List<Integer> held = with(ofAllReaders, wanted);
+            return narrow(keepOnly(plan, held), held, wanted);
+        }
+        return keepOnly(plan, wanted);
+    }
+
+    private Plan keepOnly(Plan plan, List<Integer> wanted) {
         return switch (plan) {
             case Plan.Scan scan -> new Plan.Scan(scan.table(), Lists.map(wanted, scan.ordinals()::get), scan.source());
             case Plan.Filter filter -> filter(filter, wanted);
@@ -38,12 +76,13 @@ final class PruneColumns {
                         Lists.map(wanted, union.columns()::get));
             // These compare whole rows, or have none to spare.
             case Plan.Leaf _, Plan.SetOperation _, Plan.Recursion _ ->
-                Plans.select(Plans.mapInputs(plan, PruneColumns::apply), wanted);
+                Plans.select(Plans.mapInputs(plan, this::keepAll), wanted);
         };
     }
 
-    private static Plan filter(Plan.Filter filter, List<Integer> wanted) {
+    private Plan filter(Plan.Filter filter, List<Integer> wanted) {
         if (filter.input() instanceof Plan.Aggregate grouping
+                && !shared.containsKey(grouping)
                 && !grouping.calls().isEmpty()
                 && PercentileStep.of(grouping).isEmpty()
                 && (wanted.isEmpty() || wanted.getLast() < grouping.keys().size())) {
@@ -57,7 +96,7 @@ final class PruneColumns {
                 wanted);
     }
 
-    private static Plan project(Plan.Project project, List<Integer> wanted) {
+    private Plan project(Plan.Project project, List<Integer> wanted) {
         List<Expression> expressions = Lists.map(wanted, project.expressions()::get);
         BitSet used = new BitSet();
         expressions.forEach(expression -> Expressions.addColumnsUsed(expression, used));
@@ -68,7 +107,7 @@ final class PruneColumns {
                 Lists.map(wanted, project.columns()::get));
     }
 
-    private static Plan grouped(Plan.Grouped grouped, List<Integer> wanted) {
+    private Plan grouped(Plan.Grouped grouped, List<Integer> wanted) {
         int keyCount = grouped.keys().size();
         BitSet outputs =
                 grouped instanceof Plan.Having having ? Expressions.columnsUsed(having.condition()) : new BitSet();
@@ -92,7 +131,7 @@ final class PruneColumns {
         return narrow(pruned, computed, wanted);
     }
 
-    private static Plan sort(Plan.Sort sort, List<Integer> wanted) {
+    private Plan sort(Plan.Sort sort, List<Integer> wanted) {
         BitSet used = new BitSet();
         sort.keys().forEach(key -> used.set(key.column()));
         List<Integer> read = with(used, wanted);
@@ -101,7 +140,7 @@ final class PruneColumns {
         return narrow(new Plan.Sort(keep(sort.input(), read), keys, sort.limit()), read, wanted);
     }
 
-    private static Plan window(Plan.Window window, List<Integer> wanted) {
+    private Plan window(Plan.Window window, List<Integer> wanted) {
         int width = Plans.width(window.input());
         List<Integer> computed =
                 wanted.stream().filter(column -> column >= width).toList();
@@ -124,7 +163,7 @@ final class PruneColumns {
         return narrow(fewer.remap(keep(window.input(), read), read::indexOf), Lists.join(read, computed), wanted);
     }
 
-    private static Plan join(Plan.Join join, List<Integer> wanted) {
+    private Plan join(Plan.Join join, List<Integer> wanted) {
         int leftWidth = Plans.width(join.left());
         BitSet used = Expressions.columnsUsed(join.residual());
         for (Plan.Join.Key key : join.keys()) {

@@ -1,6 +1,5 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.plan.estimate.Samples;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.plan.Expressions;
@@ -9,6 +8,7 @@ import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Bounds;
 import dev.tideline.plan.estimate.Estimates;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Turns a literal translation of a query into a cheaper plan for the same rows. There is no search:
@@ -18,78 +18,112 @@ import java.util.List;
  * may raise an error that the original plan would not have raised.
  */
 public final class Rewriter {
-    private Rewriter() {}
+    private final Snapshot snapshot;
+    private final RewriteOptions options;
+    private final Bounds bounds;
+    private final Estimates estimates;
+
+    private Rewriter(Snapshot snapshot, RewriteOptions options) {
+        this.snapshot = snapshot;
+        this.options = options;
+        this.bounds = new Bounds(snapshot);
+        this.estimates = new Estimates(snapshot, options.samples(), _ -> false);
+    }
 
     public static Plan rewrite(Plan original, Snapshot snapshot) {
-        return rewrite(original, snapshot, Samples.NONE);
+        return rewrite(original, snapshot, RewriteOptions.DEFAULT);
     }
 
-    public static Plan rewrite(Plan original, Snapshot snapshot, Samples samples) {
-        Estimates estimates = new Estimates(snapshot, samples, _ -> false);
-        Bounds bounds = new Bounds(snapshot);
-        Plan best = rewrite(original, snapshot, bounds, estimates);
-        Plan onePass = Plans.transformUp(original, step -> DistinctInOnePass.apply(step, bounds));
-        if (onePass != original) {
-            best = unlessItCostsAStream(best, rewrite(onePass, snapshot, bounds, estimates), snapshot);
-        }
-        return named(best, original.columns());
+    public static Plan rewrite(Plan original, Snapshot snapshot, RewriteOptions options) {
+        return named(new Rewriter(snapshot, options).bestOf(original), original.columns());
     }
 
-    private static Plan rewrite(Plan original, Snapshot snapshot, Bounds bounds, Estimates estimates) {
+    private Plan bestOf(Plan original) {
+        Plan best = rewritten(original);
+        Plan onePass = everywhere(RewriteRule.DISTINCT_IN_ONE_PASS, original, step -> DistinctInOnePass.apply(step, bounds));
+        return onePass == original ? best : unlessItCostsAStream(best, rewritten(onePass));
+    }
 
-        Plan plan = Plans.transformUp(original, step -> NotInAsAntiJoin.apply(SortRemoval.apply(step), bounds));
-        plan = new PushFilters(bounds).apply(SimplifyOuterJoins.apply(plan));
-        plan = unlessItCostsAStream(plan, Plans.transformUp(plan, DropEmptyInputs::apply), snapshot);
-        plan = Plans.transformUp(plan, step -> FuseGroupings.apply(MergeProjections.apply(step), bounds));
-        plan = Plans.transformUp(plan, step -> FilterBeforeExtreme.apply(step, bounds));
-        plan = Plans.transformUp(plan, new SemiJoinReduction(snapshot, estimates)::apply);
-        Plan ordered = new OrderJoins(estimates).apply(plan);
-        plan = Plans.transformUp(ordered, new PushSemiJoins(bounds, estimates)::apply);
+    private Plan rewritten(Plan original) {
+        Plan plan = Plans.transformUp(original, step -> {
+            step = once(RewriteRule.SORT_REMOVAL, step, SortRemoval::apply);
+            return once(RewriteRule.NOT_IN_AS_ANTI_JOIN, step, it -> NotInAsAntiJoin.apply(it, bounds));
+        });
+        plan = new PushFilters(bounds).apply(once(RewriteRule.SIMPLIFY_OUTER_JOINS, plan, SimplifyOuterJoins::apply));
+        plan = unlessItCostsAStream(plan, everywhere(RewriteRule.DROP_EMPTY_INPUTS, plan, DropEmptyInputs::apply));
+        plan = Plans.transformUp(
+                plan, step -> once(RewriteRule.FUSE_GROUPINGS, MergeProjections.apply(step), it -> FuseGroupings.apply(it, bounds)));
+        plan = everywhere(RewriteRule.FILTER_BEFORE_EXTREME, plan, step -> FilterBeforeExtreme.apply(step, bounds));
+        plan = everywhere(RewriteRule.SEMI_JOIN_REDUCTION, plan, new SemiJoinReduction(snapshot, estimates)::apply);
+        OrderJoins order = new OrderJoins(estimates, options.nodes());
+        Plan ordered = once(RewriteRule.ORDER_JOINS, plan, order::apply);
+        plan = everywhere(RewriteRule.PUSH_SEMI_JOINS, ordered, new PushSemiJoins(bounds, estimates)::apply);
         if (!plan.equals(ordered)) {
             // Some input has shrunk, so another order may now be better.
-            plan = new OrderJoins(estimates).apply(plan);
+            plan = once(RewriteRule.ORDER_JOINS, plan, order::apply);
         }
-        plan = Plans.transformUp(plan, step -> KeysForProducts.apply(step, bounds));
-        plan = new KeysForOuterJoins(bounds, estimates).apply(plan);
-        Plan usual = groupedEarlyUnlessItStreams(plan, snapshot, estimates);
-        Plan sideBySide = Plans.transformUp(plan, CountsSideBySide::apply);
+        plan = everywhere(RewriteRule.KEYS_FOR_PRODUCTS, plan, step -> KeysForProducts.apply(step, bounds));
+        plan = once(RewriteRule.KEYS_FOR_OUTER_JOINS, plan, new KeysForOuterJoins(bounds, estimates)::apply);
+        Plan usual = groupedEarlyUnlessItStreams(plan);
+        Plan sideBySide = everywhere(RewriteRule.COUNTS_SIDE_BY_SIDE, plan, CountsSideBySide::apply);
         if (!sideBySide.equals(plan)) {
-            Plan streaming = groupedEarlyUnlessItStreams(sideBySide, snapshot, estimates);
+            Plan streaming = groupedEarlyUnlessItStreams(sideBySide);
             usual = Streams.areLost(streaming, usual, snapshot) ? streaming : usual;
         }
         return usual;
     }
 
-    private static Plan unlessItCostsAStream(Plan plan, Plan cheaper, Snapshot snapshot) {
-        return cheaper == plan || Streams.areLost(plan, cheaper, snapshot) ? plan : cheaper;
-    }
-
     /** A grouping beneath a join saves probes, but waits for all its input. Only sparing a shuffle is worth a stream. */
-    private static Plan groupedEarlyUnlessItStreams(Plan plan, Snapshot snapshot, Estimates estimates) {
-        Bounds bounds = new Bounds(snapshot);
-        Plan eager = GroupBeforeJoin.whereItPays(plan, bounds, estimates);
-        Plan sparing = GroupBeforeJoin.whereItSparesAShuffle(plan, bounds, estimates);
-        Plan cheapest = finish(eager, bounds, estimates);
+    private Plan groupedEarlyUnlessItStreams(Plan plan) {
+        GroupBeforeJoin grouping = new GroupBeforeJoin(bounds, estimates, options.ignoresCosts());
+        Plan eager = once(RewriteRule.GROUP_BEFORE_JOIN, plan, grouping::whereItPays);
+        Plan sparing = once(RewriteRule.GROUP_BEFORE_JOIN, plan, grouping::whereItSparesAShuffle);
+        Plan cheapest = finished(eager);
         if (eager.equals(sparing)) {
             return cheapest;
         }
-        Plan earliest = finish(sparing, bounds, estimates);
+        Plan earliest = finished(sparing);
         return Streams.areLost(earliest, cheapest, snapshot) ? earliest : cheapest;
     }
 
-    private static Plan finish(Plan plan, Bounds bounds, Estimates estimates) {
-        Plan pruned = PruneColumns.apply(plan);
-        plan = Plans.transformUp(pruned, new BroadcastSmallSide(estimates)::apply);
-        plan = plan == pruned ? plan : PruneColumns.apply(plan);
-        return Plans.transformUp(plan, step -> {
+    /** Steps are shared only where nobody waits for their first rows, so the rules that count on that need such a plan. */
+    private Plan finished(Plan plan) {
+        Plan alone = finished(plan, PruneColumns::apply);
+        Plan passing = once(RewriteRule.PASS_KEYS_DOWN, plan, new PassKeysDown(estimates, options.ignoresCosts())::apply);
+        SharedColumns shared = new SharedColumns(estimates, options.ignoresCosts());
+        boolean shares = !options.skipped().contains(RewriteRule.KEEP_REPEATS_ALIKE) && shared.hasAny(passing);
+        if (passing == plan && !shares || !options.ignoresCosts() && !Streams.waitsForAll(alone, snapshot)) {
+            return alone;
+        }
+        return finished(passing, shares ? shared::prune : PruneColumns::apply);
+    }
+
+    private Plan finished(Plan whole, UnaryOperator<Plan> prune) {
+        Plan pruned = prune.apply(whole);
+        Plan plan = everywhere(RewriteRule.BROADCAST_SMALL_SIDE, pruned, new BroadcastSmallSide(estimates)::apply);
+        plan = plan == pruned ? plan : prune.apply(plan);
+        plan = Plans.transformUp(plan, step -> {
             step = MergeProjections.apply(step);
-            step = DropDefaults.apply(step);
-            step = InnerAsSemiJoin.apply(step);
-            step = ExtremeAsSemiJoin.apply(step);
-            step = DistinctRightSide.apply(step, estimates);
-            step = NarrowSums.apply(step, bounds);
-            return TopRows.apply(step);
+            step = once(RewriteRule.DROP_DEFAULTS, step, DropDefaults::apply);
+            step = once(RewriteRule.INNER_AS_SEMI_JOIN, step, InnerAsSemiJoin::apply);
+            step = once(RewriteRule.EXTREME_AS_SEMI_JOIN, step, ExtremeAsSemiJoin::apply);
+            step = once(RewriteRule.DISTINCT_RIGHT_SIDE, step, it -> DistinctRightSide.apply(it, estimates));
+            step = once(RewriteRule.NARROW_SUMS, step, it -> NarrowSums.apply(it, bounds));
+            return once(RewriteRule.TOP_ROWS, step, TopRows::apply);
         });
+        return unlessItCostsAStream(plan, everywhere(RewriteRule.DROP_DERIVED_KEYS, plan, DropDerivedKeys::apply));
+    }
+
+    private Plan unlessItCostsAStream(Plan plan, Plan cheaper) {
+        return cheaper == plan || Streams.areLost(plan, cheaper, snapshot) ? plan : cheaper;
+    }
+
+    private Plan once(RewriteRule rule, Plan plan, UnaryOperator<Plan> change) {
+        return options.skipped().contains(rule) ? plan : change.apply(plan);
+    }
+
+    private Plan everywhere(RewriteRule rule, Plan plan, UnaryOperator<Plan> change) {
+        return once(rule, plan, whole -> Plans.transformUp(whole, change));
     }
 
     static Plan named(Plan plan, List<Column> columns) {

@@ -19,6 +19,12 @@ public final class Streams {
         return second.waits().compareTo(first.waits()) > 0 || flows(first) && holdsRowsBack;
     }
 
+    /** Whether no row can reach the client before some input has ended. */
+    static boolean waitsForAll(Plan plan, Snapshot snapshot) {
+        Certificate certificate = Certifier.certify(plan, snapshot, false);
+        return certificate.waits() == Wait.BARRIER && !flows(certificate);
+    }
+
     /** Whether some table's rows get through without waiting for all of that table. */
     private static boolean flows(Certificate step) {
         return switch (step.release()) {

@@ -1,0 +1,138 @@
+package dev.tideline.plan.rewrite;
+
+import java.util.ArrayList;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+import dev.tideline.plan.estimate.Estimates;
+import java.util.List;
+
+/**
+ * When one side of a join has few rows, only the other side's rows with their keys matter. A semi join with those keys
+ * goes down that side, through its joins, groupings and unions, to the scans, which it filters. The few rows are then read
+ * twice, but {@linkplain SharedColumns made once}. A broadcast filters only the scan beside it, and only for an inner or
+ * semi join whose small side is on the right.
+ */
+record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
+    private static final double MOST_KEYS = 20_000;
+
+    /** A smaller input is simply broadcast. */
+    private static final double LEAST_ROWS = 100_000;
+
+    private static final double MOST_SHARE_KEPT = 0.2;
+
+    /** A side that passes its keys on is in the plan twice, so the plan could double with each. */
+    private static final int MOST_STEPS_COPIED = 100;
+
+    Plan apply(Plan plan) {
+        return ignoresCosts || estimates.hasSamples() ? Plans.transformUp(plan, this::atJoin) : plan;
+    }
+
+    private Plan atJoin(Plan plan) {
+        if (!(plan instanceof Plan.Join join)
+                || join.kind() == JoinKind.FULL
+                || join.kind() == JoinKind.NOT_IN
+                || join.keys().isEmpty()
+                || join.mayBeACheck()) {
+            return plan;
+        }
+        boolean dropsLeftRows = join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
+        boolean fromRight = dropsLeftRows && estimates.rows(join.right()) < estimates.rows(join.left());
+        Plan few = fromRight ? join.right() : join.left();
+        Plan many = fromRight ? join.left() : join.right();
+        if (!ignoresCosts && (estimates.rows(few) > MOST_KEYS || BroadcastSmallSide.isCoLocated(join))
+                || steps(few) > MOST_STEPS_COPIED
+                || Plans.readsFound(join)
+                || !Plans.hasOneAnswer(few)) {
+            return plan;
+        }
+        for (Plan.Join.Key key : join.keys()) {
+            if (!key.nullsMatch()) {
+                Plan keys = Plans.select(few, List.of(fromRight ? key.right() : key.left()));
+                Plan narrowed = narrowed(many, fromRight ? key.left() : key.right(), keys, fromRight);
+                if (narrowed != many) {
+                    return Plans.withInputs(join, fromRight ? List.of(narrowed, few) : List.of(few, narrowed));
+                }
+            }
+        }
+        return plan;
+    }
+
+    /**
+     * The very same plan, or one with none of the rows that lack a key. With only some of them, a group that the original
+     * never had could raise an error.
+     *
+     * @param isReached whether the join's own broadcast will filter the leftmost scan of this side anyway
+     */
+    private Plan narrowed(Plan side, int column, Plan keys, boolean isReached) {
+        if (Plans.scanBeneath(side).isPresent() && !(side instanceof Plan.Project)) {
+            Plan semi = withKeys(side, column, keys);
+            double rows = estimates.rows(side);
+            boolean pays = !isReached && rows >= LEAST_ROWS && estimates.rows(semi) <= MOST_SHARE_KEPT * rows;
+            return pays || ignoresCosts ? semi : side;
+        }
+        return switch (side) {
+            case Plan.Filter _ -> Plans.mapInputs(side, input -> narrowed(input, column, keys, isReached));
+            case Plan.Union union -> {
+                List<Plan> branches = new ArrayList<>();
+                boolean any = false;
+                for (Plan branch : union.inputs()) {
+                    Plan narrow = narrowed(branch, column, keys, isReached);
+                    any |= narrow != branch;
+                    branches.add(narrow == branch ? withKeys(branch, column, keys) : narrow);
+                }
+                yield any ? Plans.withInputs(union, branches) : union;
+            }
+            case Plan.Project project
+            when project.expressions().get(column) instanceof Reference copy ->
+                Plans.mapInputs(side, input -> narrowed(input, copy.column(), keys, isReached));
+            case Plan.Grouped grouped
+            when column < grouped.keys().size() ->
+                Plans.mapInputs(side, input -> narrowed(input, grouped.keys().get(column), keys, false));
+            case Plan.Window window
+            when window.partition().contains(column) ->
+                Plans.mapInputs(side, input -> narrowed(input, column, keys, false));
+            case Plan.Join join
+            when join.kind() != JoinKind.FULL && !join.mayBeACheck() -> throughJoin(join, column, keys, isReached);
+            default -> side;
+        };
+    }
+
+    /** The other input is narrowed too, if the column is a key of this join. */
+    private Plan throughJoin(Plan.Join join, int column, Plan keys, boolean isReached) {
+        int leftWidth = Plans.width(join.left());
+        int leftColumn = column < leftWidth ? column : -1;
+        int rightColumn = column < leftWidth ? -1 : column - leftWidth;
+        if (leftColumn < 0 && join.kind() != JoinKind.INNER) {
+            return join;
+        }
+        for (Plan.Join.Key key : join.hashableKeys()) {
+            if (column < leftWidth && key.left() == column) {
+                rightColumn = key.right();
+            } else if (column >= leftWidth && key.right() == column - leftWidth) {
+                leftColumn = key.left();
+            }
+        }
+        boolean isBeside = isReached && column < leftWidth;
+        Plan left = leftColumn < 0 ? join.left() : narrowed(join.left(), leftColumn, keys, isBeside);
+        boolean dropsUnmatched = join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI;
+        Plan right = rightColumn < 0 || !dropsUnmatched && left == join.left()
+                ? join.right()
+                : narrowed(join.right(), rightColumn, keys, isBeside && BroadcastSmallSide.isCoLocated(join));
+        return left == join.left() && right == join.right() ? join : Plans.withInputs(join, List.of(left, right));
+    }
+
+    private static Plan withKeys(Plan rows, int column, Plan keys) {
+        return new Plan.Join(JoinKind.SEMI, rows, keys, List.of(new Plan.Join.Key(column, 0, false)), Expression.TRUE);
+    }
+
+    private static int steps(Plan plan) {
+        int steps = 1;
+        for (Plan input : plan.inputs()) {
+            steps += steps(input);
+        }
+        return steps;
+    }
+}

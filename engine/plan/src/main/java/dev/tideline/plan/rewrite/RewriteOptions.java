@@ -1,0 +1,20 @@
+package dev.tideline.plan.rewrite;
+
+import dev.tideline.plan.estimate.Samples;
+import java.util.Set;
+
+/**
+ * What rewrites go by, besides the snapshot. None of it can change an answer.
+ *
+ * @param nodes how many would each get a broadcast
+ * @param skipped for tests, which compare answers with and without a rule
+ * @param ignoresCosts for tests, whose tables are too small to set off the rules that group early, pass keys down or keep
+ *     repeats alike. Those then apply wherever they are sound, which mostly costs time. See journal/named-rules.md.
+ */
+public record RewriteOptions(Samples samples, int nodes, Set<RewriteRule> skipped, boolean ignoresCosts) {
+    public static final RewriteOptions DEFAULT = of(Samples.NONE, 5);
+
+    public static RewriteOptions of(Samples samples, int nodes) {
+        return new RewriteOptions(samples, nodes, Set.of(), false);
+    }
+}
