@@ -182,7 +182,7 @@ public final class Engine {
     private PhysicalPlan plan(Certificate certificate, Snapshot snapshot, QueryOptions options, Replanning.Past past) {
         LargeSteps large = past.large();
         Capacity capacity = host.sizes().capacity(host.nodeCount(), host.cores());
-        return options.target().isPresent()
+        return SharedNodes.merged(options.target().isPresent()
                 ? PhysicalPlanner.planInto(
                         options.target().get().table(),
                         past.hasSentRows(),
@@ -192,7 +192,7 @@ public final class Engine {
                         capacity,
                         options.allBarriers(),
                         large)
-                : SharedNodes.merged(PhysicalPlanner.plan(certificate, snapshot, options.samples(), capacity, options.allBarriers(), large));
+                : PhysicalPlanner.plan(certificate, snapshot, options.samples(), capacity, options.allBarriers(), large));
     }
 
     /** Call on the control thread. */

@@ -1,5 +1,9 @@
 package dev.tideline.dataflow.soundness;
 
+import java.util.Set;
+import dev.tideline.plan.estimate.Samples;
+import dev.tideline.plan.rewrite.RewriteRule;
+import dev.tideline.plan.rewrite.RewriteOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.table.ColumnStatistics;
@@ -43,6 +47,20 @@ class RewritesTest {
         }
     }
 
+    @Test
+    void soHasOneWithARuleLeftOutAndNoRegardForCosts() {
+        for (int seed = 0; seed < SEEDS / 3; seed++) {
+            Random random = new Random(seed);
+            RandomTables tables = new RandomTables(random);
+            SingleNode node = new SingleNode(tables.rows);
+            RandomPlans plans = new RandomPlans(random, tables);
+            for (RewriteRule rule : RewriteRule.values()) {
+                RewriteOptions options = new RewriteOptions(Samples.NONE, 5, Set.of(rule), true);
+                assertSameAnswer(plans.plan(1 + random.nextInt(4)), tables.snapshot(), node, seed, options);
+            }
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -75,7 +93,11 @@ class RewritesTest {
     }
 
     private static void assertSameAnswer(Plan plan, Snapshot snapshot, SingleNode node, int seed) {
-        Plan rewritten = Rewriter.rewrite(plan, snapshot);
+        assertSameAnswer(plan, snapshot, node, seed, RewriteOptions.DEFAULT);
+    }
+
+    private static void assertSameAnswer(Plan plan, Snapshot snapshot, SingleNode node, int seed, RewriteOptions options) {
+        Plan rewritten = Rewriter.rewrite(plan, snapshot, options);
         Certificate certificate = Certifier.certify(rewritten, snapshot, false);
         Supplier<String> story = story(seed, Certifier.certify(plan, snapshot, false), certificate);
 

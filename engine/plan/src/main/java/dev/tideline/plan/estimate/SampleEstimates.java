@@ -6,7 +6,6 @@ import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,13 +22,10 @@ final class SampleEstimates {
     /** Fewer rows say nothing of how many values there are, unless they are all the rows. */
     private static final int ENOUGH_ROWS = 16;
 
-    private record Pairing(SampledRows left, int leftOrdinal, SampledRows right, int rightOrdinal) {}
-
     private final Samples samples;
     private final Estimates estimates;
     private final Bounds bounds;
     private final Map<Plan, Optional<SampledRows>> knownRows = new IdentityHashMap<>();
-    private final Map<Pairing, Double> knownMatches = new HashMap<>();
 
     SampleEstimates(Samples samples, Estimates estimates, Bounds bounds) {
         this.samples = samples;
@@ -85,11 +81,32 @@ final class SampleEstimates {
         for (ColumnOrigin left : ColumnOrigin.ofBranches(join.left(), key.left())) {
             for (ColumnOrigin right : ColumnOrigin.ofBranches(join.right(), key.right())) {
                 double these = estimates.rows(left.base()) * estimates.rows(right.base());
-                matching += these * matchingShare(left, right, guess);
+                matching += these
+                        * matchingShare(left, right, guess)
+                        * Math.max(crowding(join.left(), left, right), crowding(join.right(), right, left));
                 pairs += these;
             }
         }
         return pairs == 0 ? OptionalDouble.empty() : OptionalDouble.of(matching / pairs);
+    }
+
+    /**
+     * A calendar has far more days than any table of events. Those that other joins have left of it are taken to be among
+     * the days that have events, and so are this many times likelier to match than its days in general.
+     */
+    private double crowding(Plan side, ColumnOrigin own, ColumnOrigin other) {
+        double dropped = estimates.rows(own.base()) / estimates.rows(side);
+        if (dropped <= 1 || own.base() != own.scan()) {
+            return 1;
+        }
+        double wider = span(own) / span(other);
+        return wider > 1 ? Math.min(dropped, wider) : 1;
+    }
+
+    /** NaN if it is unknown. */
+    private double span(ColumnOrigin key) {
+        Range range = bounds.column(key.scan(), key.scan().ordinals().indexOf(key.ordinal()));
+        return range.low() instanceof Long low && range.high() instanceof Long high ? (double) high - low + 1 : Double.NaN;
     }
 
     private double matchingShare(ColumnOrigin leftKey, ColumnOrigin rightKey, double guess) {
@@ -99,9 +116,7 @@ final class SampleEstimates {
                 && right.count() > 0)) {
             return guess;
         }
-        double matches = knownMatches.computeIfAbsent(
-                new Pairing(left, leftKey.ordinal(), right, rightKey.ordinal()),
-                _ -> left.matches(leftKey.ordinal(), right, rightKey.ordinal()));
+        double matches = left.matches(leftKey.ordinal(), right, rightKey.ordinal());
         double pairs = (double) left.count() * right.count();
         return matches >= ENOUGH_MATCHES
                 ? matches / pairs

@@ -12,13 +12,18 @@ import java.util.concurrent.ConcurrentHashMap;
 final class SampledRows {
     private record Stretch(int ordinal, long low, long high) {}
 
-    private static final int MOST_RESULTS_KEPT = 16;
+    /** @param others stands for the other rows, without keeping their sample alive */
+    private record Pairing(int ordinal, Object others, int otherOrdinal) {}
+
+    private static final int MOST_RESULTS_KEPT = 32;
 
     private final TableSample sample;
     private final int tested;
     private final int[] hits;
     private final Map<Integer, long[]> sortedKeys = new ConcurrentHashMap<>();
     private final Map<List<Integer>, Double> distinctCounts = new ConcurrentHashMap<>();
+    private final Object identity = new Object();
+    private final Map<Pairing, Double> matchCounts = new ConcurrentHashMap<>();
     private final Map<Stretch, SampledRows> stretches = new ConcurrentHashMap<>();
 
     SampledRows(TableSample sample, int tested, int[] hits) {
@@ -84,6 +89,16 @@ final class SampledRows {
 
     /** How many pairs of one of these rows and one of the others have equal keys. A row is not paired with itself. */
     double matches(int ordinal, SampledRows others, int otherOrdinal) {
+        // Kept with the fewer rows, since those of a whole table meet too many others to remember.
+        return count() > others.count()
+                ? others.matches(otherOrdinal, this, ordinal)
+                : bounded(matchCounts)
+                        .computeIfAbsent(
+                                new Pairing(ordinal, others.identity, otherOrdinal),
+                                _ -> countMatches(ordinal, others, otherOrdinal));
+    }
+
+    private double countMatches(int ordinal, SampledRows others, int otherOrdinal) {
         long[] left = keys(ordinal);
         long[] right = others.keys(otherOrdinal);
         double pairs = 0;
@@ -93,7 +108,7 @@ final class SampledRows {
             if (left[at] < right[otherAt]) {
                 at++;
             } else if (left[at] > right[otherAt]) {
-                otherAt++;
+                otherAt = firstAtLeast(right, otherAt, left[at]);
             } else {
                 int end = endOfRun(left, at);
                 int otherEnd = endOfRun(right, otherAt);
@@ -131,6 +146,20 @@ final class SampledRows {
             Arrays.sort(hashes);
             return hashes;
         });
+    }
+
+    /** Gallops, since one side often has a thousand times the other's rows. */
+    private static int firstAtLeast(long[] sorted, int below, long value) {
+        int at = below;
+        for (int stride = 1; stride > 0; ) {
+            if (at + stride < sorted.length && sorted[at + stride] < value) {
+                at += stride;
+                stride *= 2;
+            } else {
+                stride /= 4;
+            }
+        }
+        return at + 1;
     }
 
     private static int endOfRun(long[] sorted, int from) {

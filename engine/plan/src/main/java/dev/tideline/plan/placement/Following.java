@@ -1,5 +1,6 @@
 package dev.tideline.plan.placement;
 
+import java.util.function.Predicate;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -46,13 +47,16 @@ final class Following {
 
     private final Map<Plan, Release> releases = new IdentityHashMap<>();
     private final Set<Integer> followed = new HashSet<>();
+    private final Predicate<Plan> isShared;
 
-    private Following(Certificate root) {
+    private Following(Certificate root, Predicate<Plan> isShared) {
+        this.isShared = isShared;
         note(root);
     }
 
-    static PhysicalPlan addedTo(PhysicalPlan plan, Certificate certificate) {
-        Following following = new Following(certificate);
+    /** @param isShared the steps that had better run once for several readers than be followed on the off chance */
+    static PhysicalPlan addedTo(PhysicalPlan plan, Certificate certificate, Predicate<Plan> isShared) {
+        Following following = new Following(certificate, isShared);
         PhysicalNode root = following.follow(plan.root(), new Interest(true, Prospect.NONE));
         return new PhysicalPlan(root, plan.scans(), plan.overruling(), Set.copyOf(following.followed));
     }
@@ -63,6 +67,9 @@ final class Following {
     }
 
     private PhysicalNode follow(PhysicalNode node, Interest interest) {
+        if (!interest.prospect.exists() && node.origin().step().filter(isShared).isPresent()) {
+            return node;
+        }
         return switch (node.operation()) {
             case Operation.Scan scan
             when scan.cut() instanceof Operation.Scan.RowRanges && interest.prospect.ordinal() != Prospect.ANY_ORDER ->

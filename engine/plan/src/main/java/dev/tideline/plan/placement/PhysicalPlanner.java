@@ -1,5 +1,6 @@
 package dev.tideline.plan.placement;
 
+import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.RepeatedSteps;
 import dev.tideline.plan.estimate.Samples;
 import dev.tideline.columns.table.Snapshot;
@@ -87,6 +88,7 @@ public final class PhysicalPlanner {
             LargeSteps large) {
         return checked(root, false, cautious -> {
             PhysicalPlanner planner = new PhysicalPlanner(snapshot, samples, capacity, allBarriers, large, cautious);
+            planner.repeated = RepeatedSteps.of(root.plan());
             return planner.withScans(new WritePlacement(planner, target).place(new Step(root, false), gatewayHasRows));
         });
     }
@@ -104,7 +106,10 @@ public final class PhysicalPlanner {
         repeated = RepeatedSteps.of(root.plan());
         PhysicalNode result = gather(new Step(root, !allBarriers));
         PhysicalPlan plan = withScans(allBarriers ? nodes.barrier(result) : result);
-        return allBarriers || cautious ? plan : Following.addedTo(plan, root);
+        boolean sharesFirst = estimates.hasSamples() && root.waits() == Wait.BARRIER;
+        return allBarriers || cautious
+                ? plan
+                : Following.addedTo(plan, root, step -> sharesFirst && repeated.hasManyReaders(step));
     }
 
     private PhysicalPlan withScans(PhysicalNode root) {

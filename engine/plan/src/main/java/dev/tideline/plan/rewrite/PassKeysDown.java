@@ -23,6 +23,9 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
 
     private static final double MOST_SHARE_KEPT = 0.2;
 
+    /** The scan must wait for the keys, which is not worth it if it is far less work than finding them. */
+    private static final double LEAST_SHARE_OF_WAIT = 0.125;
+
     /** A side that passes its keys on is in the plan twice, so the plan could double with each. */
     private static final int MOST_STEPS_COPIED = 100;
 
@@ -70,7 +73,10 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
         if (Plans.scanBeneath(side).isPresent() && !(side instanceof Plan.Project)) {
             Plan semi = withKeys(side, column, keys);
             double rows = estimates.rows(side);
-            boolean pays = !isReached && rows >= LEAST_ROWS && estimates.rows(semi) <= MOST_SHARE_KEPT * rows;
+            boolean pays = !isReached
+                    && rows >= LEAST_ROWS
+                    && rows >= LEAST_SHARE_OF_WAIT * storedRows(keys)
+                    && estimates.rows(semi) <= MOST_SHARE_KEPT * rows;
             return pays || ignoresCosts ? semi : side;
         }
         return switch (side) {
@@ -126,6 +132,12 @@ record PassKeysDown(Estimates estimates, boolean ignoresCosts) {
 
     private static Plan withKeys(Plan rows, int column, Plan keys) {
         return new Plan.Join(JoinKind.SEMI, rows, keys, List.of(new Plan.Join.Key(column, 0, false)), Expression.TRUE);
+    }
+
+    private double storedRows(Plan plan) {
+        return plan instanceof Plan.Scan
+                ? estimates.rows(plan)
+                : plan.inputs().stream().mapToDouble(this::storedRows).sum();
     }
 
     private static int steps(Plan plan) {

@@ -1,6 +1,5 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.algebra.Aggregates;
 import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
@@ -32,8 +31,6 @@ final class TwoStepTotals {
     /** @param totals the one that it equals, or the sum and the count of an average */
     private record Restated(AggregateCall call, List<Total> totals) {}
 
-    private static final int BIGINT_DIGITS = 19;
-
     private final Bounds bounds;
     private final Projector rows;
     private final List<AggregateCall> subtotals = new ArrayList<>();
@@ -56,12 +53,17 @@ final class TwoStepTotals {
                 && Casts.isExact(arguments.getFirst().type());
         List<AggregateCall> parts = isAverage
                 ? List.of(
-                        part(BuiltIn.SUM, columns, Aggregates.resultType(BuiltIn.SUM, Lists.map(arguments, Expression::type))),
+                        part(BuiltIn.SUM, columns, widest(arguments.getFirst().type())),
                         part(BuiltIn.COUNT, columns, Type.BIGINT))
                 : List.of(new AggregateCall(call.function(), columns, call.result()));
         List<Total> totals = new ArrayList<>();
         for (AggregateCall part : parts) {
             Optional<AggregateFunction> combiner = Regrouping.combiner(part, rows.build(), bounds);
+            if (combiner.isEmpty() && part.function() == BuiltIn.SUM && fitsALong(arguments.getFirst().type())) {
+                // No number of rows that could ever be read overflows 38 digits, so only the total can fail, as before.
+                combiner = Optional.of(BuiltIn.SUM);
+                part = part(BuiltIn.SUM, columns, widest(arguments.getFirst().type()));
+            }
             if (combiner.isEmpty()) {
                 return false;
             }
@@ -117,7 +119,7 @@ final class TwoStepTotals {
         Type type = each.call.result().type();
         if (totals.size() == 2) {
             // The sum is NULL whenever the count is zero.
-            return new Call(Function.DIVIDE, List.of(asDecimal(totals.getFirst()), totals.getLast()), type);
+            return new Call(Function.DIVIDE, List.copyOf(totals), type);
         }
         return each.call.function() == BuiltIn.COUNT && mayBeEmpty(each.totals.getFirst(), keys)
                 ? new Call(Function.COALESCE, List.of(totals.getFirst(), new Literal(0L, type)), type)
@@ -147,7 +149,11 @@ final class TwoStepTotals {
         return new AggregateCall(function, columns, new Column(name, type, function == BuiltIn.SUM));
     }
 
-    private static Expression asDecimal(Expression total) {
-        return total.type().isInteger() ? new Call(Function.CAST, List.of(total), Type.decimal(BIGINT_DIGITS, 0)) : total;
+    private static boolean fitsALong(Type argument) {
+        return Casts.isExact(argument) && argument.layout() == Type.Layout.LONG;
+    }
+
+    private static Type widest(Type argument) {
+        return argument.isNumeric() ? argument : Type.decimal(Type.MAX_PRECISION, argument.scale());
     }
 }
