@@ -33,8 +33,8 @@ public final class Main {
         boolean includesLongTests = arguments.remove("--long");
         boolean recordsDurations = arguments.remove("--record-durations");
         List<String> properties =
-                arguments.stream().filter(argument -> argument.startsWith("-D")).toList();
-        arguments.removeAll(properties);
+                arguments.stream().filter(argument -> argument.startsWith("-D")).map(property -> property.contains("=") ? property : property + "=true").toList();
+        arguments.removeIf(argument -> argument.startsWith("-D"));
         if (recordsDurations && !arguments.isEmpty()) {
             throw new IllegalArgumentException("--record-durations needs a run of all the tests.");
         }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.measure;
 
+import dev.tideline.plan.RepeatedSteps;
 import dev.tideline.columns.Sink;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.explain.Figures;
@@ -25,17 +26,20 @@ public final class Analysis {
 
     private final Map<Plan, StepAccount> accounts = new IdentityHashMap<>();
     private final Map<Gauges.Place, StepAccount> givenAt = new HashMap<>();
+    private final RepeatedSteps repeated;
     private final LongSupplier clock;
     private final Stopwatch onGateway;
 
     public Analysis(Plan plan, LongSupplier nanos) {
         long startedAt = nanos.getAsLong();
         open(plan, null);
+        this.repeated = RepeatedSteps.of(plan);
         this.clock = () -> nanos.getAsLong() - startedAt;
         this.onGateway = new Stopwatch(clock, accounts.size());
     }
 
     private Analysis() {
+        this.repeated = RepeatedSteps.NONE;
         this.clock = null;
         this.onGateway = null;
     }
@@ -90,10 +94,15 @@ public final class Analysis {
         return new JobMeter(this, stepsOfOperators(fragment), consumer);
     }
 
-    /** Empty if the step never ran by itself. */
+    /** Empty if the step never ran by itself. One that ran once for several readers has the same figures in each place. */
     public synchronized Optional<Figures> figures(Plan step) {
+        if (accounts.get(step) instanceof StepAccount own && !own.seen) {
+            return repeated.copies(step).stream()
+                    .filter(copy -> accounts.get(copy).seen)
+                    .findFirst()
+                    .flatMap(this::figures);
+        }
         return Optional.ofNullable(accounts.get(step))
-                .filter(account -> account.seen)
                 .map(account -> new Figures(
                         account.rows,
                         account.workerNanos + onGateway.nanos(account.number),

@@ -35,6 +35,20 @@ final class RandomSql {
                 : new Query(select + " ORDER BY " + order(shown) + oneOf("", " LIMIT 5", " LIMIT 40 OFFSET 3"), true);
     }
 
+    /** A grouping of rows that come from one step in two ways. */
+    Query repeating() {
+        String other = random.nextBoolean() ? "twice" : "(" + grouping("twice") + ")";
+        String both = switch (random.nextInt(4)) {
+            case 0, 1 -> join("twice", other);
+            case 2 -> lookUp("twice", other);
+            default -> setOperation("twice", other);
+        };
+        return new Query(
+                "WITH twice AS (SELECT * FROM %s z) SELECT d, count(*), sum(n), avg(m), max(t) FROM (%s) z GROUP BY %s"
+                        .formatted(relation(1 + random.nextInt(2)), both, oneOf("d", "ROLLUP (d, b)", "d, d + 1")),
+                false);
+    }
+
     private String relation(int depth) {
         if (depth == 0) {
             return oneOf("a", "a", "b", "c", "e");

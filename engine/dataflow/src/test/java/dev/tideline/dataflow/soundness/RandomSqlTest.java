@@ -106,7 +106,7 @@ class RandomSqlTest {
     }
 
     /** Of the plan as it was written, behind barriers, on one node. */
-    private static List<List<Object>> answer(RandomSql.Query query, AwkwardTables tables) {
+    static List<List<Object>> answer(RandomSql.Query query, AwkwardTables tables) {
         Snapshot snapshot = tables.whole.place(_ -> List.of(0));
         var cluster = new SimulatedCluster(1, 1, tables.whole, snapshot, Sizes.USUAL, Network.RELIABLE);
         Certificate literal = Certifier.certify(AwkwardTables.plan(query.sql(), tables.whole), snapshot, true);
@@ -117,7 +117,7 @@ class RandomSqlTest {
     }
 
     /** Either zero may stand for a group of both. */
-    private static List<List<Object>> comparable(List<List<Object>> rows, RandomSql.Query query) {
+    static List<List<Object>> comparable(List<List<Object>> rows, RandomSql.Query query) {
         return rows.stream()
                 .map(row -> row.stream()
                         .map(value -> value instanceof Double number ? (Object) (number + 0.0) : value)
@@ -127,7 +127,7 @@ class RandomSqlTest {
                 .toList();
     }
 
-    private static Sizes sizes(Random random) {
+    static Sizes sizes(Random random) {
         Memory memory = new Memory(
                 1 << 20,
                 oneOf(random, 500, 1 << 20),

@@ -67,7 +67,7 @@ final class SingleNode {
             case Plan.Project project ->
                 rows(project.input()).stream()
                         .map(row -> project.expressions().stream()
-                                .<Object>map(expression -> value(expression, row))
+                                .<Object>map(expression -> expression instanceof Reference copy ? row.get(copy.column()) : value(expression, row))
                                 .toList())
                         .toList();
             case Plan.Aggregate aggregate -> groups(aggregate);
@@ -160,6 +160,16 @@ final class SingleNode {
     }
 
     private static Object aggregate(AggregateCall call, List<List<Object>> rows) {
+        if (call.function() == BuiltIn.SUM) {
+            // A subtotal may be wider than a long, so that only the total can overflow.
+            return rows.stream()
+                    .map(row -> row.get(call.arguments().getFirst()))
+                    .filter(Objects::nonNull)
+                    .map(value -> value instanceof BigInteger wide ? wide : BigInteger.valueOf((Long) value))
+                    .reduce(BigInteger::add)
+                    .<Object>map(total -> call.result().type().isInteger() ? (Object) total.longValueExact() : total)
+                    .orElse(null);
+        }
         List<Long> values = rows.stream()
                 .map(row -> call.arguments().isEmpty()
                         ? (Long) 1L
@@ -168,12 +178,6 @@ final class SingleNode {
                 .toList();
         return switch ((BuiltIn) call.function()) {
             case COUNT -> (long) values.size();
-            case SUM ->
-                values.stream()
-                        .map(BigInteger::valueOf)
-                        .reduce(BigInteger::add)
-                        .map(BigInteger::longValueExact)
-                        .orElse(null);
             case MIN, BOOL_AND -> values.stream().min(Long::compare).orElse(null);
             case MAX, BOOL_OR -> values.stream().max(Long::compare).orElse(null);
             case BIT_OR -> values.stream().reduce((left, right) -> left | right).orElse(null);
