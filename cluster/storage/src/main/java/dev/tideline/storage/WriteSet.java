@@ -6,6 +6,7 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Footprint;
 import dev.tideline.catalog.state.Load;
+import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Revisions;
@@ -18,10 +19,12 @@ import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.deletes.PendingDeletes;
 import dev.tideline.storage.ingest.FreshPolicy;
 import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.ingest.Staging;
@@ -54,6 +57,9 @@ public final class WriteSet implements AutoCloseable {
     /** Each further attempt takes another holder's restart, within the time of one commit. */
     private static final int MOST_COMMIT_ATTEMPTS = 8;
 
+    /** Likewise another rewrite of rows that it deletes. A row is rewritten only a few times. */
+    private static final int MOST_RELOCATIONS = 1000;
+
     private static final long PAUSE_POLL_NANOS = 10_000_000;
 
     /** A moment to roll back to. */
@@ -66,6 +72,7 @@ public final class WriteSet implements AutoCloseable {
     private final Staging staging;
     private final LoadMemory memory;
     private final Path scratch;
+    private final PendingDeletes deletes;
     private final List<TransactionStep> steps = new ArrayList<>();
     private final Map<Long, Write> open = new LinkedHashMap<>();
 
@@ -84,8 +91,9 @@ public final class WriteSet implements AutoCloseable {
     /** Of the rows in the steps' segments, by table, unless a later step has dropped it. */
     private PMap<String, RowChecksum> staged = HashTreePMap.empty();
 
-    WriteSet(Catalog catalog, Staging staging, LoadMemory memory, Path scratch) {
+    WriteSet(Catalog catalog, Staging staging, LoadMemory memory, Path scratch, PendingDeletes deletes) {
         this.catalog = catalog;
+        this.deletes = deletes;
         this.staging = staging;
         this.memory = memory;
         this.scratch = scratch;
@@ -111,28 +119,38 @@ public final class WriteSet implements AutoCloseable {
      * 40001 if another transaction has made its commit impossible.
      */
     public CatalogState over(CatalogState committed) {
+        deletes.follow(steps, committed);
         Preview last = preview.get();
         Preview from = last != null && last.base() == committed ? last : new Preview(committed, 0, committed);
         try {
-            CatalogState state = from.state().preview(steps.subList(from.steps(), steps.size()));
+            CatalogState state = from.state().preview(steps.subList(from.steps(), steps.size()), asker());
             preview = new WeakReference<>(new Preview(committed, steps.size(), state));
+            deletes.soundIn(committed);
             return state;
         } catch (Refusal refusal) {
-            throw conflict(refusal.getMessage());
+            throw refusal.state() == SqlState.NO_PRIVILEGE ? refusal : conflict(refusal.getMessage());
         }
     }
 
     /** Adds a CREATE, a DROP or a change of users, or throws what the catalog would refuse it with. */
     public void define(Command command, CatalogState committed) {
+        if (command instanceof Command.ChangeObjects) {
+            // Waiting rows are known by their table's name and columns, which may be about to change.
+            stage(_ -> true);
+            closeWrites();
+        }
         CatalogState before = over(committed);
         Define step = Define.of(command, before, staging::nextObjectId);
         long bytes = definitionBytes + Footprint.of(step);
         Budget.seenFromHere(committed).checkTransaction(definitions + 1, bytes);
-        CatalogState after = before.preview(List.of(step));
+        CatalogState after = before.preview(List.of(step), asker());
         steps.add(step);
         definitions++;
         definitionBytes = bytes;
         preview = new WeakReference<>(new Preview(committed, steps.size(), after));
+        if (command instanceof Command.ChangeObjects(ObjectChange.Rename _)) {
+            staged = renamed(staged, before, after);
+        }
         if (command instanceof Command.DropTable drop) {
             staged = staged.minusAll(drop.names());
             for (long table : List.copyOf(open.keySet())) {
@@ -143,8 +161,31 @@ public final class WriteSet implements AutoCloseable {
         }
     }
 
+    private Rights asker() {
+        return rights == null ? Rights.OPERATOR : rights;
+    }
+
+    private static PMap<String, RowChecksum> renamed(
+            PMap<String, RowChecksum> sums, CatalogState before, CatalogState after) {
+        Map<String, RowChecksum> renamed = new HashMap<>();
+        sums.forEach((name, rows) -> renamed.merge(
+                before.table(name)
+                        .flatMap(old -> after.table(old.table().id()))
+                        .map(now -> now.table().name())
+                        .orElse(name),
+                rows,
+                RowChecksum::plus));
+        return HashTreePMap.from(renamed);
+    }
+
     /** Where to put rows for a table. */
     public Write write(TableSnapshot content) {
+        if (open.get(content.table().id()) instanceof Write earlier
+                && !earlier.table().equals(content.table())) {
+            // Another transaction has altered the table, and one file cannot hold rows of two shapes.
+            stage(List.of(earlier));
+            open.remove(content.table().id()).close();
+        }
         if (open.size() == MOST_OPEN_WRITES && !open.containsKey(content.table().id())) {
             stage(_ -> true);
             closeWrites();
@@ -166,6 +207,19 @@ public final class WriteSet implements AutoCloseable {
         written.put(table.id(), table);
         steps.add(new Append(table.id(), segments));
         staged = plus(staged, table, rows);
+    }
+
+    /** Call before taking the snapshot of a statement that may {@link #delete}. */
+    public void prepareToDelete() {
+        deletes.keepFiles();
+    }
+
+    /** Takes rows that a statement found {@link #over} this state. Even with none, a load id counts the table as changed. */
+    public void delete(Table table, List<DeletedRows> rows, CatalogState committed) {
+        steps.add(deletes.add(table, rows, committed));
+        staged = staged.plus(
+                table.name(),
+                staged.getOrDefault(table.name(), RowChecksum.EMPTY).plus(PendingDeletes.checksum(rows)));
     }
 
     /** Of the rows that a commit would save, by the name of each table that would get any. */
@@ -243,12 +297,19 @@ public final class WriteSet implements AutoCloseable {
             }
             letUpkeepCatchUp();
             Set<Long> justShipped = stage(List.copyOf(open.values()));
-            for (int attempt = 1; ; attempt++) {
+            followDeletedRows();
+            for (int attempt = 1, relocations = 0; ; attempt++) {
                 Command commit = vouchedCommit(justShipped, load);
                 Outcome outcome = submit(commit);
+                if (outcome instanceof Outcome.Refused refused
+                        && refused.state() == SqlState.CONCURRENT_CHANGE
+                        && relocations++ < MOST_RELOCATIONS
+                        && followDeletedRows()) {
+                    continue;
+                }
                 if (!(outcome instanceof Outcome.Refused)
                         || Vouching.doubtedHolder(commit, catalog.local()).isEmpty()
-                        || attempt == MOST_COMMIT_ATTEMPTS) {
+                        || attempt - relocations >= MOST_COMMIT_ATTEMPTS) {
                     return outcome;
                 }
             }
@@ -262,6 +323,7 @@ public final class WriteSet implements AutoCloseable {
     public void close() {
         rollBackTo(new Mark(0, HashTreePMap.empty()));
         written.clear();
+        deletes.close();
         staging.close();
     }
 
@@ -270,6 +332,16 @@ public final class WriteSet implements AutoCloseable {
                 SqlState.CONCURRENT_CHANGE,
                 "This transaction conflicts with another, which committed first: %s. Nothing was saved. Repeat it."
                         .formatted(why));
+    }
+
+    /** Returns whether any had moved. */
+    private boolean followDeletedRows() {
+        CatalogState latest = catalog.local();
+        boolean moved = deletes.haveMoved(steps, latest);
+        if (moved) {
+            over(latest);
+        }
+        return moved;
     }
 
     /** More fresh segments would slow every query of their table, so it is their writers that wait. */

@@ -48,12 +48,12 @@ final class Queries {
     }
 
     /** With the rows of any system tables in it. */
-    Plan filledIn(Plan plan, StatementSnapshot view, Caller caller) {
+    Plan filledIn(Plan plan, StatementSnapshot view) {
         Set<String> scanned = tablesOf(plan);
         view.stageRowsOf(scanned);
         // Only a plan that reads one is walked here, since filling in takes locks and must not run out of stack midway.
         return scanned.stream().anyMatch(name -> SystemTables.find(name).isPresent())
-                ? system.fillIn(plan, view::state, caller.account())
+                ? system.fillIn(plan, view.names().viewer())
                 : plan;
     }
 
@@ -81,7 +81,7 @@ final class Queries {
             StatementSnapshot view,
             Caller caller) {
         QueryOptions options =
-                options(caller.settings(), false, target.map(table -> new QueryOptions.Target(table, 0))).plannedBy(samplesFor(certificate.plan(), view));
+                options(caller.settings(), view, false, target.map(table -> new QueryOptions.Target(table, 0))).plannedBy(samplesFor(certificate.plan(), view));
         return new Explain(
                 certificate,
                 engine.plan(certificate, view.taken(), options),
@@ -112,7 +112,9 @@ final class Queries {
                         && plan.inputs().stream().allMatch(Queries::isValues);
     }
 
-    private static QueryOptions options(Settings settings, boolean measured, Optional<QueryOptions.Target> target) {
+    /** Bounds come from the statistics of whole segments, so they would tell of rows that a view hides. */
+    private static QueryOptions options(
+            Settings settings, StatementSnapshot view, boolean measured, Optional<QueryOptions.Target> target) {
         return new QueryOptions(
                 settings.allBarriers(),
                 settings.hedging(),
@@ -120,20 +122,21 @@ final class Queries {
                 settings.partitionDeadline(),
                 measured,
                 target,
-                settings.showsBounds(),
+                settings.showsBounds() && !view.names().hidesRows(),
                 settings.reuse());
     }
 
     private QueryPlans certify(Plan plan, StatementSnapshot view, Caller caller, boolean measured) {
-        Plan filled = filledIn(plan, view, caller);
+        Plan filled = filledIn(plan, view);
         Snapshot snapshot = view.taken();
         boolean allBarriers = caller.settings().allBarriers();
         RewriteOptions seen = RewriteOptions.of(samplesFor(filled, view), queue.nodeCount());
         return DeepStack.call(() -> QueryPlans.of(filled, snapshot, seen, Repeatable::of, allBarriers, measured));
     }
 
+    /** An estimate from a sample could tell a view's reader about the rows that the view hides. */
     private Samples samplesFor(Plan plan, StatementSnapshot view) {
-        return samples.forPlanning(plan, view.taken(), _ -> true);
+        return view.names().hidesRows() ? Samples.NONE : samples.forPlanning(plan, view.taken());
     }
 
     private Execution start(
@@ -155,7 +158,7 @@ final class Queries {
                     caller.settings().waitsForMemory() ? execution::roomFor : MemoryAdmission.AT_ONCE;
             Plan bounded = Horizons.set(plan, steps -> {
                 QueryPlans trial = certify(steps, view, caller, false);
-                QueryOptions plain = options(caller.settings(), false, Optional.empty());
+                QueryOptions plain = options(caller.settings(), view, false, Optional.empty());
                 return execution.onlyRow(engine.start(
                         execution.id(), trial.certificate(), snapshot, plain, admission, trial.fallback()));
             });
@@ -163,6 +166,7 @@ final class Queries {
             Certificate certificate = certified.certificate();
             QueryOptions options = options(
                     caller.settings(),
+                    view,
                     measured,
                     into.map(table ->
                             new QueryOptions.Target(table, view.changes().openUpload()))).plannedBy(samplesFor(certificate.plan(), view));

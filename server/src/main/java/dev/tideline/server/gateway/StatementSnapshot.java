@@ -5,18 +5,14 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Rights;
-import dev.tideline.catalog.state.StoredView;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Snapshot;
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Request;
-import dev.tideline.server.system.PostgresCatalog;
 import dev.tideline.server.system.SavedAggregate;
-import dev.tideline.server.system.StoredViews;
 import dev.tideline.server.system.SystemTables;
+import dev.tideline.server.system.Viewer;
 import dev.tideline.sql.Planner;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
@@ -38,7 +34,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final Catalog catalog;
     private final Storage storage;
     private final Interruption interruption;
-    private final String user;
+    private final StatementNames names;
     private final Rights rights;
     private final WriteSet changes;
     private final Zone timeZone;
@@ -67,7 +63,11 @@ final class StatementSnapshot implements AutoCloseable {
         this.catalog = catalog;
         this.storage = storage;
         this.interruption = caller.interruption();
-        this.user = caller.account().name();
+        boolean mayBeOld = committed != null;
+        this.names = new StatementNames(
+                new Viewer(this::state, caller.account(), caller.settings().searchPath()),
+                () -> mayBeOld ? Optional.of(catalog.local().directory()) : Optional.empty(),
+                (table, privilege) -> changes.require(rights.needing(table, privilege)));
         this.timeZone = caller.settings().timeZone();
     }
 
@@ -75,7 +75,7 @@ final class StatementSnapshot implements AutoCloseable {
     static PinnedSnapshot pin(Storage storage, Interruption interruption, Rights rights) {
         PinnedSnapshot pinned = interruption.whileWatching(storage::pinSnapshot);
         try {
-            rights.check(pinned.state().users());
+            rights.check(pinned.state());
             return pinned;
         } catch (Refusal refusal) {
             pinned.close();
@@ -85,33 +85,25 @@ final class StatementSnapshot implements AutoCloseable {
 
     Planner.Context context(Request request) {
         return new Planner.Context(
-                name -> SystemTables.find(name).or(() -> table(name)),
-                name -> SystemTables.find(name).isPresent()
-                        ? Optional.empty()
-                        : PostgresCatalog.view(name)
-                                .or(() -> storedView(name).map(view -> StoredViews.forPlanner(view, state()))),
+                names,
                 this::aggregate,
                 request.parameters(),
-                user,
+                names.viewer().account().name(),
                 now,
                 interruption.statementStart(),
                 ThreadLocalRandom.current().nextLong(),
                 timeZone);
     }
 
-    Optional<Table> table(String name) {
-        return state().table(name).map(TableSnapshot::table);
-    }
-
-    Optional<StoredView> storedView(String name) {
-        return Optional.ofNullable(state().views().get(name));
+    StatementNames names() {
+        return names;
     }
 
     /** For a load, which reads no rows and which every node may be starting at once. It keeps no files from deletion. */
     void takeUnhurried() {
         if (committed == null) {
             CatalogState fresh = interruption.whileWatching(catalog::readUnhurried);
-            rights.check(fresh.users());
+            rights.check(fresh);
             hold = holding.apply(fresh);
             committed = fresh;
         }

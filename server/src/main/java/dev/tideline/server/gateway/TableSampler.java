@@ -77,8 +77,9 @@ record TableSampler(Engine engine) {
         Random random = new Random(table.table().id());
         double share = (double) MOST_BYTES_READ / table.bytes();
         return table.pages()
-                .flatMap(page -> page.segments().stream())
-                .filter(_ -> random.nextDouble() < share)
+                .flatMap(page -> IntStream.range(0, page.size())
+                        .filter(_ -> random.nextDouble() < share)
+                        .mapToObj(index -> page.segments().get(index)))
                 .filter(segment -> segment.bytes() <= MOST_BYTES_READ / FEWEST_SEGMENTS)
                 .toList();
     }

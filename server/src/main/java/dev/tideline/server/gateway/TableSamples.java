@@ -23,7 +23,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 
 /**
  * This node's samples of the tables that its clients join. One is drawn when a query first needs it, and again in the
@@ -77,14 +76,12 @@ final class TableSamples {
         this.sampler = sampler;
     }
 
-    /** @param mayShow whether estimates may tell the caller about any of a table's rows */
-    Samples forPlanning(Plan plan, Snapshot snapshot, Predicate<Table> mayShow) {
+    Samples forPlanning(Plan plan, Snapshot snapshot) {
         List<TableSnapshot> tables = joinedTables(plan, snapshot);
         if (tables.stream().allMatch(table -> table.rows() < FEWEST_ROWS)) {
             return Samples.NONE;
         }
-        List<Entry> wanted = entriesOf(
-                tables.stream().filter(table -> mayShow.test(table.table())).toList());
+        List<Entry> wanted = entriesOf(tables);
         CompletableFuture<?>[] first = wanted.stream()
                 .filter(entry -> entry.earlier.isEmpty() && !entry.sample.isDone())
                 .map(Entry::sample)

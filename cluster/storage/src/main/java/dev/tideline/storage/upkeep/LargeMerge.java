@@ -3,7 +3,7 @@ package dev.tideline.storage.upkeep;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
-import dev.tideline.columns.segment.BehindNulls;
+import dev.tideline.columns.segment.SegmentFormat;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.segment.TileIndex;
@@ -124,7 +124,7 @@ final class LargeMerge implements AutoCloseable {
                 table.columns().stream().map(Column::type).toList(),
                 index,
                 keyed,
-                _ -> BehindNulls.EMPTY,
+                SegmentFormat.of(table),
                 chunks::append);
     }
 

@@ -15,6 +15,7 @@ import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.RowMask;
 import dev.tideline.columns.chunk.Slice;
 import dev.tideline.columns.segment.BehindNulls;
+import dev.tideline.columns.segment.SegmentFormat;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.segment.TileIndex;
@@ -28,7 +29,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -83,11 +83,28 @@ class RemakeTest {
         File part = write(
                 List.of(rows(0, 70_000, DAYS)),
                 new TileIndex(70_000),
-                column -> column == 2 ? BehindNulls.ANOTHER_ROW : BehindNulls.EMPTY);
+                new SegmentFormat.First(column -> column == 2 ? BehindNulls.ANOTHER_ROW : BehindNulls.EMPTY));
         assertThat(part.bytes()).isNotEqualTo(write(rows(0, 70_000, DAYS)).bytes());
         MergedRows merged = compact(part, write(rows(70_000, 70_100, DAYS))).rows();
 
         assertThat(comesBack(part, merged.after(TABLE, 0, part.listed()))).isTrue();
+    }
+
+    @Test
+    void aPartComesBackThoughItHadOtherIndexesOrWasCompressedDifferently() throws Exception {
+        Batch rows = rows(0, 20_000, DAYS);
+        for (SegmentFormat format :
+                List.of(new SegmentFormat.Blocks(List.of(0, 1, 2), 1), new SegmentFormat.Blocks(List.of(), 6))) {
+            File part = write(List.of(rows), new TileIndex(rows.size()), format);
+            assertThat(part.bytes().length).isNotEqualTo(write(rows).bytes().length);
+            MergedRows merged = compact(part, write(rows(20_000, 21_000, DAYS))).rows();
+            try (Remake remake = new Remake(TABLE, part.listed(), scratch)) {
+                byte[] made = remake.from(merged.after(TABLE, 0, part.listed()))
+                        .orElseThrow()
+                        .read(0, part.bytes().length);
+                assertThat(SegmentReader.verify(made, part.listed().checksum())).isTrue();
+            }
+        }
     }
 
     @Test
@@ -153,7 +170,7 @@ class RemakeTest {
     @Test
     void aScanSeesOnlyTheTablesColumnsInANumberedFile() throws Exception {
         File tiled = tile(4, write(rows(0, 70_000, DAYS)));
-        SegmentReader numbered = tiled.open().holding(0, 70_000, List.of(1, 4));
+        SegmentReader numbered = tiled.open().holding(0, 70_000, _ -> List.of(1, 4));
         SegmentReader plain = asOfAnEarlierBuild(tiled).open();
 
         assertThat(tiled.listed().statistics()).hasSameSizeAs(TYPES);
@@ -191,18 +208,19 @@ class RemakeTest {
      */
     @Test
     void inSomeOrderOtherRowsHaveAllThatTheCatalogKnowsOfAPart() {
-        Segment listed = write(rows(0, 900, row -> row * 31 % 64)).listed();
+        Segment listed = inFirstFormat(rows(0, 900, row -> row * 31 % 64)).listed();
         Batch corrected = rows(0, 900, row -> row == 1 ? 47 : row * 31 % 64);
 
-        // A checksum is linear. So what each swap of two rows does to it can be added up to the difference, bit by bit.
-        long before = write(corrected).listed().checksum();
+        // In format 1 a checksum is linear. So what each swap of two rows does to it can be added up to the difference,
+        // bit by bit.
+        long before = inFirstFormat(corrected).listed().checksum();
         long[] effects = new long[Long.SIZE];
         BitSet[] causes = new BitSet[Long.SIZE];
         for (int pair = 0; pair < 128; pair++) {
             BitSet swaps = new BitSet();
             swaps.set(pair);
-            long effect =
-                    reduce(before ^ write(swapped(corrected, swaps)).listed().checksum(), swaps, effects, causes);
+            long effect = reduce(
+                    before ^ inFirstFormat(swapped(corrected, swaps)).listed().checksum(), swaps, effects, causes);
             if (effect != 0) {
                 effects[Long.numberOfTrailingZeros(effect)] = effect;
                 causes[Long.numberOfTrailingZeros(effect)] = swaps;
@@ -212,7 +230,11 @@ class RemakeTest {
         reduce(before ^ listed.checksum(), swaps, effects, causes);
 
         assertThat(before).isNotEqualTo(listed.checksum());
-        assertThat(write(swapped(corrected, swaps)).listed()).isEqualTo(listed);
+        assertThat(inFirstFormat(swapped(corrected, swaps)).listed()).isEqualTo(listed);
+    }
+
+    private static File inFirstFormat(Batch rows) {
+        return write(List.of(rows), new TileIndex(rows.size()), SegmentFormat.UNCOMPRESSED);
     }
 
     /** Takes known effects out of this one, and adds their causes to the swaps. Gives what is left. */
@@ -306,17 +328,17 @@ class RemakeTest {
         List<Batch> batches =
                 Stream.of(parts).flatMap(part -> part.open().readAll().stream()).toList();
         return write(
-                batches, new TileIndex(batches.stream().mapToInt(Batch::size).sum()), _ -> BehindNulls.EMPTY);
+                batches, new TileIndex(batches.stream().mapToInt(Batch::size).sum()), SegmentFormat.of(TABLE));
     }
 
     private static File asOfAnEarlierBuild(File tiled) {
         SegmentReader reader = tiled.open();
-        return write(reader.readAll(), reader.tiles(), _ -> BehindNulls.EMPTY);
+        return write(reader.readAll(), reader.tiles(), SegmentFormat.UNCOMPRESSED);
     }
 
     /** One stripe, put together by hand, since the writer no longer makes such a file. */
     private static File asWrittenWithWhateverIsBehindNulls(Batch rows) {
-        File today = write(rows);
+        File today = inFirstFormat(rows);
         List<byte[]> chunks = rows.columns().stream().map(Chunk::encode).toList();
         WireWriter out = new WireWriter();
         out.writeFixed(LittleEndian.getLong(today.bytes(), 0));
@@ -361,13 +383,13 @@ class RemakeTest {
     }
 
     private static File write(Batch rows) {
-        var file = SegmentWriter.encode(TYPES, List.of(rows));
+        var file = SegmentWriter.encode(TABLE, List.of(rows));
         return file(new SegmentWriter.Head(null, file.checksum(), file.statistics()), file.bytes());
     }
 
-    private static File write(List<Batch> rows, TileIndex tiles, IntFunction<BehindNulls> behindNulls) {
+    private static File write(List<Batch> rows, TileIndex tiles, SegmentFormat format) {
         ByteArrayOutputStream chunks = new ByteArrayOutputStream();
-        SegmentWriter writer = new SegmentWriter(TYPES, tiles, false, behindNulls, chunks::writeBytes);
+        SegmentWriter writer = new SegmentWriter(TYPES, tiles, false, format, chunks::writeBytes);
         rows.forEach(writer::add);
         SegmentWriter.Head head = writer.finish();
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();

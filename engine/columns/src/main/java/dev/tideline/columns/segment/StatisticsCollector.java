@@ -2,14 +2,12 @@ package dev.tideline.columns.segment;
 
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
-import dev.tideline.columns.RowHash;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Segment;
-import java.util.List;
 
 /** Gathers the statistics of one column of a segment. */
 final class StatisticsCollector {
@@ -29,22 +27,25 @@ final class StatisticsCollector {
         seen = new long[Integer.highestOneBit(bits / Long.SIZE + 4) * 2];
     }
 
-    void add(Vector vector) {
+    /** Takes one chunk, with its values' hashes, and returns its own statistics. */
+    ColumnStatistics add(Vector vector, long[] hashes) {
         Vector values = withoutNulls(vector);
         int count = values.size();
         Extremes bounds = count == 0 ? new Extremes(null, null) : boundsOf(values);
-        if (values instanceof LongVector longs) {
-            // Most columns are of longs, and this makes no array of hashes.
-            for (int row = 0; row < count; row++) {
-                see(RowHash.of(longs.values()[row]));
-            }
-        } else {
-            for (long hash : RowHash.of(List.of(values), count)) {
-                see(hash);
+        for (int row = 0; row < vector.size(); row++) {
+            if (!vector.isNull(row)) {
+                see(hashes[row]);
             }
         }
-        total = total.merge(
-                new ColumnStatistics(bounds.least(), bounds.greatest(), vector.size(), vector.size() - count, 0));
+        boolean bounded = bounds.least() != null && bounds.greatest() != null;
+        ColumnStatistics own = new ColumnStatistics(
+                bounded ? bounds.least() : null,
+                bounded ? bounds.greatest() : null,
+                vector.size(),
+                vector.size() - count,
+                0);
+        total = total.merge(own);
+        return own;
     }
 
     ColumnStatistics finish() {

@@ -266,6 +266,10 @@ public final class SegmentPage {
         return isSmall() ? 0 : columns;
     }
 
+    public long highestId() {
+        return highestId;
+    }
+
     boolean mayHave(long id) {
         return lowestId <= id && id <= highestId;
     }

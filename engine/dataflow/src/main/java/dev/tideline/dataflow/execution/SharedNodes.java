@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.execution;
 
-import dev.tideline.columns.table.SegmentList;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
@@ -24,7 +23,7 @@ public final class SharedNodes {
     private static final int UNIQUE = -1;
 
     /** @param segments what a scan reads, which its operation does not say in full */
-    private record Shape(Operation operation, List<Integer> inputs, List<Long> segments) {}
+    private record Shape(Operation operation, List<Integer> inputs, List<Object> segments) {}
 
     private final PhysicalPlan plan;
     private final Map<Shape, Integer> byShape = new HashMap<>();
@@ -90,18 +89,12 @@ public final class SharedNodes {
     }
 
     /** A grouping by the partition key may read a table in several scans, each of some partitions. */
-    private List<Long> segments(PhysicalNode node) {
-        List<Long> pages = new ArrayList<>();
-        if (plan.scans().get(node.id()) instanceof ScanInput.Segments stored) {
-            for (SegmentList.Slice slice : stored.segments().slices()) {
-                pages.add(slice.page().digest());
-                pages.add((long) slice.size());
-                if (slice.size() < slice.page().size()) {
-                    slice.segments().forEach(segment -> pages.add(segment.id()));
-                }
-            }
-        }
-        return pages;
+    private List<Object> segments(PhysicalNode node) {
+        return plan.scans().get(node.id()) instanceof ScanInput.Segments stored
+                ? List.of(
+                        stored.segments().slices(),
+                        stored.segments().freshPartitions().boxed().toList())
+                : List.of();
     }
 
     private PhysicalNode merge(PhysicalNode node) {

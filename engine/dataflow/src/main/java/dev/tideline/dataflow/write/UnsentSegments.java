@@ -5,6 +5,7 @@ import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentSink.NewSegment;
 import dev.tideline.columns.spill.Spill;
+import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowChecksum;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -28,6 +29,7 @@ public final class UnsentSegments implements AutoCloseable {
     private final RevocableMemory memory;
     private final Spill spill;
     private final long mostBytes;
+    private final RowChanges changes = new RowChanges();
     private RowChecksum checksum = RowChecksum.EMPTY;
 
     /** @param mostBytes what may wait in memory */
@@ -59,6 +61,11 @@ public final class UnsentSegments implements AutoCloseable {
     /** Of all the attempt's rows, sent or not. */
     RowChecksum checksum() {
         return checksum;
+    }
+
+    /** The stored rows that the attempt's replace. */
+    RowChanges changes() {
+        return changes;
     }
 
     boolean isEmpty() {
