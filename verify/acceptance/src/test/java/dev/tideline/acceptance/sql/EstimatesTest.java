@@ -1,11 +1,9 @@
 package dev.tideline.acceptance.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import dev.tideline.acceptance.TestCluster;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,7 +20,7 @@ class EstimatesTest {
 
     /** Sales fill 1,000 days of a calendar of 60,000. Half are of one item, and an item's brand follows from its kind. */
     @BeforeAll
-    static void start() throws SQLException {
+    static void start() throws SQLException, InterruptedException {
         cluster = TestCluster.start(5);
         cluster.execute(
                 0,
@@ -35,6 +33,13 @@ class EstimatesTest {
                 CREATE TABLE sales AS SELECT n AS sale, n / 3 AS basket, 36500 + n % 1000 AS day,
                   CASE WHEN n % 2 = 0 THEN 0 ELSE n / 2 % 10000 END AS item, n % 97 AS amount
                 FROM generate_series(1, 400000) n""");
+        // A query waits only a moment for a first sample, and then goes without.
+        String days = "SELECT sale FROM sales JOIN days USING (day) WHERE day < 36600 AND year < 100";
+        String items = "SELECT sale FROM sales JOIN items USING (item) WHERE kind = 'kind 1' AND brand = 'brand 2'";
+        for (int tries = 0; tries < 300 && Math.max(estimate(days), estimate(items)) > 200; tries++) {
+            Thread.sleep(100);
+        }
+        Thread.sleep(1000);
     }
 
     @AfterAll
@@ -54,8 +59,7 @@ class EstimatesTest {
     void anEstimateIsWithinThreeTimesTheTruth(String sql) throws SQLException {
         double actual = Long.parseLong(
                 cluster.query(1, "SELECT count(*) FROM (" + sql + ") q").getFirst());
-        await().atMost(Duration.ofSeconds(30))
-                .untilAsserted(() -> assertThat(estimate(sql) / actual).isBetween(1 / 3.0, 3.0));
+        assertThat(estimate(sql) / actual).isBetween(1 / 3.0, 3.0);
     }
 
     @Test
@@ -72,8 +76,7 @@ class EstimatesTest {
     void aRollupStartsFromItsFinestGroups() throws SQLException {
         String from = " FROM sales JOIN items USING (item)";
         String sql = "SELECT kind, brand, avg(amount), count(*)" + from + " GROUP BY ROLLUP (kind, brand)";
-        await().atMost(Duration.ofSeconds(30))
-                .untilAsserted(() -> assertThat(scansOfSales(sql + " ORDER BY 3")).isEqualTo(1));
+        assertThat(scansOfSales(sql + " ORDER BY 3")).isEqualTo(1);
         assertThat(cluster.query(1, sql + " ORDER BY 3"))
                 .containsExactlyInAnyOrderElementsOf(cluster.query(
                         1,
@@ -87,8 +90,7 @@ class EstimatesTest {
         String sql = """
                 SELECT count(*) FROM sales a JOIN items USING (item) WHERE note LIKE '%glass%'
                 AND NOT EXISTS (SELECT 1 FROM sales b WHERE b.basket = a.basket AND b.amount > a.amount)""";
-        await().atMost(Duration.ofSeconds(30))
-                .untilAsserted(() -> assertThat(stages(sql)).noneMatch(line -> line.contains("shuffles")));
+        assertThat(stages(sql)).noneMatch(line -> line.contains("shuffles"));
         assertThat(cluster.query(1, sql)).isEqualTo(cluster.query(1, """
                 SELECT count(*) FROM (SELECT *, max(amount) OVER (PARTITION BY basket) AS most FROM sales) a
                 JOIN items USING (item) WHERE note LIKE '%glass%' AND amount = most"""));
