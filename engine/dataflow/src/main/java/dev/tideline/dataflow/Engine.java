@@ -1,6 +1,5 @@
 package dev.tideline.dataflow;
 
-import dev.tideline.dataflow.execution.SharedNodes;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
@@ -12,6 +11,7 @@ import dev.tideline.columns.wire.UnknownTagException;
 import dev.tideline.dataflow.execution.Fallback;
 import dev.tideline.dataflow.execution.GatewayOperators;
 import dev.tideline.dataflow.execution.Replanning;
+import dev.tideline.dataflow.execution.SharedNodes;
 import dev.tideline.dataflow.gateway.GatewayRoom;
 import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.gateway.QueryOptions;
@@ -182,17 +182,19 @@ public final class Engine {
     private PhysicalPlan plan(Certificate certificate, Snapshot snapshot, QueryOptions options, Replanning.Past past) {
         LargeSteps large = past.large();
         Capacity capacity = host.sizes().capacity(host.nodeCount(), host.cores());
-        return SharedNodes.merged(options.target().isPresent()
-                ? PhysicalPlanner.planInto(
-                        options.target().get().table(),
-                        past.hasSentRows(),
-                        certificate,
-                        snapshot,
-                        options.samples(),
-                        capacity,
-                        options.allBarriers(),
-                        large)
-                : PhysicalPlanner.plan(certificate, snapshot, options.samples(), capacity, options.allBarriers(), large));
+        return SharedNodes.merged(
+                options.target().isPresent()
+                        ? PhysicalPlanner.planInto(
+                                options.target().get().table(),
+                                past.hasSentRows(),
+                                certificate,
+                                snapshot,
+                                options.samples(),
+                                capacity,
+                                options.allBarriers(),
+                                large)
+                        : PhysicalPlanner.plan(
+                                certificate, snapshot, options.samples(), capacity, options.allBarriers(), large));
     }
 
     /** Call on the control thread. */

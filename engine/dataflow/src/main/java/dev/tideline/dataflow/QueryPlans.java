@@ -1,6 +1,5 @@
 package dev.tideline.dataflow;
 
-import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.execution.Fallback;
@@ -12,6 +11,7 @@ import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.rewrite.CarefulSubqueries;
+import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.plan.rewrite.Rewriter;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -27,7 +27,12 @@ public record QueryPlans(Certificate certificate, Fallback fallback) {
      * @param measured for EXPLAIN ANALYZE, which tells steps apart by identity
      */
     public static QueryPlans of(
-            Plan plan, Snapshot snapshot, RewriteOptions options, UnaryOperator<Plan> repeatable, boolean allBarriers, boolean measured) {
+            Plan plan,
+            Snapshot snapshot,
+            RewriteOptions options,
+            UnaryOperator<Plan> repeatable,
+            boolean allBarriers,
+            boolean measured) {
         UnaryOperator<Plan> apart = steps -> measured ? Plans.unshared(steps) : steps;
         Plan rewritten = Rewriter.rewrite(plan, snapshot, options);
         PlanSize.check(rewritten);

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow;
 
-import dev.tideline.plan.rewrite.RewriteOptions;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +22,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.physical.PhysicalPlan;
+import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;

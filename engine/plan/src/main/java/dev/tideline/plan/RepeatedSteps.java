@@ -31,7 +31,8 @@ public final class RepeatedSteps {
             if (leaf instanceof Plan.WorkTable) {
                 return NONE;
             }
-            scansTwice |= leaf instanceof Plan.Scan scan && !tables.add(scan.table().id());
+            scansTwice |=
+                    leaf instanceof Plan.Scan scan && !tables.add(scan.table().id());
         }
         if (!scansTwice) {
             return NONE;

@@ -1,8 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.plan.rewrite.RewriteOptions;
-import dev.tideline.storage.Storage;
-import dev.tideline.plan.estimate.Samples;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
@@ -13,8 +10,10 @@ import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.estimate.Samples;
 import dev.tideline.plan.explain.Explain;
 import dev.tideline.plan.rewrite.Horizons;
+import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.server.queue.QueryCost;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.session.Database.Caller;
@@ -22,6 +21,7 @@ import dev.tideline.server.session.Settings;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.sql.bind.Repeatable;
+import dev.tideline.storage.Storage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -80,8 +80,9 @@ final class Queries {
             List<String> hints,
             StatementSnapshot view,
             Caller caller) {
-        QueryOptions options =
-                options(caller.settings(), view, false, target.map(table -> new QueryOptions.Target(table, 0))).plannedBy(samplesFor(certificate.plan(), view));
+        QueryOptions options = options(
+                        caller.settings(), view, false, target.map(table -> new QueryOptions.Target(table, 0)))
+                .plannedBy(samplesFor(certificate.plan(), view));
         return new Explain(
                 certificate,
                 engine.plan(certificate, view.taken(), options),
@@ -165,11 +166,12 @@ final class Queries {
             QueryPlans certified = bounded == plan ? whole : certify(bounded, view, caller, measured);
             Certificate certificate = certified.certificate();
             QueryOptions options = options(
-                    caller.settings(),
-                    view,
-                    measured,
-                    into.map(table ->
-                            new QueryOptions.Target(table, view.changes().openUpload()))).plannedBy(samplesFor(certificate.plan(), view));
+                            caller.settings(),
+                            view,
+                            measured,
+                            into.map(table -> new QueryOptions.Target(
+                                    table, view.changes().openUpload())))
+                    .plannedBy(samplesFor(certificate.plan(), view));
             execution.follow(
                     plan.columns(),
                     certificate,

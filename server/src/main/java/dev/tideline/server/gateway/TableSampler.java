@@ -98,7 +98,8 @@ record TableSampler(Engine engine) {
     private static Plan plan(Table table, List<Integer> ordinals, double share) {
         List<Integer> withPlace = new ArrayList<>(ordinals);
         withPlace.add(table.placeOrdinal());
-        Expression chance = new Call(Function.RANDOM, List.of(new Reference(ordinals.size(), Type.BIGINT)), Type.DOUBLE);
+        Expression chance =
+                new Call(Function.RANDOM, List.of(new Reference(ordinals.size(), Type.BIGINT)), Type.DOUBLE);
         Plan drawn = new Plan.Filter(
                 new Plan.Scan(table, withPlace),
                 Expressions.test(Function.LESS, chance, new Literal(share, Type.DOUBLE)));
@@ -112,7 +113,8 @@ record TableSampler(Engine engine) {
     }
 
     private static Batch shuffled(Batch rows) {
-        List<Integer> order = new ArrayList<>(IntStream.range(0, rows.size()).boxed().toList());
+        List<Integer> order =
+                new ArrayList<>(IntStream.range(0, rows.size()).boxed().toList());
         Collections.shuffle(order, new Random(rows.size()));
         return rows.gather(order.stream().mapToInt(Integer::intValue).toArray(), rows.size());
     }

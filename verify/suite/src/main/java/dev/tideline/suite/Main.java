@@ -32,8 +32,10 @@ public final class Main {
     private static boolean run(List<String> arguments) throws IOException, InterruptedException, ExecutionException {
         boolean includesLongTests = arguments.remove("--long");
         boolean recordsDurations = arguments.remove("--record-durations");
-        List<String> properties =
-                arguments.stream().filter(argument -> argument.startsWith("-D")).map(property -> property.contains("=") ? property : property + "=true").toList();
+        List<String> properties = arguments.stream()
+                .filter(argument -> argument.startsWith("-D"))
+                .map(property -> property.contains("=") ? property : property + "=true")
+                .toList();
         arguments.removeIf(argument -> argument.startsWith("-D"));
         if (recordsDurations && !arguments.isEmpty()) {
             throw new IllegalArgumentException("--record-durations needs a run of all the tests.");

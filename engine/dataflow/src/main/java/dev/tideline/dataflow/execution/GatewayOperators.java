@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.execution;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
@@ -22,8 +20,10 @@ import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;

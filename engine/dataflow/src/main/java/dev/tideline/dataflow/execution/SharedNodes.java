@@ -99,7 +99,8 @@ public final class SharedNodes {
 
     private PhysicalNode merge(PhysicalNode node) {
         int number = numbers.getOrDefault(node, UNIQUE);
-        boolean isShuffle = node.operation() instanceof Operation.Exchange && node.gives() instanceof Distribution.Hashed;
+        boolean isShuffle =
+                node.operation() instanceof Operation.Exchange && node.gives() instanceof Distribution.Hashed;
         if (number == UNIQUE || !(isShuffle || node.isOnGateway() && hasScan(node))) {
             return withMergedInputs(node);
         }
@@ -144,6 +145,7 @@ public final class SharedNodes {
     }
 
     private static boolean hasScan(PhysicalNode node) {
-        return node.operation() instanceof Operation.Scan || node.inputs().stream().anyMatch(SharedNodes::hasScan);
+        return node.operation() instanceof Operation.Scan
+                || node.inputs().stream().anyMatch(SharedNodes::hasScan);
     }
 }

@@ -1,7 +1,7 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.plan.estimate.Samples;
 import dev.tideline.columns.table.Table;
+import dev.tideline.plan.estimate.Samples;
 import java.time.Duration;
 import java.util.Optional;
 

@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.measure;
 
-import dev.tideline.plan.RepeatedSteps;
 import dev.tideline.columns.Sink;
 import dev.tideline.plan.Plan;
+import dev.tideline.plan.RepeatedSteps;
 import dev.tideline.plan.explain.Figures;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;

@@ -1,9 +1,5 @@
 package dev.tideline.dataflow.soundness;
 
-import java.util.Set;
-import dev.tideline.plan.estimate.Samples;
-import dev.tideline.plan.rewrite.RewriteRule;
-import dev.tideline.plan.rewrite.RewriteOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.table.ColumnStatistics;
@@ -15,12 +11,16 @@ import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.check.Checker;
 import dev.tideline.plan.estimate.Pruning;
+import dev.tideline.plan.estimate.Samples;
 import dev.tideline.plan.explain.Explain;
+import dev.tideline.plan.rewrite.RewriteOptions;
+import dev.tideline.plan.rewrite.RewriteRule;
 import dev.tideline.plan.rewrite.Rewriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -96,7 +96,8 @@ class RewritesTest {
         assertSameAnswer(plan, snapshot, node, seed, RewriteOptions.DEFAULT);
     }
 
-    private static void assertSameAnswer(Plan plan, Snapshot snapshot, SingleNode node, int seed, RewriteOptions options) {
+    private static void assertSameAnswer(
+            Plan plan, Snapshot snapshot, SingleNode node, int seed, RewriteOptions options) {
         Plan rewritten = Rewriter.rewrite(plan, snapshot, options);
         Certificate certificate = Certifier.certify(rewritten, snapshot, false);
         Supplier<String> story = story(seed, Certifier.certify(plan, snapshot, false), certificate);

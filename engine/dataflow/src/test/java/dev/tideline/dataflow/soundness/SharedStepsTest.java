@@ -1,12 +1,7 @@
 package dev.tideline.dataflow.soundness;
 
-import dev.tideline.dataflow.simulation.SimulatedNode;
-import dev.tideline.dataflow.simulation.SimulatedCluster.Network;
-import dev.tideline.dataflow.simulation.SimulatedCluster;
-import dev.tideline.dataflow.simulation.Client;
-import dev.tideline.dataflow.host.Sizes;
-import static dev.tideline.dataflow.host.Durations.SECOND;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
@@ -15,6 +10,11 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.simulation.Client;
+import dev.tideline.dataflow.simulation.SimulatedCluster;
+import dev.tideline.dataflow.simulation.SimulatedCluster.Network;
+import dev.tideline.dataflow.simulation.SimulatedNode;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
@@ -77,7 +77,9 @@ class SharedStepsTest {
         Samples samples = samples(tables, snapshot, random);
         RewriteOptions rewriting = new RewriteOptions(samples, NODES, Set.of(), random.nextBoolean());
         Certificate certificate = Certifier.certify(
-                Rewriter.rewrite(AwkwardTables.plan(query.sql(), tables.dataset), snapshot, rewriting), snapshot, false);
+                Rewriter.rewrite(AwkwardTables.plan(query.sql(), tables.dataset), snapshot, rewriting),
+                snapshot,
+                false);
         assertThat(certificate.reason()).doesNotContain("rejected");
         QueryOptions options =
                 new QueryOptions(false, true, random.nextInt(2) * 0.2, Duration.ofSeconds(30)).plannedBy(samples);
@@ -108,7 +110,8 @@ class SharedStepsTest {
                     new TableSample(
                             table,
                             Plans.positions(0, table.columns().size()),
-                            Batch.ofRows(table.columns().stream().map(Column::type).toList(), rows),
+                            Batch.ofRows(
+                                    table.columns().stream().map(Column::type).toList(), rows),
                             content.rows(),
                             (condition, batch, found) -> Evaluator.of(condition).select(batch, found)));
         }

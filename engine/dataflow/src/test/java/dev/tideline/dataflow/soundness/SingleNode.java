@@ -67,7 +67,9 @@ final class SingleNode {
             case Plan.Project project ->
                 rows(project.input()).stream()
                         .map(row -> project.expressions().stream()
-                                .<Object>map(expression -> expression instanceof Reference copy ? row.get(copy.column()) : value(expression, row))
+                                .<Object>map(expression -> expression instanceof Reference copy
+                                        ? row.get(copy.column())
+                                        : value(expression, row))
                                 .toList())
                         .toList();
             case Plan.Aggregate aggregate -> groups(aggregate);

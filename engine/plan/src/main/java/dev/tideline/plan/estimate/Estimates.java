@@ -1,6 +1,5 @@
 package dev.tideline.plan.estimate;
 
-import dev.tideline.plan.JoinKind;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.Snapshot;
@@ -12,6 +11,7 @@ import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
+import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.RankLimit;
@@ -122,9 +122,10 @@ public final class Estimates {
         }
         Map<List<Integer>, Double> known = knownGroups.computeIfAbsent(plan, _ -> new HashMap<>());
         if (!known.containsKey(columns)) {
-            double groups = sampled.combinations(plan, columns).orElseGet(() -> columns.stream()
-                    .mapToDouble(column -> domain(plan, column))
-                    .reduce(1, (all, values) -> all * values));
+            double groups = sampled.combinations(plan, columns)
+                    .orElseGet(() -> columns.stream()
+                            .mapToDouble(column -> domain(plan, column))
+                            .reduce(1, (all, values) -> all * values));
             known.put(columns, Math.min(groups, rows(plan)));
         }
         return known.get(columns);
@@ -189,7 +190,11 @@ public final class Estimates {
     private double domain(Plan.Scan scan, TableStatistics table, int ordinal) {
         double most = domain(scan.table(), table, ordinal);
         double inOneSegment = table.statistics(ordinal).distinctHint();
-        return Math.max(1, Math.min(most, Math.max(inOneSegment, sampled.domain(scan, ordinal).orElse(most))));
+        return Math.max(
+                1,
+                Math.min(
+                        most,
+                        Math.max(inOneSegment, sampled.domain(scan, ordinal).orElse(most))));
     }
 
     private static double domain(Table definition, TableStatistics table, int ordinal) {
@@ -215,9 +220,7 @@ public final class Estimates {
     private double joined(Plan.Join join) {
         double left = rows(join.left());
         double right = rows(join.right());
-        double matchesPerRow = right
-                / new KeyCounts(this, sampled, snapshot).of(join)
-                * residualShare(join);
+        double matchesPerRow = right / new KeyCounts(this, sampled, snapshot).of(join) * residualShare(join);
         return switch (join.kind()) {
             case INNER -> left * matchesPerRow;
             case LEFT -> left * Math.max(1, matchesPerRow);

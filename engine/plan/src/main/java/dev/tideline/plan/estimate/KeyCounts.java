@@ -1,13 +1,11 @@
 package dev.tideline.plan.estimate;
 
 import dev.tideline.columns.table.Snapshot;
-import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 
 /** Guesses among how many different keys the rows of a join's inputs were spread, before any were filtered out. */
 record KeyCounts(Estimates estimates, SampleEstimates sampled, Snapshot snapshot) {
@@ -18,7 +16,8 @@ record KeyCounts(Estimates estimates, SampleEstimates sampled, Snapshot snapshot
             double fewer =
                     Math.min(estimates.domain(join.left(), key.left()), estimates.domain(join.right(), key.right()));
             double keys = Math.max(fewer, Math.max(asked(join.left(), key.left()), asked(join.right(), key.right())));
-            widest = Math.max(widest, 1 / sampled.matchingShare(join, key, 1 / keys).orElse(1 / keys));
+            widest = Math.max(
+                    widest, 1 / sampled.matchingShare(join, key, 1 / keys).orElse(1 / keys));
         }
         if (join.keys().size() < 2) {
             return widest;
@@ -60,7 +59,8 @@ record KeyCounts(Estimates estimates, SampleEstimates sampled, Snapshot snapshot
     private double combinations(Plan plan, List<Integer> columns) {
         Map<Plan, Double> byTable = new LinkedHashMap<>();
         for (int column : columns) {
-            Plan table = ColumnOrigin.of(plan, column).<Plan>map(ColumnOrigin::scan).orElse(plan);
+            Plan table =
+                    ColumnOrigin.of(plan, column).<Plan>map(ColumnOrigin::scan).orElse(plan);
             byTable.merge(
                     table,
                     estimates.domain(plan, column),

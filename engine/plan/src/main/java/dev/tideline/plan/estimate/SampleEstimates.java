@@ -43,7 +43,8 @@ final class SampleEstimates {
      * @param guess gives that share for some conjuncts without a sample
      */
     OptionalDouble share(Plan.Filter filter, ToDoubleFunction<List<Expression>> guess) {
-        if (!(filter.input() instanceof Plan.Scan scan && rows(filter, scan).orElse(null) instanceof SampledRows passing)) {
+        if (!(filter.input() instanceof Plan.Scan scan
+                && rows(filter, scan).orElse(null) instanceof SampledRows passing)) {
             return OptionalDouble.empty();
         }
         TableSample sample = passing.sample();
@@ -106,7 +107,9 @@ final class SampleEstimates {
     /** NaN if it is unknown. */
     private double span(ColumnOrigin key) {
         Range range = bounds.column(key.scan(), key.scan().ordinals().indexOf(key.ordinal()));
-        return range.low() instanceof Long low && range.high() instanceof Long high ? (double) high - low + 1 : Double.NaN;
+        return range.low() instanceof Long low && range.high() instanceof Long high
+                ? (double) high - low + 1
+                : Double.NaN;
     }
 
     private double matchingShare(ColumnOrigin leftKey, ColumnOrigin rightKey, double guess) {
@@ -184,11 +187,13 @@ final class SampleEstimates {
         List<Partner> partners = new ArrayList<>();
         ColumnOrigin.Source at = new ColumnOrigin.Source(plan, column);
         while (at.input() != origin.base()) {
-            if (at.input() instanceof Plan.Join join && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI)) {
+            if (at.input() instanceof Plan.Join join
+                    && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI)) {
                 boolean onLeft = at.column() < Plans.width(join.left());
                 for (Plan.Join.Key key : join.keys()) {
                     ColumnOrigin.of(onLeft ? join.left() : join.right(), onLeft ? key.left() : key.right())
-                            .filter(own -> own.base() == origin.base() && rows(own).isPresent())
+                            .filter(own ->
+                                    own.base() == origin.base() && rows(own).isPresent())
                             .ifPresent(own -> partners.add(new Partner(
                                     own.ordinal(),
                                     onLeft ? join.right() : join.left(),
@@ -208,13 +213,15 @@ final class SampleEstimates {
         if (!scan.isStored() || !hasAny()) {
             return Optional.empty();
         }
-        return knownRows.computeIfAbsent(base, _ -> samples.of(scan.table()).flatMap(sample -> {
-            List<Expression> conjuncts = base instanceof Plan.Filter filter
-                    ? Expressions.conjuncts(overOrdinals(filter.condition(), scan))
-                    : List.of();
-            return sample.where(
-                    Expressions.and(conjuncts.stream().filter(sample::canTry).toList()));
-        }));
+        return knownRows.computeIfAbsent(
+                base,
+                _ -> samples.of(scan.table()).flatMap(sample -> {
+                    List<Expression> conjuncts = base instanceof Plan.Filter filter
+                            ? Expressions.conjuncts(overOrdinals(filter.condition(), scan))
+                            : List.of();
+                    return sample.where(Expressions.and(
+                            conjuncts.stream().filter(sample::canTry).toList()));
+                }));
     }
 
     private static Expression overOrdinals(Expression condition, Plan.Scan scan) {

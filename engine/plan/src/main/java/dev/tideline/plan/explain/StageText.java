@@ -1,7 +1,5 @@
 package dev.tideline.plan.explain;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.tideline.columns.Column;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
@@ -11,8 +9,10 @@ import dev.tideline.plan.physical.PhysicalPlan;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 

@@ -16,7 +16,11 @@ import java.util.Set;
  * @param shared the ids of the nodes that stand in several places, and run once: on the gateway, or beneath a shuffle
  */
 public record PhysicalPlan(
-        PhysicalNode root, Map<Integer, ScanInput> scans, Optional<Overruling> overruling, Set<Integer> followed, Set<Integer> shared) {
+        PhysicalNode root,
+        Map<Integer, ScanInput> scans,
+        Optional<Overruling> overruling,
+        Set<Integer> followed,
+        Set<Integer> shared) {
 
     public PhysicalPlan(
             PhysicalNode root, Map<Integer, ScanInput> scans, Optional<Overruling> overruling, Set<Integer> followed) {

@@ -1,6 +1,5 @@
 package dev.tideline.plan.placement;
 
-import java.util.function.Predicate;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Goes down a placed plan from its result, and has each step that holds rows back follow its frontier, for as far as a

@@ -1,16 +1,16 @@
 package dev.tideline.plan.placement;
 
-import dev.tideline.plan.certificate.Wait;
-import dev.tideline.plan.RepeatedSteps;
-import dev.tideline.plan.estimate.Samples;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.RankLimit;
+import dev.tideline.plan.RepeatedSteps;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.estimate.Estimates;
+import dev.tideline.plan.estimate.Samples;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PhysicalNode;
@@ -48,7 +48,13 @@ public final class PhysicalPlanner {
 
     final RecursionPlacement recursions = new RecursionPlacement(this);
 
-    PhysicalPlanner(Snapshot snapshot, Samples samples, Capacity capacity, boolean allBarriers, LargeSteps large, boolean cautious) {
+    PhysicalPlanner(
+            Snapshot snapshot,
+            Samples samples,
+            Capacity capacity,
+            boolean allBarriers,
+            LargeSteps large,
+            boolean cautious) {
         this.cautious = cautious;
         this.snapshot = snapshot;
         this.capacity = capacity;
@@ -65,7 +71,12 @@ public final class PhysicalPlanner {
     }
 
     public static PhysicalPlan plan(
-            Certificate root, Snapshot snapshot, Samples samples, Capacity capacity, boolean allBarriers, LargeSteps large) {
+            Certificate root,
+            Snapshot snapshot,
+            Samples samples,
+            Capacity capacity,
+            boolean allBarriers,
+            LargeSteps large) {
         return checked(root, !allBarriers, cautious -> {
             PhysicalPlanner planner = new PhysicalPlanner(snapshot, samples, capacity, allBarriers, large, cautious);
             return planner.planOf(root, allBarriers);

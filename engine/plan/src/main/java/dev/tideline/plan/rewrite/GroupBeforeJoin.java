@@ -1,9 +1,9 @@
 package dev.tideline.plan.rewrite;
 
-import dev.tideline.plan.Function;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
+import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -129,7 +129,8 @@ final class GroupBeforeJoin {
                 && between.input() instanceof Plan.Join join
                 && join.kind() == JoinKind.INNER
                 && (everywhere
-                        || estimates.rows(join.right()) > MOST_BROADCAST_ROWS && !BroadcastSmallSide.isCoLocated(join)))) {
+                        || estimates.rows(join.right()) > MOST_BROADCAST_ROWS
+                                && !BroadcastSmallSide.isCoLocated(join)))) {
             return Optional.empty();
         }
         int leftWidth = Plans.width(join.left());
@@ -187,7 +188,8 @@ final class GroupBeforeJoin {
         boolean seesEveryRow = copies(join) > 0 && Expressions.isTrue(condition);
         for (Expression argument : arguments) {
             // It must not fail on a row that the join or the condition drops.
-            if (!Expressions.readsOnly(argument, 0, leftWidth) || !seesEveryRow && bounds.mayFail(join.left(), argument)) {
+            if (!Expressions.readsOnly(argument, 0, leftWidth)
+                    || !seesEveryRow && bounds.mayFail(join.left(), argument)) {
                 return false;
             }
         }

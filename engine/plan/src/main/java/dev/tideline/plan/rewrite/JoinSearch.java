@@ -57,7 +57,8 @@ final class JoinSearch {
     static Optional<Part> cheapest(JoinGraph graph, int nodes, boolean hasSamples) {
         if (graph.inputs.size() < 3
                 || graph.inputs.size() > MOST_INPUTS
-                || graph.inputs.stream().anyMatch(input -> input.recursive() || !hasSamples && hasGrouping(input.plan()))) {
+                || graph.inputs.stream()
+                        .anyMatch(input -> input.recursive() || !hasSamples && hasGrouping(input.plan()))) {
             return Optional.empty();
         }
         return new JoinSearch(graph, nodes).search();

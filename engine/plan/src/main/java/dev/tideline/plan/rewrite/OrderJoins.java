@@ -25,7 +25,8 @@ record OrderJoins(Estimates estimates, int nodes) {
             return Plans.mapInputs(plan, this::apply);
         }
         JoinGraph graph = new JoinGraph(plan, estimates, this::apply);
-        return graph.finish(JoinSearch.cheapest(graph, nodes, estimates.hasSamples()).orElseGet(() -> greedily(graph)));
+        return graph.finish(
+                JoinSearch.cheapest(graph, nodes, estimates.hasSamples()).orElseGet(() -> greedily(graph)));
     }
 
     private static Part greedily(JoinGraph graph) {

@@ -1,12 +1,12 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.ArrayList;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.estimate.Estimates;
+import java.util.ArrayList;
 import java.util.List;
 
 /**

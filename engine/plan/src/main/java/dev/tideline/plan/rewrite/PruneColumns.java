@@ -1,7 +1,5 @@
 package dev.tideline.plan.rewrite;
 
-import java.util.IdentityHashMap;
-import java.util.Map;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
@@ -10,7 +8,9 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.SortKey;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Drops the columns that nothing reads. A filter on groups whose aggregates nothing else reads becomes a

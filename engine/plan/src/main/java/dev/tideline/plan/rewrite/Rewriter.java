@@ -40,7 +40,8 @@ public final class Rewriter {
 
     private Plan bestOf(Plan original) {
         Plan best = rewritten(original);
-        Plan onePass = everywhere(RewriteRule.DISTINCT_IN_ONE_PASS, original, step -> DistinctInOnePass.apply(step, bounds));
+        Plan onePass =
+                everywhere(RewriteRule.DISTINCT_IN_ONE_PASS, original, step -> DistinctInOnePass.apply(step, bounds));
         return onePass == original ? best : unlessItCostsAStream(best, rewritten(onePass));
     }
 
@@ -52,7 +53,11 @@ public final class Rewriter {
         plan = new PushFilters(bounds).apply(once(RewriteRule.SIMPLIFY_OUTER_JOINS, plan, SimplifyOuterJoins::apply));
         plan = unlessItCostsAStream(plan, everywhere(RewriteRule.DROP_EMPTY_INPUTS, plan, DropEmptyInputs::apply));
         plan = Plans.transformUp(
-                plan, step -> once(RewriteRule.FUSE_GROUPINGS, MergeProjections.apply(step), it -> FuseGroupings.apply(it, bounds)));
+                plan,
+                step -> once(
+                        RewriteRule.FUSE_GROUPINGS,
+                        MergeProjections.apply(step),
+                        it -> FuseGroupings.apply(it, bounds)));
         plan = everywhere(RewriteRule.FILTER_BEFORE_EXTREME, plan, step -> FilterBeforeExtreme.apply(step, bounds));
         plan = everywhere(RewriteRule.SEMI_JOIN_REDUCTION, plan, new SemiJoinReduction(snapshot, estimates)::apply);
         OrderJoins order = new OrderJoins(estimates, options.nodes());
@@ -89,7 +94,8 @@ public final class Rewriter {
     /** Steps are shared only where nobody waits for their first rows, so the rules that count on that need such a plan. */
     private Plan finished(Plan plan) {
         Plan alone = finished(plan, PruneColumns::apply);
-        Plan passing = once(RewriteRule.PASS_KEYS_DOWN, plan, new PassKeysDown(estimates, options.ignoresCosts())::apply);
+        Plan passing =
+                once(RewriteRule.PASS_KEYS_DOWN, plan, new PassKeysDown(estimates, options.ignoresCosts())::apply);
         SharedColumns shared = new SharedColumns(estimates, options.ignoresCosts());
         boolean shares = !options.skipped().contains(RewriteRule.KEEP_REPEATS_ALIKE) && shared.hasAny(passing);
         if (passing == plan && !shares || !options.ignoresCosts() && !Streams.waitsForAll(alone, snapshot)) {

@@ -37,7 +37,9 @@ record SharedColumns(Estimates estimates, boolean ignoresCosts) {
             while (step instanceof Plan.Project project) {
                 step = project.input();
             }
-            if (ignoresCosts && !(step instanceof Plan.Leaf) || waitsForItsInput(step) || estimates.isWorthGathering(step)) {
+            if (ignoresCosts && !(step instanceof Plan.Leaf)
+                    || waitsForItsInput(step)
+                    || estimates.isWorthGathering(step)) {
                 BitSet columns = new BitSet();
                 repeated.copies(step).forEach(copy -> wanted.put(copy, columns));
             }

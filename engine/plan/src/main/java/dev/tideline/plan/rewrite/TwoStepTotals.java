@@ -59,7 +59,9 @@ final class TwoStepTotals {
         List<Total> totals = new ArrayList<>();
         for (AggregateCall part : parts) {
             Optional<AggregateFunction> combiner = Regrouping.combiner(part, rows.build(), bounds);
-            if (combiner.isEmpty() && part.function() == BuiltIn.SUM && fitsALong(arguments.getFirst().type())) {
+            if (combiner.isEmpty()
+                    && part.function() == BuiltIn.SUM
+                    && fitsALong(arguments.getFirst().type())) {
                 // No number of rows that could ever be read overflows 38 digits, so only the total can fail, as before.
                 combiner = Optional.of(BuiltIn.SUM);
                 part = part(BuiltIn.SUM, columns, widest(arguments.getFirst().type()));

@@ -23,13 +23,10 @@ class EstimatesTest {
     static void start() throws SQLException, InterruptedException {
         cluster = TestCluster.start(5);
         cluster.execute(
-                0,
-                "CREATE TABLE days AS SELECT n AS day, n / 365 AS year FROM generate_series(0, 59999) n",
-                """
+                0, "CREATE TABLE days AS SELECT n AS day, n / 365 AS year FROM generate_series(0, 59999) n", """
                 CREATE TABLE items AS SELECT n AS item, 'kind ' || n % 20 AS kind, 'brand ' || n % 20 AS brand,
                   CASE WHEN n % 200 = 7 THEN 'fragile, glass' ELSE 'plain' END || n AS note
-                FROM generate_series(0, 9999) n""",
-                """
+                FROM generate_series(0, 9999) n""", """
                 CREATE TABLE sales AS SELECT n AS sale, n / 3 AS basket, 36500 + n % 1000 AS day,
                   CASE WHEN n % 2 = 0 THEN 0 ELSE n / 2 % 10000 END AS item, n % 97 AS amount
                 FROM generate_series(1, 400000) n""");
@@ -68,7 +65,8 @@ class EstimatesTest {
                 WITH totals AS (SELECT item, day, sum(amount) AS total, count(*) AS n FROM sales GROUP BY item, day)
                 SELECT count(*), sum(n) FROM totals WHERE total > (SELECT avg(total) FROM totals)""";
         assertThat(scansOfSales(sql)).isEqualTo(1);
-        cluster.execute(2, "CREATE TABLE totals AS SELECT sum(amount) AS total, count(*) AS n FROM sales GROUP BY item, day");
+        cluster.execute(
+                2, "CREATE TABLE totals AS SELECT sum(amount) AS total, count(*) AS n FROM sales GROUP BY item, day");
         assertThat(cluster.query(1, sql)).isEqualTo(cluster.query(1, sql.substring(sql.indexOf("SELECT count(*)"))));
     }
 
