@@ -72,7 +72,7 @@ final class LoadCommand implements Callable<Integer> {
         try (LiveLine live = new LiveLine(() -> status)) {
             Loader loader = new Loader(nodes.urls(), retry -> live.above(() -> System.err.println(retry))).withPeers();
             List<Column> columns = loader.columns(table);
-options.useDefaults(loader.defaults(table));
+            options.useDefaults(loader.defaults(table));
             receipt = loader.load(table, columns, Optional.ofNullable(loadId), out -> send(files, columns, out));
         }
         warnings.forEach((warning, about) -> System.err.printf(

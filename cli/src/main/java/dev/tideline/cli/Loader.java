@@ -1,7 +1,5 @@
 package dev.tideline.cli;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
@@ -17,7 +15,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -81,8 +81,8 @@ public final class Loader {
     }
 
     private static List<Column> columns(String url, String table) throws SQLException {
-        String query =
-                "SELECT column_name, kind, digits, decimals, nullable, refuses_rounding FROM " + COLUMNS_OF_TABLE + " ORDER BY ordinal_position";
+        String query = "SELECT column_name, kind, digits, decimals, nullable, refuses_rounding FROM " + COLUMNS_OF_TABLE
+                + " ORDER BY ordinal_position";
         try (Connection connection = Connections.open(url);
                 PreparedStatement statement = connection.prepareStatement(query)) {
             statement.setString(1, table);
@@ -93,7 +93,8 @@ public final class Loader {
                 columns.add(rows.getBoolean(6) ? column.withoutRounding() : column);
             }
             if (columns.isEmpty()) {
-                throw new SQLException("There is no table \"" + table + "\" that you may use.", SqlState.UNDEFINED_TABLE.code());
+                throw new SQLException(
+                        "There is no table \"" + table + "\" that you may use.", SqlState.UNDEFINED_TABLE.code());
             }
             return columns;
         }
@@ -103,7 +104,8 @@ public final class Loader {
     Map<String, String> defaults(String table) throws SQLException, IOException {
         return persistently(url -> {
             try (Connection connection = Connections.open(url);
-                    PreparedStatement listing = connection.prepareStatement("SELECT column_name FROM " + COLUMNS_OF_TABLE + " AND column_default IS NOT NULL");
+                    PreparedStatement listing = connection.prepareStatement(
+                            "SELECT column_name FROM " + COLUMNS_OF_TABLE + " AND column_default IS NOT NULL");
                     PreparedStatement value = connection.prepareStatement("SELECT column_default_value(?, ?)::text")) {
                 listing.setString(1, table);
                 value.setString(1, quoted(table));
@@ -229,8 +231,7 @@ public final class Loader {
                     Statement statement = connection.createStatement()) {
                 PGConnection postgres = connection.unwrap(PGConnection.class);
                 statement.execute("SET tideline.load_id = '" + postgres.escapeLiteral(loadId) + "'");
-                CopyIn copy = postgres.getCopyAPI()
-                        .copyIn("COPY " + quoted(table) + " FROM STDIN (FORMAT batches)");
+                CopyIn copy = postgres.getCopyAPI().copyIn("COPY " + quoted(table) + " FROM STDIN (FORMAT batches)");
                 // If the source fails, closing the connection abandons the load.
                 source.writeTo(batch -> send(copy, batch));
                 maybeSaved = true;

@@ -1,6 +1,5 @@
 package dev.tideline.cli.files;
 
-import dev.tideline.columns.text.ValueText;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
@@ -8,6 +7,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.server.copy.ColumnMapping;
 import java.nio.file.Path;
 import java.text.Normalizer;
@@ -185,7 +185,10 @@ final class FileColumns {
 
     private void warn(Column column, boolean inFile, @Nullable String folderText) {
         if (folderText == null && !inFile) {
-            warnings.accept("Column \"%s\" is not given, so it %s".formatted(column.name(), options.defaults.containsKey(column.name()) ? "has its default" : "is NULL"));
+            warnings.accept("Column \"%s\" is not given, so it %s"
+                    .formatted(
+                            column.name(),
+                            options.defaults.containsKey(column.name()) ? "has its default" : "is NULL"));
         } else if (folderText != null && inFile) {
             warnings.accept(
                     "Column \"%s\" is read from the file, and not from its folder's name".formatted(column.name()));

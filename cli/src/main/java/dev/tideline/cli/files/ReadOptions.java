@@ -1,6 +1,5 @@
 package dev.tideline.cli.files;
 
-import java.util.Map;
 import dev.tideline.columns.Zone;
 import dev.tideline.sql.Encodings;
 import dev.tideline.sql.Statement.CopyFormat;
@@ -8,6 +7,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -77,7 +77,7 @@ final class Completions implements Completer {
         try {
             client.run(
                     "SELECT CASE WHEN NOT is_on_path THEN schema_name END, relation_name, column_name"
- + " FROM system.relations JOIN system.attributes USING (relation_id)",
+                            + " FROM system.relations JOIN system.attributes USING (relation_id)",
                     row -> columnsByTable
                             .computeIfAbsent(
                                     (row[0] == null ? "" : spelled(row[0]) + ".") + spelled(row[1]),

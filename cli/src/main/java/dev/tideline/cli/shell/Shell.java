@@ -29,8 +29,7 @@ public final class Shell {
               \\d [NAME]               lists the tables and views, or the columns of one
               \\format table|csv|json  chooses how rows look; raw_csv is CSV for programs
               \\q, Ctrl-D              leaves""";
-    private static final String TABLES =
-            """
+    private static final String TABLES = """
             SELECT CASE WHEN is_on_path THEN relation_name ELSE schema_name || '.' || relation_name END AS table_name,
                 CASE WHEN is_view THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type
             FROM system.relations WHERE schema_name <> 'system' ORDER BY 1""";

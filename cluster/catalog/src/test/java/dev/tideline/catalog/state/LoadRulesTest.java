@@ -88,7 +88,8 @@ class LoadRulesTest {
         assertThat(send(load("old", veteran, "u", 0))).isEqualTo("saved");
 
         Rights admin = new Rights("tideline", 0, Optional.empty(), true, List.of());
-        run(new Command.OnBehalf(admin, new Command.ChangeUsers(new Users.Drop(List.of("veteran"), false)))).orThrow();
+        run(new Command.OnBehalf(admin, new Command.ChangeUsers(new Users.Drop(List.of("veteran"), false))))
+                .orThrow();
         assertThat(send(load("old", 0, "t", 0))).as("once its user is dropped").isEqualTo("23505");
     }
 

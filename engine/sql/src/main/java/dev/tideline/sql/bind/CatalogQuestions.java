@@ -20,7 +20,8 @@ import java.util.stream.Stream;
 
 /** The functions whose values come from the session's view of the catalog. They are constants of a statement. */
 final class CatalogQuestions {
-    private static final Set<String> NAMES = Set.of("column_default_value", "current_schema",  "has_table_privilege", "has_schema_privilege");
+    private static final Set<String> NAMES =
+            Set.of("column_default_value", "current_schema", "has_table_privilege", "has_schema_privilege");
 
     private CatalogQuestions() {}
 
@@ -35,7 +36,11 @@ final class CatalogQuestions {
             return TypedExpression.of(new Literal(names.currentSchema().orElse(null), Type.TEXT));
         }
         if (function.equals("column_default_value") && arguments.size() == 2) {
-            return defaultValue(binding, arguments.stream().flatMap(term -> text(binding, function, term).stream()).toList());
+            return defaultValue(
+                    binding,
+                    arguments.stream()
+                            .flatMap(term -> text(binding, function, term).stream())
+                            .toList());
         }
         if (!function.startsWith("has_") || arguments.size() < 2 || arguments.size() > 3) {
             throw new SqlException(

@@ -1,25 +1,25 @@
 package dev.tideline.acceptance.security;
 
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import dev.tideline.cli.client.Connections;
-import java.nio.file.Files;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import java.sql.SQLException;
-import org.assertj.core.api.SoftAssertions;
-import dev.tideline.cli.client.StreamingClient;
-import org.junit.jupiter.api.io.TempDir;
-import dev.tideline.acceptance.TestCluster;
-import org.junit.jupiter.api.Timeout;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.sql.Connection;
-import java.sql.Statement;
-import org.junit.jupiter.api.Test;
 import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.TestCluster;
+import dev.tideline.cli.client.Connections;
+import dev.tideline.cli.client.StreamingClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Owners, groups, grants and temporary tables, as several users on several nodes find them. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -42,10 +42,19 @@ class GrantsTest {
     void nobodyChangesAnothersTableWithoutAGrant() throws SQLException {
         run("ann", "CREATE TABLE rollup AS SELECT 1 AS x; CREATE VIEW rolled AS TABLE rollup");
         assertThat(run("rita", "TABLE rollup")).containsExactly("1");
-        refused("bob", "DROP TABLE rollup CASCADE", "DROP VIEW rolled", "CREATE OR REPLACE VIEW rolled AS SELECT 2 AS x",
-                "ALTER TABLE rollup ADD y int", "ALTER TABLE rollup RENAME TO mine", "ALTER TABLE rollup OWNER TO bob",
-                "COMMENT ON TABLE rollup IS 'x'", "GRANT ALL ON rollup TO bob", "REASSIGN OWNED BY ann TO bob",
-                "BEGIN; DROP TABLE rollup CASCADE", "INSERT INTO rollup SELECT 1");
+        refused(
+                "bob",
+                "DROP TABLE rollup CASCADE",
+                "DROP VIEW rolled",
+                "CREATE OR REPLACE VIEW rolled AS SELECT 2 AS x",
+                "ALTER TABLE rollup ADD y int",
+                "ALTER TABLE rollup RENAME TO mine",
+                "ALTER TABLE rollup OWNER TO bob",
+                "COMMENT ON TABLE rollup IS 'x'",
+                "GRANT ALL ON rollup TO bob",
+                "REASSIGN OWNED BY ann TO bob",
+                "BEGIN; DROP TABLE rollup CASCADE",
+                "INSERT INTO rollup SELECT 1");
         refused("rita", "CREATE TABLE hers (x int)", "CREATE SCHEMA hers");
         refused("ann", "ALTER VIEW rolled OWNER TO tideline");
 
@@ -65,21 +74,35 @@ class GrantsTest {
             }
         }
         run("ann", "GRANT UPDATE, DELETE ON rollup TO bob");
-        refused("bob", "TABLE rollup", "DELETE FROM rollup WHERE x = 1", "UPDATE rollup SET x = x + 1", "CREATE TABLE peek (LIKE rollup)",
+        refused(
+                "bob",
+                "TABLE rollup",
+                "DELETE FROM rollup WHERE x = 1",
+                "UPDATE rollup SET x = x + 1",
+                "CREATE TABLE peek (LIKE rollup)",
                 "MERGE INTO rollup USING (SELECT 1 AS y) s ON x = y WHEN MATCHED THEN DELETE");
     }
 
     @Test
     void aGroupsGrantsReachItsMembersAndARevokeReachesOpenBlocks() throws SQLException {
-        CLUSTER.execute(0, "CREATE GROUP finance; CREATE ROLE auditors NOLOGIN IN ROLE finance; CREATE USER aud PASSWORD 'x' IN ROLE auditors");
+        CLUSTER.execute(
+                0,
+                "CREATE GROUP finance; CREATE ROLE auditors NOLOGIN IN ROLE finance; CREATE USER aud PASSWORD 'x' IN ROLE auditors");
         run("ann", "CREATE SCHEMA books; CREATE TABLE books.early AS SELECT 1 AS x");
-        run("ann", "ALTER DEFAULT PRIVILEGES IN SCHEMA books GRANT SELECT, INSERT ON TABLES TO finance; CREATE TABLE books.late (x int)");
+        run(
+                "ann",
+                "ALTER DEFAULT PRIVILEGES IN SCHEMA books GRANT SELECT, INSERT ON TABLES TO finance; CREATE TABLE books.late (x int)");
         refused("aud", "TABLE books.late");
         run("ann", "GRANT USAGE ON SCHEMA books TO finance");
         refused("aud", "TABLE books.early", "CREATE TABLE books.more (x int)");
         refused("rita", "TABLE books.late");
-        assertThat(run("aud", "SELECT table_name FROM system.tables WHERE table_name LIKE 'books%'")).containsExactly("books.late");
-        assertThat(run("aud", "SELECT has_table_privilege('books.late', 'INSERT'), has_table_privilege('books.late', 'DELETE')")).containsExactly("t|f");
+        assertThat(run("aud", "SELECT table_name FROM system.tables WHERE table_name LIKE 'books%'"))
+                .containsExactly("books.late");
+        assertThat(
+                        run(
+                                "aud",
+                                "SELECT has_table_privilege('books.late', 'INSERT'), has_table_privilege('books.late', 'DELETE')"))
+                .containsExactly("t|f");
         assertFails("0LP01", () -> CLUSTER.execute(0, "GRANT auditors TO finance"));
 
         try (StreamingClient writing = new StreamingClient(url(1, "aud"));
@@ -96,7 +119,8 @@ class GrantsTest {
         CLUSTER.execute(0, "ALTER TABLE books.late OWNER TO aud");
         assertFails("2BP01", () -> CLUSTER.execute(0, "DROP USER aud"));
         CLUSTER.execute(0, "REASSIGN OWNED BY aud TO ann; DROP USER aud; DROP GROUP finance");
-        assertThat(run("ann", "SELECT DISTINCT owner, grantee FROM system.grants WHERE schema_name = 'books'")).containsExactly("ann|ann");
+        assertThat(run("ann", "SELECT DISTINCT owner, grantee FROM system.grants WHERE schema_name = 'books'"))
+                .containsExactly("ann|ann");
     }
 
     @Test
@@ -126,14 +150,22 @@ class GrantsTest {
                     "SELECT count(*) FROM (SELECT id FROM %s ORDER BY note::int DESC LIMIT 4600) g",
                     "SELECT count(*) FROM %s a JOIN %<s b ON a.note::int = b.id")) {
                 String query = probe.formatted(view);
-                softly.assertThatCode(() -> assertThat(run("guest", query)).containsExactly("4500")).as(query).doesNotThrowAnyException();
+                softly.assertThatCode(() -> assertThat(run("guest", query)).containsExactly("4500"))
+                        .as(query)
+                        .doesNotThrowAnyException();
             }
         }
         softly.assertAll();
-        refused("guest", "TABLE hr.staff", "EXPLAIN TABLE filtered", "EXPLAIN ANALYZE TABLE filtered", "EXPLAIN CREATE TEMP TABLE t AS TABLE filtered");
+        refused(
+                "guest",
+                "TABLE hr.staff",
+                "EXPLAIN TABLE filtered",
+                "EXPLAIN ANALYZE TABLE filtered",
+                "EXPLAIN CREATE TEMP TABLE t AS TABLE filtered");
         assertThat(run("ann", "EXPLAIN TABLE filtered")).isNotEmpty();
         for (String listing : List.of("tables", "columns", "replicas", "storage")) {
-            assertThat(run("guest", "SELECT table_name FROM system." + listing + " WHERE table_name LIKE 'hr.%'")).isEmpty();
+            assertThat(run("guest", "SELECT table_name FROM system." + listing + " WHERE table_name LIKE 'hr.%'"))
+                    .isEmpty();
         }
 
         // It reads with its owner's rights, as they are now.
@@ -162,7 +194,8 @@ class GrantsTest {
         while (!CLUSTER.query(0, listing).isEmpty()) {
             Thread.sleep(100);
         }
-        assertThat(CLUSTER.query(0, "SELECT view_name FROM system.views WHERE view_name LIKE 'pg_temp%'")).isEmpty();
+        assertThat(CLUSTER.query(0, "SELECT view_name FROM system.views WHERE view_name LIKE 'pg_temp%'"))
+                .isEmpty();
     }
 
     @Test
@@ -181,13 +214,22 @@ class GrantsTest {
         Finished copied = Finished.run("2\n", "psql", "-X", url, "-c", "COPY \"Trips\" (id) FROM STDIN");
         assertThat(copied.exitCode()).as(copied.errors()).isZero();
         Path exported = folder.resolve("out.csv");
-        assertThat(Finished.tideline("export", "--url", url, "dan.\"Trips\"", exported.toString()).exitCode()).isZero();
-        assertThat(Files.readAllLines(exported)).containsExactlyInAnyOrder(
-                "id,state,due", "1.0,new,2026-01-01 08:00:00+00", "1.0,new,2026-01-01 08:00:00+00", "2.0,new,2026-01-01 08:00:00+00");
+        assertThat(Finished.tideline("export", "--url", url, "dan.\"Trips\"", exported.toString())
+                        .exitCode())
+                .isZero();
+        assertThat(Files.readAllLines(exported))
+                .containsExactlyInAnyOrder(
+                        "id,state,due",
+                        "1.0,new,2026-01-01 08:00:00+00",
+                        "1.0,new,2026-01-01 08:00:00+00",
+                        "2.0,new,2026-01-01 08:00:00+00");
 
         Finished described = Finished.run("\\dn\n\\dt\n\\d+ \"Trips\"\n", "psql", "-XAt", url);
         assertThat(described.errors()).isEmpty();
-        assertThat(described.lines()).contains("dan|dan").anyMatch(line -> line.startsWith("dan.Trips|")).anyMatch(line -> line.matches("state\\|text\\|.*'new'.*Where it stands"));
+        assertThat(described.lines())
+                .contains("dan|dan")
+                .anyMatch(line -> line.startsWith("dan.Trips|"))
+                .anyMatch(line -> line.matches("state\\|text\\|.*'new'.*Where it stands"));
     }
 
     private static void refused(String user, String... statements) {

@@ -1,27 +1,25 @@
 package dev.tideline.acceptance.transactions;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.sql.SQLException;
-import java.util.Set;
-import dev.tideline.cli.client.StreamingClient;
-import dev.tideline.acceptance.TestCluster;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.sql.Connection;
-import java.sql.Statement;
+import dev.tideline.acceptance.TestCluster;
+import dev.tideline.cli.client.StreamingClient;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** ALTER TABLE beside open blocks, running writers, merges and crashes. What it does by itself is in alter.sql. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -38,11 +36,15 @@ class AlterTableTest {
         CLUSTER.execute(0, "CREATE TABLE fares (id int, gone text, amount decimal(6,2))");
         try (StreamingClient block = new StreamingClient(CLUSTER.url(1))) {
             block.run("BEGIN; INSERT INTO fares VALUES (1, 'a', 1.25)");
-            CLUSTER.execute(0, "ALTER TABLE fares ADD kind text DEFAULT 'old', DROP gone, ALTER amount TYPE decimal(20,3)", "ALTER TABLE fares RENAME TO prices");
+            CLUSTER.execute(
+                    0,
+                    "ALTER TABLE fares ADD kind text DEFAULT 'old', DROP gone, ALTER amount TYPE decimal(20,3)",
+                    "ALTER TABLE fares RENAME TO prices");
             block.run("INSERT INTO prices VALUES (2, 2.125, 'new'); COMMIT");
         }
         assertThat(CLUSTER.query(2, "TABLE prices ORDER BY id")).containsExactly("1|1.250|old", "2|2.125|new");
-        assertThat(CLUSTER.query(2, "SELECT id FROM prices WHERE amount = 1.25 AND kind = 'old'")).containsExactly("1");
+        assertThat(CLUSTER.query(2, "SELECT id FROM prices WHERE amount = 1.25 AND kind = 'old'"))
+                .containsExactly("1");
     }
 
     @ParameterizedTest
@@ -82,7 +84,10 @@ class AlterTableTest {
     @ValueSource(ints = {2, 32})
     void everyAnswerHoldsWhileWritersMergesAndAltersGoOn(int partitions) throws Exception {
         String table = "events" + partitions;
-        CLUSTER.execute(0, "CREATE TABLE " + table + " (id int, amount decimal(9,0), spare int) PARTITION BY HASH (id) PARTITIONS " + partitions,
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE " + table + " (id int, amount decimal(9,0), spare int) PARTITION BY HASH (id) PARTITIONS "
+                        + partitions,
                 "CREATE VIEW " + table + "_ids AS SELECT id FROM " + table);
         AtomicBoolean altering = new AtomicBoolean(true);
         AtomicInteger batches = new AtomicInteger();
@@ -92,7 +97,10 @@ class AlterTableTest {
                 writers.add(threads.submit(() -> {
                     while (altering.get()) {
                         int first = 100 * batches.getAndIncrement();
-                        CLUSTER.execute(node, "INSERT INTO %s (id, amount) SELECT n, n FROM generate_series(%d, %d) n".formatted(table, first, first + 99));
+                        CLUSTER.execute(
+                                node,
+                                "INSERT INTO %s (id, amount) SELECT n, n FROM generate_series(%d, %d) n"
+                                        .formatted(table, first, first + 99));
                     }
                     return null;
                 }));
@@ -102,7 +110,10 @@ class AlterTableTest {
                     while (batches.get() < 8 * step && writers.stream().noneMatch(Future::isDone)) {
                         Thread.sleep(10);
                     }
-                    CLUSTER.execute(3, "ALTER TABLE %s ADD c%d int NOT NULL DEFAULT %<d, ALTER amount TYPE decimal(%d,%d), DROP spare, ADD spare int".formatted(table, step, 9 + step, step));
+                    CLUSTER.execute(
+                            3,
+                            "ALTER TABLE %s ADD c%d int NOT NULL DEFAULT %<d, ALTER amount TYPE decimal(%d,%d), DROP spare, ADD spare int"
+                                    .formatted(table, step, 9 + step, step));
                     assertConsistent(table, step);
                     if (step == 6) {
                         CLUSTER.kill(4);
@@ -121,9 +132,13 @@ class AlterTableTest {
             Thread.sleep(200);
         }
         assertConsistent(table, 12);
-        assertThat(CLUSTER.query(4, "SELECT count(DISTINCT id), count(*) FROM " + table + "_ids")).containsExactly("%d|%<d".formatted(100 * batches.get()));
-        assertThat(Integer.parseInt(CLUSTER.query(0, "SELECT segments FROM system.storage WHERE table_name = '" + table + "'").getFirst()))
-                .as("segments, which merges have made fewer").isLessThan(batches.get() * partitions / 2);
+        assertThat(CLUSTER.query(4, "SELECT count(DISTINCT id), count(*) FROM " + table + "_ids"))
+                .containsExactly("%d|%<d".formatted(100 * batches.get()));
+        assertThat(Integer.parseInt(
+                        CLUSTER.query(0, "SELECT segments FROM system.storage WHERE table_name = '" + table + "'")
+                                .getFirst()))
+                .as("segments, which merges have made fewer")
+                .isLessThan(batches.get() * partitions / 2);
     }
 
     /** Each count has a filter that statistics could settle, so false ones would show. */
@@ -131,6 +146,9 @@ class AlterTableTest {
         String counts = """
                 SELECT (SELECT count(*) FROM %1$s), (SELECT count(*) FROM %1$s WHERE c%2$d = %2$d AND c1 = 1 AND spare IS NULL),
                     (SELECT count(*) FROM %1$s WHERE amount = id), (SELECT count(*) FROM %1$s WHERE amount >= 300) + (SELECT count(*) FROM %1$s WHERE id < 300)""";
-        assertThat(Set.copyOf(List.of(CLUSTER.query(0, counts.formatted(table, step)).getFirst().split("\\|", -1)))).hasSize(1);
+        assertThat(Set.copyOf(List.of(CLUSTER.query(0, counts.formatted(table, step))
+                        .getFirst()
+                        .split("\\|", -1))))
+                .hasSize(1);
     }
 }

@@ -39,8 +39,8 @@ class OldDefinitionsTest {
                 assertFailsUntilReplaced(cluster, view);
             }
             assertScales(cluster, revision);
-alterAllThatViewsRead(cluster);
-assertOldAnswers(cluster);
+            alterAllThatViewsRead(cluster);
+            assertOldAnswers(cluster);
         }
     }
 
@@ -67,7 +67,11 @@ assertOldAnswers(cluster);
     private static void alterAllThatViewsRead(TestCluster cluster) throws SQLException {
         cluster.execute(0, "CREATE SCHEMA moved");
         for (String table : cluster.query(0, "SELECT table_name FROM system.tables WHERE table_name <> 'answers'")) {
-            String column = cluster.query(0, "SELECT column_name FROM system.columns WHERE table_name = '" + table + "' AND ordinal_position = 1").getFirst();
+            String column = cluster.query(
+                            0,
+                            "SELECT column_name FROM system.columns WHERE table_name = '" + table
+                                    + "' AND ordinal_position = 1")
+                    .getFirst();
             cluster.execute(0, """
                     ALTER TABLE "%1$s" RENAME "%2$s" TO renamed; ALTER TABLE "%1$s" ADD "%2$s" text DEFAULT 'impostor';
                     ALTER TABLE "%1$s" SET SCHEMA moved; CREATE TABLE "%1$s" (impostor int)""".formatted(table, column));

@@ -1,6 +1,5 @@
 package dev.tideline.acceptance.upkeep;
 
-import java.sql.Statement;
 import static dev.tideline.acceptance.TestCluster.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -65,7 +65,7 @@ class OldFolderTest {
             cluster.execute(2, "SET tideline.load_id = 'new'", "INSERT INTO ticks VALUES (-1)");
             assertTicks(cluster, 3);
             assertOldIdsAreRefusedToAnyUserButInANewTable(cluster);
-assertOldWritersKeepTheirPowers(cluster);
+            assertOldWritersKeepTheirPowers(cluster);
 
             // Each log now has entries of both formats. An empty disk is sent them, and an old one replays them.
             cluster.kill(3, 4);
@@ -201,16 +201,19 @@ assertOldWritersKeepTheirPowers(cluster);
     }
 
     private static void assertOldWritersKeepTheirPowers(TestCluster cluster) throws SQLException {
-        cluster.execute(0, "CREATE TABLE newer (n INTEGER)", "CREATE SCHEMA private", "CREATE TABLE private.newer (n INTEGER)");
+        cluster.execute(
+                0, "CREATE TABLE newer (n INTEGER)", "CREATE SCHEMA private", "CREATE TABLE private.newer (n INTEGER)");
         assertThat(cluster.query(0, "TABLE system.old_writers")).containsExactly("early_user", "late_user");
-        String url = "postgresql://early_user:early%20password@127.0.0.1:" + cluster.local().sqlPort(2) + "/tideline";
+        String url = "postgresql://early_user:early%20password@127.0.0.1:"
+                + cluster.local().sqlPort(2) + "/tideline";
         try (Connection user = Connections.open(url);
                 Statement statement = user.createStatement()) {
             statement.execute("INSERT INTO newer VALUES (1); DROP TABLE newer; DROP TABLE early_copy");
             assertFails("42501", () -> statement.execute("TABLE private.newer"));
             cluster.execute(0, "REVOKE writer FROM early_user; GRANT writer TO early_user");
             assertFails("42501", () -> statement.execute("DROP TABLE late_copy"));
-            assertThat(TestCluster.query(user, "SELECT count(*) FROM late_copy")).isNotEmpty();
+            assertThat(TestCluster.query(user, "SELECT count(*) FROM late_copy"))
+                    .isNotEmpty();
         }
     }
 
