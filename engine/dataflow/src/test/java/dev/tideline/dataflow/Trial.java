@@ -22,6 +22,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.physical.PhysicalPlan;
+import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.plan.rewrite.Rewriter;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
@@ -128,7 +129,7 @@ final class Trial {
 
     /** As a gateway makes them, with a careful plan to fall back on. */
     QueryPlans plans(String sql) {
-        return QueryPlans.of(bind(sql), snapshot, Repeatable::of, false, false);
+        return QueryPlans.of(bind(sql), snapshot, RewriteOptions.DEFAULT, Repeatable::of, false, false);
     }
 
     Plan bind(String sql) {

@@ -5,9 +5,12 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.RankLimit;
+import dev.tideline.plan.RepeatedSteps;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certificate.Release;
+import dev.tideline.plan.certificate.Wait;
 import dev.tideline.plan.estimate.Estimates;
+import dev.tideline.plan.estimate.Samples;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PhysicalNode;
@@ -41,14 +44,22 @@ public final class PhysicalPlanner {
     /** The last step, if an earlier run has given rows to the gateway. Should it be a LIMIT, it must go on from those. */
     Optional<Plan> resumed = Optional.empty();
 
+    private RepeatedSteps repeated = RepeatedSteps.NONE;
+
     final RecursionPlacement recursions = new RecursionPlacement(this);
 
-    PhysicalPlanner(Snapshot snapshot, Capacity capacity, boolean allBarriers, LargeSteps large, boolean cautious) {
+    PhysicalPlanner(
+            Snapshot snapshot,
+            Samples samples,
+            Capacity capacity,
+            boolean allBarriers,
+            LargeSteps large,
+            boolean cautious) {
         this.cautious = cautious;
         this.snapshot = snapshot;
         this.capacity = capacity;
         this.large = large;
-        this.estimates = new Estimates(snapshot, large::contains);
+        this.estimates = new Estimates(snapshot, samples, large::contains);
         this.nodes = new NodeFactory(estimates, allBarriers);
         this.scans = new ScanPlacement(snapshot, nodes);
     }
@@ -56,8 +67,18 @@ public final class PhysicalPlanner {
     /** @param allBarriers as a conventional engine would: every exchange waits for all its input */
     public static PhysicalPlan plan(
             Certificate root, Snapshot snapshot, Capacity capacity, boolean allBarriers, LargeSteps large) {
+        return plan(root, snapshot, Samples.NONE, capacity, allBarriers, large);
+    }
+
+    public static PhysicalPlan plan(
+            Certificate root,
+            Snapshot snapshot,
+            Samples samples,
+            Capacity capacity,
+            boolean allBarriers,
+            LargeSteps large) {
         return checked(root, !allBarriers, cautious -> {
-            PhysicalPlanner planner = new PhysicalPlanner(snapshot, capacity, allBarriers, large, cautious);
+            PhysicalPlanner planner = new PhysicalPlanner(snapshot, samples, capacity, allBarriers, large, cautious);
             return planner.planOf(root, allBarriers);
         });
     }
@@ -72,11 +93,13 @@ public final class PhysicalPlanner {
             boolean gatewayHasRows,
             Certificate root,
             Snapshot snapshot,
+            Samples samples,
             Capacity capacity,
             boolean allBarriers,
             LargeSteps large) {
         return checked(root, false, cautious -> {
-            PhysicalPlanner planner = new PhysicalPlanner(snapshot, capacity, allBarriers, large, cautious);
+            PhysicalPlanner planner = new PhysicalPlanner(snapshot, samples, capacity, allBarriers, large, cautious);
+            planner.repeated = RepeatedSteps.of(root.plan());
             return planner.withScans(new WritePlacement(planner, target).place(new Step(root, false), gatewayHasRows));
         });
     }
@@ -91,9 +114,13 @@ public final class PhysicalPlanner {
     }
 
     PhysicalPlan planOf(Certificate root, boolean allBarriers) {
+        repeated = RepeatedSteps.of(root.plan());
         PhysicalNode result = gather(new Step(root, !allBarriers));
         PhysicalPlan plan = withScans(allBarriers ? nodes.barrier(result) : result);
-        return allBarriers || cautious ? plan : Following.addedTo(plan, root);
+        boolean sharesFirst = estimates.hasSamples() && root.waits() == Wait.BARRIER;
+        return allBarriers || cautious
+                ? plan
+                : Following.addedTo(plan, root, step -> sharesFirst && repeated.hasManyReaders(step));
     }
 
     private PhysicalPlan withScans(PhysicalNode root) {
@@ -111,7 +138,17 @@ public final class PhysicalPlanner {
         if (needsBarrier(step)) {
             return nodes.barrier(gather(step.wanted(false)));
         }
-        return recursions.placeLookup(step).or(() -> scans.match(step.plan())).orElseGet(() -> byKind(step));
+        PhysicalNode placed =
+                recursions.placeLookup(step).or(() -> scans.match(step.plan())).orElseGet(() -> byKind(step));
+        return isGatheredForAll(step) && !placed.isOnGateway() ? nodes.gatherShared(placed, step.plan()) : placed;
+    }
+
+    /** Its readers then all begin at the same exchange, which runs once. */
+    private boolean isGatheredForAll(Step step) {
+        return !step.early()
+                && repeated.hasManyReaders(step.plan())
+                && estimates.isWorthGathering(step.plan())
+                && repeated.copies(step.plan()).stream().noneMatch(large::contains);
     }
 
     /** Whether a step's rows are few enough to be worked on by the gateway. */
