@@ -1,17 +1,17 @@
 package dev.tideline.catalog;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
-import dev.tideline.catalog.state.Outcome;
-import java.util.List;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.CompletableFuture;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Cancellation;
-import java.util.ArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Puts the small commits that gather while one is on its way into one entry of the log. An entry costs every voter a sync and
@@ -95,7 +95,8 @@ final class CommitGroups {
             // One statement's cancel must not end the others'.
             all = group.size() == 1
                     ? log.apply(group.getFirst().command)
-                    : Cancellation.withoutStopping(() -> log.apply(new Command.Together(group.stream().map(waiter -> waiter.command).toList())));
+                    : Cancellation.withoutStopping(() -> log.apply(new Command.Together(
+                            group.stream().map(waiter -> waiter.command).toList())));
             return own(all, 0);
         } finally {
             for (int index = 1; index < group.size(); index++) {

@@ -1,6 +1,5 @@
 package dev.tideline.catalog;
 
-import dev.tideline.catalog.state.Screening;
 import dev.tideline.catalog.copy.CatchUp;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
@@ -26,6 +25,7 @@ import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.OldDefinitions;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Revisions;
+import dev.tideline.catalog.state.Screening;
 import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.wire.Versions;
 import dev.tideline.transport.Address;
@@ -75,7 +75,8 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private final Liveness liveness;
     private final Voter voter;
     private final Proposals proposals;
-    private final CommitGroups groups = new CommitGroups(this::log, command -> Screening.mayShareAnEntry(command, local()));
+    private final CommitGroups groups =
+            new CommitGroups(this::log, command -> Screening.mayShareAnEntry(command, local()));
     private final Succession succession;
     private final Thread upkeep =
             Thread.ofPlatform().name("catalog-upkeep").daemon().unstarted(this::keepUp);

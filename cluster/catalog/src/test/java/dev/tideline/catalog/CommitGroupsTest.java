@@ -1,19 +1,20 @@
 package dev.tideline.catalog;
 
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import dev.tideline.catalog.state.Outcome;
-import java.util.stream.LongStream;
-import java.util.List;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.CompletableFuture;
-import dev.tideline.catalog.state.Command;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Outcome;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class CommitGroupsTest {
     private final List<Command> logged = new CopyOnWriteArrayList<>();
@@ -31,7 +32,9 @@ class CommitGroupsTest {
             }
         }
         assertThat(logged).anyMatch(Command.Together.class::isInstance);
-        assertThat(logged.stream().flatMap(entry -> entry instanceof Command.Together all ? all.commands().stream() : Stream.of(entry)))
+        assertThat(logged.stream()
+                        .flatMap(entry ->
+                                entry instanceof Command.Together all ? all.commands().stream() : Stream.of(entry)))
                 .hasSize(400)
                 .doesNotHaveDuplicates();
     }
@@ -40,8 +43,10 @@ class CommitGroupsTest {
     void noneWaitsForOneThatIsStuck() {
         CompletableFuture<Outcome> stuck = new CompletableFuture<>();
         CompletableFuture<Boolean> hasBegun = new CompletableFuture<>();
-        CommitGroups groups = new CommitGroups(command -> hasBegun.complete(true) ? stuck.join() : logSlowly(command), _ -> true);
-        CompletableFuture<Outcome> first = CompletableFuture.supplyAsync(() -> groups.submit(commit(1)), Thread.ofPlatform()::start);
+        CommitGroups groups =
+                new CommitGroups(command -> hasBegun.complete(true) ? stuck.join() : logSlowly(command), _ -> true);
+        CompletableFuture<Outcome> first =
+                CompletableFuture.supplyAsync(() -> groups.submit(commit(1)), Thread.ofPlatform()::start);
         hasBegun.join();
         assertThat(groups.submit(commit(2)).orThrow().id()).isEqualTo(2);
         stuck.complete(new Outcome.Unknown("no answer"));
@@ -56,7 +61,8 @@ class CommitGroupsTest {
 
     private static Outcome outcomeOf(Command command) {
         return command instanceof Command.Together all
-                ? new Outcome.Each(all.commands().stream().map(CommitGroupsTest::outcomeOf).toList())
+                ? new Outcome.Each(
+                        all.commands().stream().map(CommitGroupsTest::outcomeOf).toList())
                 : new Outcome.Saved(1, ((Command.CommitTransaction) command).upload(), false);
     }
 

@@ -140,7 +140,7 @@ class FaultsUnderLoadTest {
             case Outcome.Saved _ -> saved.add(name);
             case Outcome.NotSaved _ -> notSaved.add(name);
             case Outcome.Unknown _ -> {}
- case Outcome.Each each -> throw new AssertionError(name + " got the outcomes of others: " + each);
+            case Outcome.Each each -> throw new AssertionError(name + " got the outcomes of others: " + each);
             case Outcome.Refused refused -> throw new AssertionError(name + " was applied twice: " + refused);
         }
     }

@@ -1,7 +1,5 @@
 package dev.tideline.storage;
 
-import dev.tideline.storage.ingest.StagedFiles;
-import dev.tideline.storage.cluster.Leases;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.segment.ChunkCache;
@@ -13,6 +11,7 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.cluster.Leases;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
 import dev.tideline.storage.cluster.Uploads;
@@ -22,6 +21,7 @@ import dev.tideline.storage.deletes.Rewrites;
 import dev.tideline.storage.disk.Intake;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.LoadMemory;
+import dev.tideline.storage.ingest.StagedFiles;
 import dev.tideline.storage.ingest.Staging;
 import dev.tideline.storage.ingest.WorkerUploads;
 import dev.tideline.storage.placement.Placement;
@@ -97,8 +97,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
         pins = new Pins(transport, catalog, peers);
         uploads = new Uploads(catalog, peers, pins);
         leases = new Leases(catalog, peers, uploads, background.pool("lease", 1));
- stagedFiles = new StagedFiles(catalog);
- Intake intake = new Intake(store, scratch, background.pool("sync", SYNC_THREADS));
+        stagedFiles = new StagedFiles(catalog);
+        Intake intake = new Intake(store, scratch, background.pool("sync", SYNC_THREADS));
         replicas = new Replicas(
                 transport, store, intake, () -> catalog.isUp(catalog.self()), background.pool("disk", DISK_THREADS));
         replicator = new Replicator(catalog, replicas, peers);
@@ -134,7 +134,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 () -> new Staging(catalog, uploads, replicator, replicas, memory));
         background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
         background.everyBeat("staged", whenServing(stagedFiles::repair));
- background.everyBeat("watch", peers::beat, leases::endIfOver, spare::sample);
+        background.everyBeat("watch", peers::beat, leases::endIfOver, spare::sample);
         background.everyBeat("scrub", scrubber::scrub);
         background.everyBeat("preload", new Preloader(store, cache)::preload);
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
@@ -201,7 +201,14 @@ public final class Storage implements SegmentSource, AutoCloseable {
     /** Begins a transaction's changes. That costs nothing until it makes one. */
     public WriteSet begin() {
         Staging staging = new Staging(catalog, uploads, replicator, replicas, memory);
-        return new WriteSet(catalog, staging, leases, stagedFiles, memory, scratch, new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict));
+        return new WriteSet(
+                catalog,
+                staging,
+                leases,
+                stagedFiles,
+                memory,
+                scratch,
+                new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict));
     }
 
     /** For the segments that this node makes as a worker of any node's statement. */

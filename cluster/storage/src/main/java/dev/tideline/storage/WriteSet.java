@@ -1,8 +1,5 @@
 package dev.tideline.storage;
 
-import java.util.function.UnaryOperator;
-import dev.tideline.storage.ingest.StagedFiles;
-import dev.tideline.storage.cluster.Leases;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
@@ -27,9 +24,11 @@ import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.cluster.Leases;
 import dev.tideline.storage.deletes.PendingDeletes;
 import dev.tideline.storage.ingest.FreshPolicy;
 import dev.tideline.storage.ingest.LoadMemory;
+import dev.tideline.storage.ingest.StagedFiles;
 import dev.tideline.storage.ingest.Staging;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
@@ -44,6 +43,7 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 
@@ -98,8 +98,16 @@ public final class WriteSet implements AutoCloseable {
     /** Of the rows in the steps' segments, by table, unless a later step has dropped it. */
     private PMap<String, RowChecksum> staged = HashTreePMap.empty();
 
-    WriteSet(Catalog catalog, Staging staging, Leases leases, StagedFiles stagedFiles, LoadMemory memory, Path scratch, PendingDeletes deletes) {
- this.leases = leases; this.stagedFiles = stagedFiles;
+    WriteSet(
+            Catalog catalog,
+            Staging staging,
+            Leases leases,
+            StagedFiles stagedFiles,
+            LoadMemory memory,
+            Path scratch,
+            PendingDeletes deletes) {
+        this.leases = leases;
+        this.stagedFiles = stagedFiles;
         this.catalog = catalog;
         this.deletes = deletes;
         this.staging = staging;
@@ -127,7 +135,7 @@ public final class WriteSet implements AutoCloseable {
      * 40001 if another transaction has made its commit impossible.
      */
     public CatalogState over(CatalogState committed) {
- followRepairs();
+        followRepairs();
         deletes.follow(steps, committed);
         Preview last = preview.get();
         Preview from = last != null && last.base() == committed ? last : new Preview(committed, 0, committed);
@@ -314,9 +322,11 @@ public final class WriteSet implements AutoCloseable {
                 return new Outcome.Saved(catalog.local().version(), 0, false);
             }
             letUpkeepCatchUp();
- followRepairs();
- if (open.values().stream().anyMatch(write -> write.unstaged().rows() > 0)) { staging.useLeaseIfAny(leases); }
- Set<Long> justShipped = stage(List.copyOf(open.values()));
+            followRepairs();
+            if (open.values().stream().anyMatch(write -> write.unstaged().rows() > 0)) {
+                staging.useLeaseIfAny(leases);
+            }
+            Set<Long> justShipped = stage(List.copyOf(open.values()));
             followDeletedRows();
             for (int attempt = 1, relocations = 0; ; attempt++) {
                 Command commit = vouchedCommit(justShipped, load);
@@ -343,7 +353,10 @@ public final class WriteSet implements AutoCloseable {
     public void close() {
         rollBackTo(new Mark(0, HashTreePMap.empty()));
         written.clear();
- if (watch != null) { watch.close(); watch = null; }
+        if (watch != null) {
+            watch.close();
+            watch = null;
+        }
         deletes.close();
         staging.close();
     }
@@ -451,6 +464,8 @@ public final class WriteSet implements AutoCloseable {
     }
 
     private void replaceSegments(UnaryOperator<Segment> successor) {
-        steps.replaceAll(step -> step instanceof Append(long table, List<Segment> segments) ? new Append(table, segments.stream().map(successor).toList()) : step);
+        steps.replaceAll(step -> step instanceof Append(long table, List<Segment> segments)
+                ? new Append(table, segments.stream().map(successor).toList())
+                : step);
     }
 }

@@ -1,8 +1,5 @@
 package dev.tideline.storage;
 
-import java.util.Set;
-import dev.tideline.storage.disk.SegmentStore;
-import java.util.concurrent.ConcurrentHashMap;
 import static dev.tideline.storage.StorageCluster.await;
 import static dev.tideline.storage.StorageCluster.ids;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,11 +14,14 @@ import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.FreshPolicy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -244,7 +244,10 @@ class FreshUpkeepTest {
         for (int commit = 0; commit < 10; commit++) {
             cluster.insert(0, table, rows, ++rows);
         }
-        int silent = fresh().getLast().replicas().stream().filter(node -> node != 0).findFirst().orElseThrow();
+        int silent = fresh().getLast().replicas().stream()
+                .filter(node -> node != 0)
+                .findFirst()
+                .orElseThrow();
         cluster.setDeaf(silent, true);
         long startNanos = System.nanoTime();
         cluster.insert(0, table, rows, ++rows);
@@ -262,8 +265,13 @@ class FreshUpkeepTest {
                 cluster.stop(node);
                 cluster.wipe(node);
                 cluster.start(node);
-                await("every file has three copies again", () -> changes.over(cluster.catalog.state()).table(fewer.id()).orElseThrow().segments().stream()
-                        .allMatch(segment -> segment.replicas().stream().filter(holder -> holds(holder, segment)).count() >= 3));
+                await(
+                        "every file has three copies again",
+                        () -> changes.over(cluster.catalog.state()).table(fewer.id()).orElseThrow().segments().stream()
+                                .allMatch(segment -> segment.replicas().stream()
+                                                .filter(holder -> holds(holder, segment))
+                                                .count()
+                                        >= 3));
             }
             changes.commit().orThrow();
         }
@@ -271,7 +279,8 @@ class FreshUpkeepTest {
     }
 
     private boolean holds(int node, Segment segment) {
-        return cluster.files(node).stream().anyMatch(file -> SegmentStore.named(file).orElseThrow().segment() == segment.id());
+        return cluster.files(node).stream()
+                .anyMatch(file -> SegmentStore.named(file).orElseThrow().segment() == segment.id());
     }
 
     @Test

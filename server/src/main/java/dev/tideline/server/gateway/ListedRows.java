@@ -1,11 +1,11 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.Vector;
+import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import java.util.Optional;
-import dev.tideline.plan.Expression;
-import dev.tideline.columns.Batches;
-import dev.tideline.columns.Batch;
 
 /** The rows of an {@code INSERT ... VALUES} that binding has already worked out. They need no query. */
 final class ListedRows {
@@ -16,9 +16,14 @@ final class ListedRows {
         return switch (plan) {
             case Plan.Rows rows when !rows.rows().isEmpty() -> Optional.of(Batch.ofRows(rows.types(), rows.rows()));
             case Plan.Project project
-            when project.input() instanceof Plan.Rows && project.expressions().stream().allMatch(ListedRows::isAtHand) ->
+            when project.input() instanceof Plan.Rows
+                    && project.expressions().stream().allMatch(ListedRows::isAtHand) ->
                 of(project.input())
-                        .map(rows -> new Batch(rows.size(), project.expressions().stream().map(value -> column(value, rows)).toList()));
+                        .map(rows -> new Batch(
+                                rows.size(),
+                                project.expressions().stream()
+                                        .map(value -> column(value, rows))
+                                        .toList()));
             default -> Optional.empty();
         };
     }

@@ -1,9 +1,5 @@
 package dev.tideline.server.gateway;
 
-import java.util.function.Supplier;
-import dev.tideline.sql.tree.QueryNode;
-import java.util.Optional;
-import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SpillSpace;
@@ -22,9 +18,12 @@ import dev.tideline.server.session.Rows;
 import dev.tideline.sql.ColumnLists;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
+import dev.tideline.sql.tree.QueryNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Runs INSERT and COPY FROM. Each method returns how many rows it added. */
@@ -48,7 +47,10 @@ final class RowWrites {
             Plan plan = planner.plan(insert, write.view().context(request));
             return new BoundInsert(target, plan, ListedRows.of(plan));
         };
-        BoundInsert bound = (insert.source().tree() instanceof QueryNode.ValuesList ? write.view().tryWithLocalCopy(binding) : Optional.<BoundInsert>empty()).filter(quick -> quick.rows().isPresent())
+        BoundInsert bound = (insert.source().tree() instanceof QueryNode.ValuesList
+                        ? write.view().tryWithLocalCopy(binding)
+                        : Optional.<BoundInsert>empty())
+                .filter(quick -> quick.rows().isPresent())
                 .orElseGet(binding);
         if (bound.rows().isEmpty()) {
             return addResult(bound.target(), request, bound.plan(), write);

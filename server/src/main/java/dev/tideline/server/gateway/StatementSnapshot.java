@@ -1,12 +1,11 @@
 package dev.tideline.server.gateway;
 
-import java.util.function.Supplier;
-import dev.tideline.columns.SqlException;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Rights;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.server.session.Database.Caller;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The one snapshot that a statement sees, with its transaction's changes on top. It is taken when the first table is
@@ -59,8 +59,10 @@ final class StatementSnapshot implements AutoCloseable {
             Instant now,
             Caller caller,
             Rights rights,
-            boolean followsASnapshot, Function<CatalogState, HeldCatalogs.Hold> holding) {
- this.followsASnapshot = followsASnapshot; this.rights = rights;
+            boolean followsASnapshot,
+            Function<CatalogState, HeldCatalogs.Hold> holding) {
+        this.followsASnapshot = followsASnapshot;
+        this.rights = rights;
         this.holding = holding;
         this.now = now;
         this.changes = changes;

@@ -1,6 +1,5 @@
 package dev.tideline.catalog.state;
 
-import java.util.Map;
 import dev.tideline.catalog.state.Command.AbortUpload;
 import dev.tideline.catalog.state.Command.BeginUpload;
 import dev.tideline.catalog.state.Command.ChangeReplicas;
@@ -26,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -55,8 +55,6 @@ final class CommandRules {
 
     /** Whose command it is. The cluster's own commands are as the operator's of an earlier release. */
     private Rights rights = Rights.OPERATOR;
-
-    
 
     private CommandRules(CatalogState before, long version, long clockMillis) {
         this.version = version;
@@ -102,7 +100,8 @@ final class CommandRules {
             // A logged command is replayed for ever, so it must never stop a node. Should the bug be this node's alone,
             // its lineage will differ from the others'.
             String message = "a malformed command raised " + bug.getClass().getName();
-            return new CommandRules(before, version, clockMillis).finish(new Outcome.Refused(SqlState.INTERNAL, message));
+            return new CommandRules(before, version, clockMillis)
+                    .finish(new Outcome.Refused(SqlState.INTERNAL, message));
         }
     }
 
@@ -156,7 +155,7 @@ final class CommandRules {
                 yield saved(0);
             }
             case BeginUpload(int owner, boolean isLease) -> begin(owner, isLease);
- case Command.Together _ -> throw new Refusal(SqlState.INTERNAL, "only commits of rows can share an entry");
+            case Command.Together _ -> throw new Refusal(SqlState.INTERNAL, "only commits of rows can share an entry");
             case AbortUpload(long upload) -> abort(upload);
             case CommitLoad load when isKnown(load.loadId()) -> repeat(load.upload());
             case CommitLoad load -> load(load.upload(), load.table(), load.segments(), load.loadId());
@@ -239,7 +238,8 @@ final class CommandRules {
             if (!tables.ids().containsKey(name)) {
                 throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + name + "\" was renamed");
             }
-            savedLoads = savedLoads.plus(load.id(), tables.ids().get(name), rows, load.user(), clockMillis, Member.commonRevision(members));
+            savedLoads = savedLoads.plus(
+                    load.id(), tables.ids().get(name), rows, load.user(), clockMillis, Member.commonRevision(members));
         });
         Budget.of(members).checkShare(state(), load.user());
     }
@@ -452,7 +452,7 @@ final class CommandRules {
     }
 
     private Outcome repeat(long upload) {
- useUp(upload);
+        useUp(upload);
         return new Outcome.Saved(version, 0, true);
     }
 

@@ -174,11 +174,14 @@ public final class Footprint {
     /** Those that are not yet packed are few. */
     static long loadIds(CatalogState state) {
         return LOAD_ID * LoadIds.IDS_PER_PACK * state.loads.packs().size()
-                + SAVED_LOAD * state.savedLoads.packedItems() + SMALL_SAVED_LOAD * state.savedLoads.smallItems();
+                + SAVED_LOAD * state.savedLoads.packedItems()
+                + SMALL_SAVED_LOAD * state.savedLoads.smallItems();
     }
 
     static long loadIds(CatalogState state, long user) {
-        return LOAD_ID * state.loads.packedKeysOf(user) + SAVED_LOAD * state.savedLoads.packedItemsOf(user) + SMALL_SAVED_LOAD * state.savedLoads.smallItemsOf(user);
+        return LOAD_ID * state.loads.packedKeysOf(user)
+                + SAVED_LOAD * state.savedLoads.packedItemsOf(user)
+                + SMALL_SAVED_LOAD * state.savedLoads.smallItemsOf(user);
     }
 
     /** A new view's premises repeat the views that it names, as often as it is made. What is dropped is repeated once. */

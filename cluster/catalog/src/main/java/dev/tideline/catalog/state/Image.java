@@ -52,8 +52,8 @@ record Image(
                 .byId()
                 .values()
                 .forEach(stored -> stored.snapshot().pages().forEach(page -> parts.add(page.encoded())));
- history.state().savedLoads.smallPacks().forEach(pack -> parts.add(pack.bytes()));
- return parts;
+        history.state().savedLoads.smallPacks().forEach(pack -> parts.add(pack.bytes()));
+        return parts;
     }
 
     static History decode(List<byte[]> parts) {

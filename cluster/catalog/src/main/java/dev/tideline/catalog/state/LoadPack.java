@@ -1,18 +1,18 @@
 package dev.tideline.catalog.state;
 
-import java.util.TreeMap;
-import java.util.stream.Stream;
-import dev.tideline.columns.RowHash;
-import java.util.Optional;
-import java.util.Map;
-import dev.tideline.columns.wire.MalformedException;
 import dev.tideline.columns.LittleEndian;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.Comparator;
-import java.util.Collection;
+import dev.tideline.columns.RowHash;
+import dev.tideline.columns.wire.MalformedException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Some saved load ids, at sixteen bytes each, in one array that serves in memory and in a snapshot. An item has 40 bits of
@@ -31,7 +31,8 @@ final class LoadPack {
     record Head(Map<Long, Integer> countsByUser, long lastMillis) {}
 
     private record Words(long first, long second) {
-        static final Comparator<Words> ORDER = Comparator.comparingLong(Words::first).thenComparingLong(Words::second);
+        static final Comparator<Words> ORDER =
+                Comparator.comparingLong(Words::first).thenComparingLong(Words::second);
 
         static Words of(SavedLoads.Key key, long sum) {
             long rest = RowHash.mix(key.ofIdAndTable());

@@ -1,9 +1,9 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Since;
-import java.util.List;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import java.util.List;
 
 /** What became of a command. */
 public sealed interface Outcome {
@@ -29,14 +29,15 @@ public sealed interface Outcome {
     record Unknown(String message) implements Outcome {}
 
     default boolean hasRefusal() {
-        return this instanceof Refused || this instanceof Each each && each.outcomes().stream().anyMatch(Outcome::hasRefusal);
+        return this instanceof Refused
+                || this instanceof Each each && each.outcomes().stream().anyMatch(Outcome::hasRefusal);
     }
 
     /** This if it is saved; otherwise throws the error for the client. */
     default Saved orThrow() {
         return switch (this) {
             case Saved saved -> saved;
- case Each _ -> throw new IllegalStateException("Each command has an outcome of its own");
+            case Each _ -> throw new IllegalStateException("Each command has an outcome of its own");
             case Refused(SqlState state, String message) -> throw new SqlException(state, message);
             case NotSaved(String message) -> throw new SqlException(SqlState.UNREACHABLE, message);
             case Unknown(String message) -> throw new SqlException(SqlState.OUTCOME_UNKNOWN, message);

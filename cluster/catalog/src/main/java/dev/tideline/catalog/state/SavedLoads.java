@@ -1,16 +1,16 @@
 package dev.tideline.catalog.state;
 
-import java.util.function.Supplier;
 import dev.tideline.columns.Since;
+import dev.tideline.columns.table.RowChecksum;
 import java.time.Duration;
 import java.util.ArrayList;
-import dev.tideline.columns.table.RowChecksum;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -92,14 +92,22 @@ record SavedLoads(List<Pack> packs, List<LoadPack> smallPacks, Recent<Key, Item>
     }
 
     /** As plain records, for a snapshot. */
-    record Stored(List<Pack> packs, List<Item> oldestFirst, @Since(6) List<LoadPack.Head> smallPacks) {
+    record Stored(
+            List<Pack> packs,
+            List<Item> oldestFirst,
+            @Since(6) List<LoadPack.Head> smallPacks) {
         /** @param parts gives each small pack's bytes in turn */
         SavedLoads restore(Supplier<byte[]> parts) {
             Recent<Key, Item> recent = Recent.empty();
             for (Item item : oldestFirst) {
                 recent = recent.plus(item.key(), item, item.clockMillis());
             }
-            return new SavedLoads(packs, smallPacks.stream().map(head -> new LoadPack(head, parts.get())).toList(), recent);
+            return new SavedLoads(
+                    packs,
+                    smallPacks.stream()
+                            .map(head -> new LoadPack(head, parts.get()))
+                            .toList(),
+                    recent);
         }
     }
 
@@ -112,20 +120,25 @@ record SavedLoads(List<Pack> packs, List<LoadPack> smallPacks, Recent<Key, Item>
     Lookup lookUp(String id) {
         long[] digest = LoadIds.sha256(id);
         List<Pack> having = packs.stream().filter(pack -> pack.hasId(digest[0])).toList();
-        List<LoadPack> smallHaving = smallPacks.stream().filter(pack -> pack.mayHaveId(digest[0])).toList();
+        List<LoadPack> smallHaving =
+                smallPacks.stream().filter(pack -> pack.mayHaveId(digest[0])).toList();
         return table -> {
             Key key = Key.of(digest, table);
             return Optional.ofNullable(newest.get(key))
                     .map(Item::sums)
                     .or(() -> having.stream()
                             .flatMap(pack -> pack.find(key).stream())
-                            .findAny()).map(LoadPack::brief).or(() -> smallHaving.stream().flatMap(pack -> pack.find(key).stream()).findAny());
+                            .findAny())
+                    .map(LoadPack::brief)
+                    .or(() -> smallHaving.stream()
+                            .flatMap(pack -> pack.find(key).stream())
+                            .findAny());
         };
     }
 
     /** The table must not have the id yet, and the clock must not fall. */
     SavedLoads plus(String id, long table, RowChecksum rows, long user, long clockMillis, int revision) {
- Key key = Key.of(LoadIds.sha256(id), table);
+        Key key = Key.of(LoadIds.sha256(id), table);
         Recent<Key, Item> grown = newest.plus(key, new Item(key, Sums.of(rows), user, clockMillis), clockMillis);
         if (grown.values().size() < ITEMS_PER_PACK) {
             return new SavedLoads(packs, smallPacks, grown);
@@ -133,7 +146,9 @@ record SavedLoads(List<Pack> packs, List<LoadPack> smallPacks, Recent<Key, Item>
         if (revision >= REVISION_OF_SMALL_PACKS) {
             List<LoadPack> small = new ArrayList<>(smallPacks);
             LoadPack latest = LoadPack.of(grown.values().values(), clockMillis);
-            boolean joinsLast = !small.isEmpty() && small.getLast().size() < LoadPack.MOST_ITEMS && clockMillis - small.getLast().head().lastMillis() < MOST_MILLIS_BETWEEN_JOINED;
+            boolean joinsLast = !small.isEmpty()
+                    && small.getLast().size() < LoadPack.MOST_ITEMS
+                    && clockMillis - small.getLast().head().lastMillis() < MOST_MILLIS_BETWEEN_JOINED;
             small.add(joinsLast ? small.removeLast().followedBy(latest) : latest);
             return new SavedLoads(packs, List.copyOf(small), Recent.empty());
         }
@@ -152,7 +167,8 @@ record SavedLoads(List<Pack> packs, List<LoadPack> smallPacks, Recent<Key, Item>
         while (expired < smallPacks.size() && smallPacks.get(expired).head().lastMillis() < clockMillis) {
             expired++;
         }
-        List<LoadPack> smallKept = expired == 0 ? smallPacks : List.copyOf(smallPacks.subList(expired, smallPacks.size()));
+        List<LoadPack> smallKept =
+                expired == 0 ? smallPacks : List.copyOf(smallPacks.subList(expired, smallPacks.size()));
         return new SavedLoads(kept, smallKept, newest.forgetBefore(clockMillis));
     }
 
@@ -171,13 +187,17 @@ record SavedLoads(List<Pack> packs, List<LoadPack> smallPacks, Recent<Key, Item>
     }
 
     long smallItemsOf(long user) {
-        return smallPacks.stream().mapToLong(pack -> pack.head().countsByUser().getOrDefault(user, 0)).sum();
+        return smallPacks.stream()
+                .mapToLong(pack -> pack.head().countsByUser().getOrDefault(user, 0))
+                .sum();
     }
 
     Stored stored() {
         return new Stored(
                 packs,
                 newest.oldestFirst().stream()
-                        .map(each -> newest.get(each.key())).toList(), smallPacks.stream().map(LoadPack::head).toList());
+                        .map(each -> newest.get(each.key()))
+                        .toList(),
+                smallPacks.stream().map(LoadPack::head).toList());
     }
 }

@@ -38,7 +38,8 @@ public final class Screening {
     public static boolean mayShareAnEntry(Command command, CatalogState state) {
         try {
             Command change = command instanceof Command.OnBehalf asked ? asked.command() : command;
-            return Footprint.unpackedSegments(change) <= MOST_SHARING_BYTES && entries(command, state).size() == 1;
+            return Footprint.unpackedSegments(change) <= MOST_SHARING_BYTES
+                    && entries(command, state).size() == 1;
         } catch (Refusal _) {
             return false;
         }

@@ -55,7 +55,8 @@ record SegmentIndex(PSortedMap<Long, Block> blocks) {
 
     /** Takes new ids, and known ones with the partition {@link #ABSENT}, which are removed. */
     SegmentIndex with(Stream<Listing> changes) {
-        List<Listing> sorted = changes.sorted(Comparator.comparingLong(Listing::id)).toList();
+        List<Listing> sorted =
+                changes.sorted(Comparator.comparingLong(Listing::id)).toList();
         // A small commit adds one id, many times a second, on every node.
         if (sorted.size() == 1
                 && sorted.getFirst().partition() != ABSENT

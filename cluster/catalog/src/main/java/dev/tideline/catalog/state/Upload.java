@@ -12,10 +12,12 @@ import org.pcollections.TreePMap;
  * @param withdrawals for each node whose {@linkplain Vouching word} was withdrawn since it began, the last such version
  * @param isLease any number of transactions may commit under it, and only its abortion ends it
  */
-public record Upload(long id, int owner, @Since(2) Map<Integer, Long> withdrawals, @Since(6) boolean isLease) {
+public record Upload(
+        long id,
+        int owner,
+        @Since(2) Map<Integer, Long> withdrawals,
+        @Since(6) boolean isLease) {
     private static final int SEQUENCE_BITS = 24;
-
-    
 
     Upload withWithdrawal(int node, long version) {
         return new Upload(id, owner, TreePMap.from(withdrawals).plus(node, version), isLease);

@@ -1,12 +1,12 @@
 package dev.tideline.catalog.state;
 
-import java.util.stream.Stream;
 import dev.tideline.columns.Since;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The codec lets any reference be null. One that got into the catalog would trip every node that read it, for ever. */
 final class WellFormed {
@@ -15,7 +15,8 @@ final class WellFormed {
         @Override
         protected List<RecordComponent> computeValue(Class<?> type) {
             return Stream.of(type.getRecordComponents())
-                    .filter(component -> !component.getName().equals("loadId") && !component.isAnnotationPresent(Since.class))
+                    .filter(component ->
+                            !component.getName().equals("loadId") && !component.isAnnotationPresent(Since.class))
                     .toList();
         }
     };

@@ -1,21 +1,21 @@
 package dev.tideline.catalog.state;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.tideline.columns.wire.Versions;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.RowChecksum;
+import dev.tideline.columns.wire.Versions;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How long the catalog keeps load ids, how many, and what it makes of those from earlier releases. */
 class LoadRulesTest {
@@ -67,20 +67,37 @@ class LoadRulesTest {
     void oneUserHasRoomForFiftyWritesASecond() {
         run(new Command.SetHeap(0, 3776L << 20));
         int packs = (int) (50 * Duration.ofDays(8).toSeconds() / LoadPack.MOST_ITEMS) + 1;
-        LoadPack full = new LoadPack(new LoadPack.Head(Map.of(1L, LoadPack.MOST_ITEMS), 0), new byte[16 * LoadPack.MOST_ITEMS]);
+        LoadPack full =
+                new LoadPack(new LoadPack.Head(Map.of(1L, LoadPack.MOST_ITEMS), 0), new byte[16 * LoadPack.MOST_ITEMS]);
         CatalogState state = history.state();
         CatalogState loaded = new CatalogState(
-                state.identity(), state.version(), state.clockMillis(), state.members(), state.tables, state.aggregates(), state.uploads(), state.loads,
-                new SavedLoads(List.of(), Collections.nCopies(packs, full), Recent.empty()), state.views, state.users(), state.registry);
-        assertThat(verdict(loaded.apply(load("one more", 1, "t", 0), 0).outcome())).isEqualTo("saved");
+                state.identity(),
+                state.version(),
+                state.clockMillis(),
+                state.members(),
+                state.tables,
+                state.aggregates(),
+                state.uploads(),
+                state.loads,
+                new SavedLoads(List.of(), Collections.nCopies(packs, full), Recent.empty()),
+                state.views,
+                state.users(),
+                state.registry);
+        assertThat(verdict(loaded.apply(load("one more", 1, "t", 0), 0).outcome()))
+                .isEqualTo("saved");
     }
 
     @Test
     void commitsThatShareAnEntryStandOrFallAlone() {
         Outcome outcome = run(new Command.Together(List.of(
-                load("a", 1, "t", 1), load("a", 1, "t", 2), load("a", 1, "t", 1), new Command.DropTable("u"), load("b", 1, "t", 1))));
+                load("a", 1, "t", 1),
+                load("a", 1, "t", 2),
+                load("a", 1, "t", 1),
+                new Command.DropTable("u"),
+                load("b", 1, "t", 1))));
         history = History.decode(history.encode());
-        assertThat(((Outcome.Each) outcome).outcomes().stream().map(LoadRulesTest::verdict)).containsExactly("saved", "23505", "repeat", "XX000", "saved");
+        assertThat(((Outcome.Each) outcome).outcomes().stream().map(LoadRulesTest::verdict))
+                .containsExactly("saved", "23505", "repeat", "XX000", "saved");
         assertThat(history.state().table("u")).isPresent();
         assertThat(send(load("b", 1, "t", 1))).isEqualTo("repeat");
     }

@@ -1,13 +1,13 @@
 package dev.tideline.storage.cluster;
 
+import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Upload;
 import dev.tideline.columns.SqlException;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.util.concurrent.Executor;
-import dev.tideline.catalog.Catalog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * While commits keep coming, keeps an upload open ahead of them, so that each costs the log one entry and not two. A lease is
@@ -48,7 +48,9 @@ public final class Leases {
         long now = peers.beats();
         inStream = now - askedAtBeat <= MOST_BEATS_APART ? inStream + 1 : 1;
         askedAtBeat = now;
-        if (inStream >= FEWEST_IN_A_STREAM && !isRenewing && (current == null || now - leasedAtBeat >= RENEWED_AFTER_BEATS)) {
+        if (inStream >= FEWEST_IN_A_STREAM
+                && !isRenewing
+                && (current == null || now - leasedAtBeat >= RENEWED_AFTER_BEATS)) {
             renewer.execute(this::renew);
             isRenewing = true;
         }
@@ -59,7 +61,8 @@ public final class Leases {
     public synchronized void endIfOver() {
         if (current != null
                 && (peers.beats() - leasedAtBeat >= ENDED_AFTER_BEATS
-                        || !(catalog.local().uploads().get(current.upload()) instanceof Upload open && open.withdrawals().isEmpty()))) {
+                        || !(catalog.local().uploads().get(current.upload()) instanceof Upload open
+                                && open.withdrawals().isEmpty()))) {
             replace(null);
         }
     }

@@ -1,8 +1,5 @@
 package dev.tideline.storage.disk;
 
-import java.util.concurrent.FutureTask;
-import java.util.Set;
-import java.util.HashSet;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -15,15 +12,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 
 /** Makes arriving files durable: write, verify, sync, rename, and sync the directory. */
 public final class Intake {
@@ -93,7 +92,8 @@ public final class Intake {
             }
         }
         // A small commit's one file does not queue behind the hundreds of a load.
-        for (Future<Void> completion : completions.size() == 1 ? List.of(runHere(completions.getFirst())) : syncers.invokeAll(completions)) {
+        for (Future<Void> completion :
+                completions.size() == 1 ? List.of(runHere(completions.getFirst())) : syncers.invokeAll(completions)) {
             try {
                 completion.get();
             } catch (ExecutionException failure) {

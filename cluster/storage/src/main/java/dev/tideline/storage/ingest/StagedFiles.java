@@ -1,22 +1,22 @@
 package dev.tideline.storage.ingest;
 
-import dev.tideline.catalog.state.Upload;
-import java.util.TreeMap;
-import dev.tideline.columns.table.Table;
-import java.util.function.Supplier;
-import dev.tideline.columns.SqlException;
-import java.util.Set;
-import dev.tideline.columns.table.Segment;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.Map;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Upload;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the files of open transactions on three nodes. No table lists them, so repair does not see them, and a block may stay
@@ -57,7 +57,9 @@ public final class StagedFiles {
 
         /** With the nodes that were last known to hold it. */
         public Segment latest(Segment segment) {
-            return files.get(segment.id()) instanceof Owned owned ? segment.withReplicas(owned.segment().replicas()) : segment;
+            return files.get(segment.id()) instanceof Owned owned
+                    ? segment.withReplicas(owned.segment().replicas())
+                    : segment;
         }
 
         @Override
@@ -66,19 +68,26 @@ public final class StagedFiles {
         }
 
         private void repair(CatalogState state) {
-            Map<Integer, Long> withdrawals = state.uploads().get(upload) instanceof Upload open ? open.withdrawals() : Map.of();
+            Map<Integer, Long> withdrawals =
+                    state.uploads().get(upload) instanceof Upload open ? open.withdrawals() : Map.of();
             if (withdrawals.values().stream().noneMatch(version -> version > repairedThrough)) {
                 return;
             }
             Map<Long, Owned> doubted = new TreeMap<>(files);
-            doubted.values().removeIf(owned -> owned.segment().replicas().stream().noneMatch(node -> withdrawals.getOrDefault(node, 0L) > repairedThrough));
+            doubted.values()
+                    .removeIf(owned -> owned.segment().replicas().stream()
+                            .noneMatch(node -> withdrawals.getOrDefault(node, 0L) > repairedThrough));
             if (stagings.get().orElse(null) instanceof Staging staging) {
                 try (staging) {
                     staging.restore(
-                                    doubted.values().stream().map(Owned::segment).toList(),
-                                    id -> Objects.requireNonNull(doubted.get(id)).table(),
+                                    doubted.values().stream()
+                                            .map(Owned::segment)
+                                            .toList(),
+                                    id -> Objects.requireNonNull(doubted.get(id))
+                                            .table(),
                                     _ -> true)
-                            .forEach((id, copied) -> files.computeIfPresent(id, (_, old) -> new Owned(old.table(), copied)));
+                            .forEach((id, copied) ->
+                                    files.computeIfPresent(id, (_, old) -> new Owned(old.table(), copied)));
                     hasNews.set(true);
                 }
             }

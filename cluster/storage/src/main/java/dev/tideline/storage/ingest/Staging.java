@@ -1,7 +1,5 @@
 package dev.tideline.storage.ingest;
 
-import java.util.function.Supplier;
-import dev.tideline.storage.cluster.Leases;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
@@ -10,6 +8,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
+import dev.tideline.storage.cluster.Leases;
 import dev.tideline.storage.cluster.Uploads;
 import dev.tideline.storage.disk.FileBytes;
 import dev.tideline.storage.placement.Placement;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 

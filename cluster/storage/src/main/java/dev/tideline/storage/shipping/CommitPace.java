@@ -1,8 +1,8 @@
 package dev.tideline.storage.shipping;
 
-import java.util.Map;
-import java.util.List;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -20,7 +20,9 @@ final class CommitPace {
     private final Map<Integer, Long> lateAtNanos = new ConcurrentHashMap<>();
 
     static boolean appliesTo(List<ReplicationFile> cargo) {
-        return cargo.stream().allMatch(file -> file.segment().isFresh() && file.segment().replicas().isEmpty())
+        return cargo.stream()
+                        .allMatch(file -> file.segment().isFresh()
+                                && file.segment().replicas().isEmpty())
                 && cargo.stream().mapToLong(file -> file.segment().bytes()).sum() <= MOST_BYTES;
     }
 

@@ -1,6 +1,5 @@
 package dev.tideline.storage.shipping;
 
-import java.util.Optional;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -16,6 +15,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -113,14 +113,16 @@ final class ReplicationRun {
             Replicas replicas,
             PeerHealth peers,
             Placement racks,
-            TransferPace transferPace, Optional<CommitPace> commitPace, long upload,
+            TransferPace transferPace,
+            Optional<CommitPace> commitPace,
+            long upload,
             List<ReplicationFile> cargo) {
         this.replicas = replicas;
         this.peers = peers;
         this.racks = racks;
         this.transferPace = transferPace;
         this.commitPace = commitPace;
- this.upload = upload;
+        this.upload = upload;
         this.files = cargo.stream().map(File::new).toList();
     }
 
@@ -329,7 +331,8 @@ final class ReplicationRun {
 
     private boolean isTroubled(int node) {
         Lane lane = lanes.get(node);
-        return lane != null && (lane.stalled || lane.failures > 0) || commitPace.filter(pace -> pace.passesOver(node)).isPresent();
+        return lane != null && (lane.stalled || lane.failures > 0)
+                || commitPace.filter(pace -> pace.passesOver(node)).isPresent();
     }
 
     private int failures(int node) {
@@ -341,7 +344,10 @@ final class ReplicationRun {
         Cancellation.checkBeforeWaiting();
         try {
             long pollNanos = TimeUnit.MILLISECONDS.toNanos(POLL_MILLIS);
-            long untilLate = lanes.values().stream().mapToLong(this::nanosUntilLate).min().orElse(pollNanos);
+            long untilLate = lanes.values().stream()
+                    .mapToLong(this::nanosUntilLate)
+                    .min()
+                    .orElse(pollNanos);
             Reply reply = replies.poll(Math.min(pollNanos, untilLate), TimeUnit.NANOSECONDS);
             if (reply == null && untilLate >= pollNanos) {
                 idlePolls++;

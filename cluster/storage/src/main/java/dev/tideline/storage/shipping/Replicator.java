@@ -1,11 +1,11 @@
 package dev.tideline.storage.shipping;
 
-import java.util.Optional;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.placement.Placement;
 import java.util.List;
+import java.util.Optional;
 
 /** Puts files on other nodes' disks, for writes, repair and compaction alike. */
 public final class Replicator {
@@ -37,6 +37,14 @@ public final class Replicator {
     public List<Segment> ship(long upload, List<ReplicationFile> cargo) {
         // Racks are the same for any number of partitions.
         Placement racks = Placement.of(1, catalog.local().members());
-        return new ReplicationRun(replicas, peers, racks, transferPace, Optional.of(commitPace).filter(_ -> CommitPace.appliesTo(cargo)), upload, cargo).run();
+        return new ReplicationRun(
+                        replicas,
+                        peers,
+                        racks,
+                        transferPace,
+                        Optional.of(commitPace).filter(_ -> CommitPace.appliesTo(cargo)),
+                        upload,
+                        cargo)
+                .run();
     }
 }

@@ -30,7 +30,6 @@ final class TransferPace {
     synchronized long patienceNanos(long leastNanos) {
         long[] sorted = Arrays.copyOf(recentNanos, Math.clamp(count, 1, recentNanos.length));
         Arrays.sort(sorted);
-        return Math.max(leastNanos,
-                SLOWER_BY * sorted[(sorted.length - 1) / 2]);
+        return Math.max(leastNanos, SLOWER_BY * sorted[(sorted.length - 1) / 2]);
     }
 }

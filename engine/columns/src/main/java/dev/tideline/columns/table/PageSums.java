@@ -1,11 +1,11 @@
 package dev.tideline.columns.table;
 
+import dev.tideline.columns.Droppable;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.List;
-import dev.tideline.columns.Droppable;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * What is known of some pages together, each part worked out when it is first wanted. A table's snapshots share that of its
@@ -42,7 +42,13 @@ final class PageSums {
     ZoneMaps marks(int column) {
         ColumnStatistics whole = summary(column).merged();
         return marks.get(ConcurrentHashMap::new)
-                .computeIfAbsent(column, _ -> ZoneMaps.of(whole, pages().stream().map(page -> page.statistics(column)).toArray(ColumnStatistics[]::new)));
+                .computeIfAbsent(
+                        column,
+                        _ -> ZoneMaps.of(
+                                whole,
+                                pages().stream()
+                                        .map(page -> page.statistics(column))
+                                        .toArray(ColumnStatistics[]::new)));
     }
 
     Totals totals() {

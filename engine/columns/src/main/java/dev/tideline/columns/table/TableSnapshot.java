@@ -1,6 +1,5 @@
 package dev.tideline.columns.table;
 
-import java.util.function.ToLongFunction;
 import dev.tideline.columns.Droppable;
 import dev.tideline.columns.table.SegmentPage.Placed;
 import java.util.ArrayList;
@@ -12,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,8 +23,6 @@ public final class TableSnapshot implements TableStatistics {
     /** Unpacked, a segment takes ten times the memory, so only a small table keeps its list for the next query. */
     private static final int MOST_KEPT_UNPACKED = 16_384;
 
-    
-
     private final Table table;
     /** The pages of each partition, and then those of the fresh segments. */
     private final List<List<SegmentPage>> partitions;
@@ -34,7 +31,6 @@ public final class TableSnapshot implements TableStatistics {
     private final PageSums dealt;
     private final PageSums fresh;
     private final Droppable<SegmentList> kept = new Droppable<>();
-    
 
     /** Takes the segments in the order in which their rows arrived. */
     public TableSnapshot(Table table, List<Segment> segments) {
@@ -178,7 +174,10 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     public TableSnapshot append(List<Segment> added) {
-        return with(appended(partitions, arrivals, completed(added)), added.stream().allMatch(Segment::isFresh), arrivals + added.size());
+        return with(
+                appended(partitions, arrivals, completed(added)),
+                added.stream().allMatch(Segment::isFresh),
+                arrivals + added.size());
     }
 
     /** Takes, by partition and then by id, what is to stand in a segment's place: one of its partition, or nothing. */
@@ -272,7 +271,9 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     private Summary summary(int column) {
-        return pages(Segment.FRESH).isEmpty() ? dealt.summary(column) : dealt.summary(column).plus(fresh.summary(column));
+        return pages(Segment.FRESH).isEmpty()
+                ? dealt.summary(column)
+                : dealt.summary(column).plus(fresh.summary(column));
     }
 
     private long total(ToLongFunction<PageSums.Totals> part) {

@@ -1,7 +1,7 @@
 package dev.tideline.plan.estimate;
 
-import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.TableSnapshot;
@@ -41,7 +41,8 @@ final class ZoneMapFilter {
         BitSet chosen = new BitSet(pages.size());
         chosen.set(0, pages.size());
         for (ZoneMapFilter filter : filters) {
-            if (filter.simple != null && !pages.isEmpty()) { filter.settle(table.pageMarks(filter.used.nextSetBit(0)), chosen);
+            if (filter.simple != null && !pages.isEmpty()) {
+                filter.settle(table.pageMarks(filter.used.nextSetBit(0)), chosen);
             }
         }
         return Stream.concat(chosen.stream().mapToObj(pages::get), table.pages(Segment.FRESH).stream());
