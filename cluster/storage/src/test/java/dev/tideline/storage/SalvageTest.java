@@ -1,5 +1,9 @@
 package dev.tideline.storage;
 
+import dev.tideline.columns.Column;
+import dev.tideline.catalog.state.ObjectChange;
+import java.util.Optional;
+import dev.tideline.columns.table.Table;
 import static dev.tideline.storage.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,6 +70,17 @@ class SalvageTest {
         cluster.create("t", 1);
         write(0, 100, true);
         write(100, 200, false);
+        assertPartsComeBackFromMoreRowsThan(100);
+    }
+
+    @Test
+    void afterCompactionThatAddedAColumn() {
+        cluster.create("t", 1);
+        write(0, 100, false);
+        write(100, 200, false);
+        Table table = cluster.content("t").table();
+        Column added = new Column("added", Type.BIGINT, false);
+        cluster.catalog.apply(new Command.ChangeObjects(new ObjectChange.AddColumn(table.id(), table.columns().size(), added, Optional.of(7L)))).orThrow();
         assertPartsComeBackFromMoreRowsThan(100);
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.KeyRange;
@@ -52,18 +53,19 @@ final class MergedRows {
         return reader.rows();
     }
 
-    boolean isTiled() {
+    int columns() {
+return reader.columns();
+}
+
+boolean isTiled() {
         return reader.tiles().tiles() > 1;
     }
 
     int[] possiblePartitions(Table table) {
         Batch first = Arrivals.dropped(stripe(0).getFirst());
-        boolean fits = first.columns().stream()
-                .map(Vector::layout)
-                .toList()
-                .equals(table.columns().stream()
-                        .map(column -> column.type().layout())
-                        .toList());
+        List<Type.Layout> layouts = first.columns().stream().map(Vector::layout).toList();
+        boolean fits = table.shapes().stream()
+                .anyMatch(shape -> layouts.equals(shape.columns().stream().map(column -> column.type().layout()).toList()));
         if (!fits || isTiled() && table.partitionKey().isEmpty()) {
             return new int[0];
         }
@@ -99,7 +101,7 @@ final class MergedRows {
      */
     List<Guess> byRisingColumns(Segment part) {
         List<Guess> guesses = new ArrayList<>();
-        for (int column = 0; column < part.statistics().size(); column++) {
+        for (int column = 0; column < Math.min(part.statistics().size(), reader.columns()); column++) {
             ColumnStatistics known = part.statistics().get(column);
             if (known.nulls() == 0 && known.minimum() instanceof Long least && known.maximum() instanceof Long most) {
                 guesses.addAll(sortedBy(new Bounds(column, least, most), part));

@@ -1,5 +1,7 @@
 package dev.tideline.storage.upkeep;
 
+import java.util.ArrayList;
+import dev.tideline.columns.Vector;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -29,7 +31,16 @@ final class Remake implements AutoCloseable {
     private static final int MOST_COLUMNS_VARIED = 6;
 
     /** Rows that may be a segment's, in its order. {@code rows} hands them out each time that it is called. */
-    record Guess(TileIndex tiles, boolean numbered, Consumer<Consumer<Batch>> rows) {}
+    record Guess(TileIndex tiles, boolean numbered, Consumer<Consumer<Batch>> rows) {
+        /** Without the columns that a merge may have added, from one ordinal up to another. */
+        Guess without(int from, int to) {
+            return new Guess(tiles, numbered, out -> rows.accept(batch -> {
+                List<Vector> kept = new ArrayList<>(batch.columns());
+                kept.subList(from, to).clear();
+                out.accept(new Batch(batch.size(), kept));
+            }));
+        }
+    }
 
     private static final int STRONGEST_LEVEL = 19;
     private static final int ZEROS_AT_ONCE = 1 << 20;

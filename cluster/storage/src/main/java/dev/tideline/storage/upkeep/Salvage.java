@@ -117,7 +117,7 @@ public final class Salvage {
         }
         for (Segment segment : partition) {
             if (rows.isTiled() && isMissing(segment)) {
-                remake(table, segment, rows.byRisingColumns(segment));
+                remakeInAnyShape(table, segment, rows.byRisingColumns(segment), rows);
             }
         }
     }
@@ -136,13 +136,24 @@ public final class Salvage {
                 break;
             }
             if (isMissing(segment)) {
-                boolean found = remake(table, segment, rows.after(table, from, segment));
+                boolean found = remakeInAnyShape(table, segment, rows.after(table, from, segment), rows);
                 misses = found ? 0 : misses + 1;
                 remade += found ? segment.rows() : 0;
             }
             from += segment.rows();
         }
         return remade;
+    }
+
+    /** The catalog does not say how many columns a segment's file had, but it had no more than the merged one. */
+    private boolean remakeInAnyShape(Table table, Segment segment, List<Remake.Guess> guesses, MergedRows rows) throws IOException, InterruptedException {
+        for (Table shape : table.shapes()) {
+            int width = shape.columns().size();
+            if (width <= rows.columns() && remake(shape, segment, guesses.stream().map(guess -> guess.without(width, rows.columns())).toList())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean remake(Table table, Segment segment, List<Remake.Guess> guesses)

@@ -1,5 +1,7 @@
 package dev.tideline.columns.segment;
 
+import java.util.HashMap;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.Parts;
 import java.lang.ref.SoftReference;
@@ -107,6 +109,11 @@ public final class ChunkCache {
         final Directory directory;
         final AtomicReferenceArray<CachedColumn> columns;
         final List<Slot<Parts>> sections;
+
+        /** For the columns that the file lacks, as {@link #derivedFor} reads them, by column and stripe. Guarded by the cache. */
+        private final Map<List<Integer>, Slot<Chunk>> derived = new HashMap<>();
+
+        private Table derivedFor;
         private final Key key;
 
         private Shelf(Key key, Directory directory) {
@@ -162,6 +169,7 @@ public final class ChunkCache {
                 }
             }
             shelf.sections.forEach(this::remove);
+shelf.derived.values().forEach(this::remove);
             remove(shelf);
         }
     }
@@ -199,6 +207,16 @@ public final class ChunkCache {
             }
         }
         return shelf.columns.get(column);
+    }
+
+    /** The place for a chunk that the file lacks. Two definitions of a table may read it differently, so only the latest's are kept. */
+    synchronized Slot<Chunk> derived(Shelf shelf, Table table, int stripe, int column) {
+        if (!table.equals(shelf.derivedFor)) {
+            shelf.derived.values().forEach(this::remove);
+            shelf.derived.clear();
+        }
+        shelf.derivedFor = table;
+        return shelf.derived.computeIfAbsent(List.of(column, stripe), _ -> new Slot<>(shelf));
     }
 
     /** Notes that only a part of a slot's content is wanted. True if that is so often that it should be read whole, and offered. */

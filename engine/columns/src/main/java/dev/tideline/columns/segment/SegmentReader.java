@@ -131,8 +131,14 @@ public final class SegmentReader {
         if (column < columns()) {
             return chunk(stripe, column);
         }
-        Vector values = values(stripe, column, table);
-        return Chunk.decode(Chunk.encode(values), values.layout(), values.size());
+        ChunkCache.Slot<Chunk> slot = cache.derived(shelf, table, stripe, column);
+        Chunk chunk = slot.get();
+        if (chunk == null) {
+            Vector values = values(stripe, column, table);
+            chunk = Chunk.decode(Chunk.encode(values), values.layout(), values.size());
+            cache.offer(slot, chunk, chunk.bytes());
+        }
+        return chunk;
     }
 
     private Vector values(int stripe, int column, Table table) {

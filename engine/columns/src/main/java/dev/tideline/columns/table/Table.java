@@ -96,6 +96,16 @@ public record Table(
         return partitionKey;
     }
 
+    /** This, and the table as files have it that were written before each column that it gained. The widest comes first. */
+    public List<Table> shapes() {
+        return Stream.concat(
+                        Stream.of(this),
+                        alterations.reversed().stream()
+                                .filter(alteration -> !(alteration instanceof Alteration.Dropped))
+                                .map(gain -> with(name, columns.subList(0, gain.column()), alterations.subList(0, alterations.indexOf(gain)))))
+                .toList();
+    }
+
     /** What made a column; null if the table has always had it. */
     Alteration originOf(int column) {
         return alterations.stream()
