@@ -95,6 +95,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Why nodes of several cores stand idle](idle-cores.md): the collector on two cores, options that did not help three, and a slow disk that did not show.
 
 ### Keeping data
+- [ALTER TABLE without rewriting a row](altering-without-rewriting.md): a file's width is its version, so no writer or merge conflicts.
 - [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
 - [Races inside Ratis](races-inside-ratis.md): a vote in the middle of an append, and snapshots that overtake writes.
 - [A cut log meets a longer one, and a repeat finds no rows](a-cut-log-meets-a-longer-one.md): a review under faults, with a false fork and a lost table.
@@ -149,6 +150,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Measuring each step](measuring-each-step.md): counts that pass through the ledger, hints that are certified, and a console without libraries.
 
 ### Security
+- [Names, owners, and views that keep their meaning](names-owners-and-views.md): text with its sources, rights that old logs ignore, and a barrier that we already had.
 - [TLS on one core](tls-on-one-core.md): one key for all nodes, BoringSSL against the JDK, and where a role is checked.
 - [Hostile clients](hostile-clients.md): displacing idle sockets, shares of a gateway, and a throttle that locks nobody out.
 - [Fuzzing the ports](fuzzing-the-ports.md): one null that stopped every voter for good, and a Parquet file that never ended.

@@ -1,5 +1,7 @@
 package dev.tideline.server.console;
 
+import dev.tideline.catalog.state.Directory;
+import dev.tideline.catalog.state.Permissions;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.system.Ports;
@@ -36,8 +38,12 @@ public record ClusterOverview(Catalog catalog, Storage storage, QueryLog log) im
     }
 
     @Override
-    public List<TableHealth> tables() {
-        return storage.health();
+    public List<TableHealth> tables(Account account) {
+        Directory directory = catalog.local().directory();
+        Permissions permissions = directory.permissionsOf(account.id());
+        return storage.health().stream()
+                .filter(table -> directory.relation(table.table()).filter(permissions::knows).isPresent())
+                .toList();
     }
 
     @Override

@@ -40,7 +40,7 @@ public final class Console {
         port.serve("/console/sql", Role.READER, (exchange, account) -> run(exchange, account, database, shares));
         serveJson(port, "self", account -> Map.of("node", overview.self(), "user", account.name()));
         serveJson(port, "nodes", _ -> overview.nodes());
-        serveJson(port, "tables", _ -> overview.tables());
+        serveJson(port, "tables", overview::tables);
         serveJson(port, "queries", overview::queries);
     }
 

@@ -1,5 +1,9 @@
 package dev.tideline.server.system;
 
+import java.util.stream.Collectors;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import dev.tideline.columns.table.Table;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.StoredView;
@@ -53,6 +57,24 @@ public final class StoredViews {
                         inside);
             case Lost lost -> throw new SqlException(SqlState.WRONG_STATE, message(view, lost));
         };
+    }
+
+    /** Its text as it was written, after a comment for each name in it that no longer says what it means. */
+    static String definition(StoredView view, Directory directory) {
+        Set<String> notes = new LinkedHashSet<>();
+        for (ViewSource source : view.sources()) {
+            directory.find(source.id()).ifPresent(relation -> {
+                String written = RelationName.of(source.written()).key();
+                if (!written.equals(relation.name())) {
+                    notes.add("%s is %s".formatted(written, RelationName.of(relation.name()).qualified()));
+                }
+                Table now = directory.definition(relation);
+                source.columns().stream()
+                        .filter(column -> column.readAs().isPresent() && !now.column(column.ordinal()).name().equals(column.name()))
+                        .forEach(column -> notes.add("%s.%s is now named %s".formatted(written, column.name(), now.column(column.ordinal()).name())));
+            });
+        }
+        return notes.stream().map(note -> "-- " + note.replaceAll("\\R", " ") + "\n").collect(Collectors.joining()) + view.query();
     }
 
     public static void logThoseNotKept(CatalogState state) {

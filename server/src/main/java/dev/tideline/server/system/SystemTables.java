@@ -44,7 +44,9 @@ public final class SystemTables {
         }
     }
 
-    private record Replica(Table table, Segment segment, int node) {}
+    private record Definition(String view, String text) {}
+
+private record Replica(Table table, Segment segment, int node) {}
 
     private static final List<SystemTable<?>> OWN = Stream.<SystemTable<?>>of(
                     new SystemTable<Node>("system.nodes", (system, _) -> system.nodes())
@@ -171,10 +173,8 @@ public final class SystemTables {
                             .column("row_count", BIGINT, TableSnapshot::rows)
                             .column("bytes", BIGINT, TableSnapshot::bytes)
                             .about(content -> content.table().name()),
-                    new SystemTable<StoredView>("system.views", (_, state) -> views(state.get()))
-                            .column("view_name", TEXT, StoredView::name)
-                            .column("definition", TEXT, StoredView::query)
-                            .about(StoredView::name),
+                    new SystemTable<Definition>("system.views", (_, viewer) -> views(viewer.get()).map(view -> new Definition(view.name(), StoredViews.definition(view, viewer.directory()))))
+.column("view_name", TEXT, Definition::view).column("definition", TEXT, Definition::text).about(Definition::view),
                     new SystemTable<StoredViews.OldView>("system.old_views", (_, state) -> StoredViews.old(state.get()))
                             .column("view_name", TEXT, old -> old.view().name())
                             .column("dialect", INTEGER, old -> old.view().dialect())
