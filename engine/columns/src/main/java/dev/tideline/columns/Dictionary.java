@@ -13,9 +13,16 @@ public final class Dictionary {
     /** Hashing an entry out of order costs about as much as hashing this many in order. */
     private static final int ENTRIES_PER_LONE_HASH = 4;
 
+    // Both null if the entries are numbers.
     private final byte[] bytes;
     private final int[] offsets;
+
     private final int size;
+
+    /** Null unless the entries are NUMERICs that were worked out. Their texts are then made when first read, by any thread. */
+    private final FixedPoints numbers;
+
+    private volatile Dictionary packedNumbers;
 
     /** Null until enough have been asked for. Any thread may make them. */
     private volatile long[] hashes;
@@ -27,21 +34,38 @@ public final class Dictionary {
         this.bytes = bytes;
         this.offsets = offsets;
         this.size = size;
+        this.numbers = null;
+    }
+
+    Dictionary(FixedPoints numbers) {
+        this.bytes = null;
+        this.offsets = null;
+        this.size = numbers.size();
+        this.numbers = numbers;
+    }
+
+    FixedPoints numbers() {
+        return numbers;
+    }
+
+    private Dictionary packed() {
+        Dictionary texts = packedNumbers;
+        return texts != null ? texts : (packedNumbers = FixedPointText.write(numbers));
     }
 
     /** The same entries, whose hashes have come with them. */
     public Dictionary withHashes(long[] known) {
-        Dictionary hashed = new Dictionary(bytes, offsets, size);
-        hashed.hashes = known;
+        Dictionary hashed = new Dictionary(bytes(), offsets(), size);
+ hashed.hashes = known;
         return hashed;
     }
 
     public byte[] bytes() {
-        return bytes;
+        return bytes != null ? bytes : packed().bytes;
     }
 
     public int[] offsets() {
-        return offsets;
+        return offsets != null ? offsets : packed().offsets;
     }
 
     public int size() {
@@ -49,12 +73,13 @@ public final class Dictionary {
     }
 
     public int length(int code) {
-        return offsets[code + 1] - offsets[code];
+        return offsets()[code + 1] - offsets()[code];
     }
 
     /** The memory that the entries take. */
     public long usedBytes() {
-        return offsets[size] + (long) size * Integer.BYTES;
+        long texts = numbers == null ? offsets[size] : (long) size * (3 * Long.BYTES + Numerics.USUAL_PACKED_BYTES);
+        return texts + (long) size * Integer.BYTES;
     }
 
     /** The most that it comes to take, with its hashes. For whoever keeps it for long. */
@@ -67,6 +92,8 @@ public final class Dictionary {
      * a table's lookup and a shuffle's choice of a reducer read no text.
      */
     public void hash(int[] codes, int count, long[] out) {
+        byte[] bytes = bytes();
+        int[] offsets = offsets();
         long[] all = hashes;
         if (all == null && (hashesAsked += count) * ENTRIES_PER_LONE_HASH >= size) {
             all = hashes = hashAll();
@@ -83,6 +110,8 @@ public final class Dictionary {
     }
 
     private long[] hashAll() {
+        byte[] bytes = bytes();
+        int[] offsets = offsets();
         long[] all = new long[size];
         for (int code = 0; code < size; code++) {
             all[code] = RowHash.ofBytes(bytes, offsets[code], offsets[code + 1]);
@@ -91,21 +120,20 @@ public final class Dictionary {
     }
 
     public String string(int code) {
-        return new String(bytes, offsets[code], length(code), StandardCharsets.UTF_8);
+        return new String(bytes(), offsets()[code], length(code), StandardCharsets.UTF_8);
     }
 
     public int compare(int code, Dictionary other, int otherCode) {
-        return Arrays.compareUnsigned(
-                bytes,
-                offsets[code],
-                offsets[code + 1],
-                other.bytes,
-                other.offsets[otherCode],
-                other.offsets[otherCode + 1]);
+        int[] mine = offsets();
+        int[] theirs = other.offsets();
+        return ShortStrings.compare(
+                bytes(), mine[code], mine[code + 1], other.bytes(), theirs[otherCode], theirs[otherCode + 1]);
     }
 
     /** A copy of the given entries, in that order. */
     public Dictionary gather(int[] codes, int count) {
+        byte[] bytes = bytes();
+        int[] offsets = offsets();
         int[] starts = new int[count + 1];
         if (count > 0 && areConsecutive(codes, count)) {
             int first = codes[0];
@@ -137,6 +165,8 @@ public final class Dictionary {
 
     /** Reads the given entries in a loop so short that the cache misses overlap. Keep the result, or it may be skipped. */
     public int touch(int[] codes, int from, int to) {
+        byte[] bytes = bytes();
+        int[] offsets = offsets();
         int touched = 0;
         int last = bytes.length - 1;
         for (int i = from; last >= 0 && i < to; i++) {

@@ -48,4 +48,12 @@ public record LongVector(long[] values, boolean[] nulls, int size) implements Ve
         }
         return lost == 0;
     }
+
+    public boolean isAllZero() {
+        long bits = 0;
+        for (int row = 0; row < size; row++) {
+            bits |= values[row];
+        }
+        return bits == 0;
+    }
 }

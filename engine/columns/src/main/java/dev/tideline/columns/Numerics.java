@@ -19,18 +19,22 @@ public final class Numerics {
     /** Quotients and averages share their digits, so that one ratio is one value however it is written. */
     public static final int QUOTIENT_SCALE = 18;
 
+    /** What the text of a quotient takes. */
+    static final int USUAL_PACKED_BYTES = 28;
+
     /** As in PostgreSQL, even a product is rounded here. */
     private static final int MOST_SCALE = 16_383;
 
-    private static final char NEGATIVE = 'M';
-    private static final String ZERO = "N";
-    private static final char POSITIVE = 'P';
+    static final char NEGATIVE = 'M';
+    static final char ZERO_LETTER = 'N';
+    private static final String ZERO = String.valueOf(ZERO_LETTER);
+    static final char POSITIVE = 'P';
 
     /** Ends a negative number's inverted digits, so that one with further digits sorts first. */
-    private static final char END = '~';
+    static final char END = '~';
 
-    private static final int EXPONENT_BIAS = 1 << 17;
-    private static final int FIRST_DIGIT = 4;
+    static final int EXPONENT_BIAS = 1 << 17;
+    static final int FIRST_DIGIT = 4;
     private static final MathContext FIRST_DIGIT_ONLY = new MathContext(1, RoundingMode.DOWN);
 
     private Numerics() {}
@@ -137,8 +141,14 @@ public final class Numerics {
 
     /** @param rough has the quotient's first digit in the right place. PostgreSQL judges that in groups of four. */
     public static int scaleOfQuotient(BigDecimal rough, int leastScale) {
-        long scale = rough.signum() == 0 ? 0 : 16 - 4 * Math.floorDiv(magnitude(rough), 4);
-        return Math.clamp(Math.max(scale, leastScale), 0, MOST_ROUNDED_SCALE);
+        return rough.signum() == 0
+                ? Math.clamp(leastScale, 0, MOST_ROUNDED_SCALE)
+                : scaleOfQuotient(magnitude(rough), leastScale);
+    }
+
+    /** @param magnitude the power of ten of the quotient's first digit */
+    static int scaleOfQuotient(long magnitude, int leastScale) {
+        return Math.clamp(Math.max(16 - 4 * Math.floorDiv(magnitude, 4), leastScale), 0, MOST_ROUNDED_SCALE);
     }
 
     public static SqlException outOfRange() {

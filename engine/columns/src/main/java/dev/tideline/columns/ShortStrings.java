@@ -45,4 +45,18 @@ public final class ShortStrings {
         }
         return differences == 0;
     }
+
+    /** As {@link Arrays#compareUnsigned}. Most texts differ within their first few words. */
+    public static int compare(byte[] one, int from, int to, byte[] other, int otherFrom, int otherTo) {
+        int shared = Math.min(Math.min(to - from, otherTo - otherFrom), MOST_BYTES);
+        int at = 0;
+        for (; at <= shared - WORD; at += WORD) {
+            long mine = getLong(one, from + at);
+            long theirs = getLong(other, otherFrom + at);
+            if (mine != theirs) {
+                return Long.compareUnsigned(Long.reverseBytes(mine), Long.reverseBytes(theirs));
+            }
+        }
+        return Arrays.compareUnsigned(one, from + at, to, other, otherFrom + at, otherTo);
+    }
 }

@@ -13,7 +13,11 @@ public record TextVector(int[] codes, Dictionary dictionary, boolean[] nulls, in
         for (int i = 0; i < count; i++) {
             gathered[i] = codes[rows[i]];
         }
-        return new TextVector(gathered, dictionary, Nulls.gather(nulls, rows, count), count);
+        boolean[] itsNulls = Nulls.gather(nulls, rows, count);
+        // A few of many numbers, such as those that may enter a top-N, should not cost the texts of all.
+        return dictionary != null && dictionary.numbers() != null && count > 0 && count < dictionary.size() / 2
+                ? dictionary.numbers().gather(gathered, count, null).toNumerics(itsNulls)
+                : new TextVector(gathered, dictionary, itsNulls, count);
     }
 
     @Override

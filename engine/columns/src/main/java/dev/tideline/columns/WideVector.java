@@ -28,4 +28,13 @@ public record WideVector(long[] high, long[] low, boolean[] nulls, int size) imp
         BigInteger upper = BigInteger.valueOf(high).add(low < 0 ? BigInteger.ONE : BigInteger.ZERO);
         return upper.shiftLeft(64).add(BigInteger.valueOf(low));
     }
+
+    /** Its values as longs, or null if one does not fit. */
+    public long[] asLongs() {
+        long excess = 0;
+        for (int i = 0; i < size; i++) {
+            excess |= high[i] ^ low[i] >> 63;
+        }
+        return excess == 0 ? low : null;
+    }
 }

@@ -1,5 +1,7 @@
 package dev.tideline.plan;
 
+import dev.tideline.plan.function.TextBytes;
+import static dev.tideline.plan.function.Declaration.onBytes;
 import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.DATE;
@@ -152,17 +154,17 @@ public enum Function {
     TANH(onDouble("tanh", StrictMath::tanh)),
 
     /** Two texts; NULL if either is. Positions and lengths in all text functions count code points. */
-    CONCAT(plain(in -> TextFunctions.concat(in.text(0), in.text(1))).neverFails()),
-    LENGTH(plain(
+    CONCAT(onBytes(TextBytes::concat).neverFails()),
+    LENGTH(onBytes(
                     sql(INTEGER, "length", TEXT).alias("char_length").alias("character_length"),
-                    in -> TextFunctions.length(in.text(0)))
+                    call -> call.give(call.text(0).characters()))
             .neverFails()),
-    OCTET_LENGTH(plain(
-                    sql(INTEGER, "octet_length", TEXT), in -> (long) in.text(0).getBytes(StandardCharsets.UTF_8).length)
+    OCTET_LENGTH(onBytes(
+                    sql(INTEGER, "octet_length", TEXT), call -> call.give(call.text(0).byteLength()))
             .neverFails()),
-    LOWER(plain(sql(TEXT, "lower", TEXT), in -> TextFunctions.mapped(in.text(0), Character::toLowerCase))
+    LOWER(onBytes(sql(TEXT, "lower", TEXT), call -> call.out().appendInCase(call.text(0), false))
             .neverFails()),
-    UPPER(plain(sql(TEXT, "upper", TEXT), in -> TextFunctions.mapped(in.text(0), Character::toUpperCase))
+    UPPER(onBytes(sql(TEXT, "upper", TEXT), call -> call.out().appendInCase(call.text(0), true))
             .neverFails()),
     INITCAP(plain(sql(TEXT, "initcap", TEXT), in -> TextFunctions.capitalize(in.text(0)))
             .neverFails()),
@@ -170,29 +172,29 @@ public enum Function {
                     sql(TEXT, "reverse", TEXT),
                     in -> new StringBuilder(in.text(0)).reverse().toString())
             .neverFails()),
-    SUBSTRING(plain(
+    SUBSTRING(onBytes(
                     sql(TEXT, "substring", TEXT, BIGINT, BIGINT).alias("substr").withDefaults(Long.MAX_VALUE),
-                    in -> TextFunctions.substring(in.text(0), in.integer(1), in.integer(2)))
+                    TextBytes::substring)
             .fails(FailureRule.IF_LAST_IS_NEGATIVE)),
-    LEFT(plain(sql(TEXT, "left", TEXT, BIGINT), in -> TextFunctions.left(in.text(0), in.integer(1)))
+    LEFT(onBytes(sql(TEXT, "left", TEXT, BIGINT), TextBytes::left)
             .neverFails()),
-    RIGHT(plain(sql(TEXT, "right", TEXT, BIGINT), in -> TextFunctions.right(in.text(0), in.integer(1)))
+    RIGHT(onBytes(sql(TEXT, "right", TEXT, BIGINT), TextBytes::right)
             .neverFails()),
-    STRPOS(plain(sql(INTEGER, "strpos", TEXT, TEXT), in -> TextFunctions.position(in.text(0), in.text(1)))
+    STRPOS(onBytes(sql(INTEGER, "strpos", TEXT, TEXT), TextBytes::position)
             .neverFails()),
-    STARTS_WITH(plain(sql(BOOLEAN, "starts_with", TEXT, TEXT), in -> in.text(0).startsWith(in.text(1)) ? 1L : 0L)
+    STARTS_WITH(onBytes(sql(BOOLEAN, "starts_with", TEXT, TEXT), call -> call.give(call.text(0).startsWith(call.text(1)) ? 1 : 0))
             .neverFails()),
-    REPLACE(plain(
+    REPLACE(onBytes(
                     sql(TEXT, "replace", TEXT, TEXT, TEXT),
-                    in -> TextFunctions.replace(in.text(0), in.text(1), in.text(2)))
+                    TextBytes::replace)
             .neverFails()),
-    SPLIT_PART(plain(
+    SPLIT_PART(onBytes(
                     sql(TEXT, "split_part", TEXT, TEXT, BIGINT),
-                    in -> TextFunctions.part(in.text(0), in.text(1), in.integer(2)))
+                    TextBytes::part)
             .fails(FailureRule.IF_LAST_IS_ZERO)),
-    LTRIM(plain(sql(TEXT, "ltrim", TEXT, TEXT).withDefaults(" "), in -> TextFunctions.trimStart(in.text(0), in.text(1)))
+    LTRIM(onBytes(sql(TEXT, "ltrim", TEXT, TEXT).withDefaults(" "), TextBytes::trimStart)
             .neverFails()),
-    RTRIM(plain(sql(TEXT, "rtrim", TEXT, TEXT).withDefaults(" "), in -> TextFunctions.trimEnd(in.text(0), in.text(1)))
+    RTRIM(onBytes(sql(TEXT, "rtrim", TEXT, TEXT).withDefaults(" "), TextBytes::trimEnd)
             .neverFails()),
     LPAD(plain(
             sql(TEXT, "lpad", TEXT, BIGINT, TEXT).withDefaults(" "),

@@ -1,5 +1,6 @@
 package dev.tideline.algebra.state;
 
+import dev.tideline.columns.FixedPoints;
 import dev.tideline.algebra.fold.Sums;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
@@ -23,7 +24,7 @@ final class Bands {
     private static final int POSITIVE_INFINITY = 101;
     private static final int NEGATIVE_INFINITY = 102;
 
-    private static final int DECIMAL_DIGITS = 18;
+    private static final int DECIMAL_DIGITS = FixedPoints.DIGITS;
     private static final BigInteger DECIMAL_BAND = BigInteger.TEN.pow(DECIMAL_DIGITS);
 
     private static final int NO_SLOT = 0;
@@ -75,6 +76,25 @@ final class Bands {
             rest = division[0];
         }
         add(group, rest.longValue(), 64 * band);
+    }
+
+    /** Adds a number to each group, a digit at a time, since each digit is one of those bands. They count at once. */
+    void add(int[] groups, FixedPoints numbers) {
+        int count = numbers.size();
+        int[] itsSlots = new int[count];
+        for (int place = 0; place <= FixedPoints.MOST_SCALE / DECIMAL_DIGITS; place++) {
+            LongVector digits = numbers.digits(place);
+            if (!digits.isAllZero()) {
+                findSlots(groups, count, -place, itsSlots);
+                sums.add(itsSlots, count, List.of(digits, LongVector.repeated(0, count)));
+            }
+        }
+    }
+
+    private void findSlots(int[] groups, int count, int band, int[] found) {
+        for (int row = 0; row < count; row++) {
+            found[row] = row > 0 && groups[row] == groups[row - 1] ? found[row - 1] : slot(groups[row], band);
+        }
     }
 
     BigDecimal decimal(int group) {

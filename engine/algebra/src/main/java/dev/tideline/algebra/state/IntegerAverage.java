@@ -1,5 +1,7 @@
 package dev.tideline.algebra.state;
 
+import dev.tideline.columns.FixedPointMath;
+import dev.tideline.columns.FixedPoints;
 import dev.tideline.algebra.term.Fold;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
@@ -20,6 +22,14 @@ public final class IntegerAverage extends Total {
 
     @Override
     public Vector finish(int[] groups, int count) {
+        long[] totals = longTotals(groups, count);
+        boolean[] empty = emptyGroups(groups, count);
+        FixedPoints quotients = totals == null
+                ? null
+                : FixedPointMath.divide(totals, rows(groups, count), argument.scale(), result.scale(), empty, count);
+        if (quotients != null) {
+            return quotients.toNumerics(empty);
+        }
         VectorBuilder averages = new VectorBuilder(result);
         for (int i = 0; i < count; i++) {
             averages.add(rows(groups[i]) == 0 ? null : average(groups[i]));
@@ -30,6 +40,16 @@ public final class IntegerAverage extends Total {
     @Override
     public long[] weights(int[] groups, int count) {
         return rows(groups, count);
+    }
+
+    /** Null if one does not fit a long. */
+    private long[] longTotals(int[] groups, int count) {
+        long[] totals = words.column(groups, count, 0);
+        long excess = 0;
+        for (int i = 0; i < count; i++) {
+            excess |= tally(groups[i]) >> 1 | (digits == 1 ? 0 : words.get(groups[i], 1) ^ totals[i] >> 63);
+        }
+        return excess == 0 ? totals : null;
     }
 
     private String average(int group) {

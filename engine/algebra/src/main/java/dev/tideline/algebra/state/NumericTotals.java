@@ -1,5 +1,6 @@
 package dev.tideline.algebra.state;
 
+import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
@@ -52,6 +53,10 @@ public final class NumericTotals implements Accumulator {
     @Override
     public void add(int[] groups, int count, List<Vector> arguments) {
         counts.add(groups, count, arguments);
+        if (!needsSquares && FixedPoints.of(arguments.getFirst(), Type.numeric(0)) instanceof FixedPoints numbers) {
+            sums.add(groups, numbers);
+            return;
+        }
         for (int row = 0; row < count; row++) {
             if (arguments.getFirst().get(row) instanceof String packed) {
                 BigDecimal value = Numerics.unpack(packed);

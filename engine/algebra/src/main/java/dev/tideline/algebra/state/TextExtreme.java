@@ -1,5 +1,6 @@
 package dev.tideline.algebra.state;
 
+import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.LongVector;
@@ -38,6 +39,9 @@ public final class TextExtreme implements Accumulator {
 
     private long heldBytes;
 
+    /** Storing it stops the compiler from dropping the loads. */
+    private int touched;
+
     public TextExtreme(boolean greatest, List<Type> types) {
         this.greatest = greatest;
         this.types = types;
@@ -63,6 +67,9 @@ public final class TextExtreme implements Accumulator {
         Map<Entry, byte[]> copies = new HashMap<>();
         Vector keys = columns[columns.length - 1];
         Object[] bestKeys = best[columns.length - 1];
+        if (keys instanceof TextVector texts) {
+            touched += texts.dictionary().touch(texts.codes(), 0, count);
+        }
         for (int row = nextContender(keys, bestKeys, groups, 0, count);
                 row < count;
                 row = nextContender(keys, bestKeys, groups, row + 1, count)) {
@@ -113,6 +120,11 @@ public final class TextExtreme implements Accumulator {
                     && (greatest ? values[row] < held : values[row] > held)) {
                 row++;
             }
+        } else if (keys instanceof TextVector texts) {
+            int sign = greatest ? 1 : -1;
+            while (row < count && bestKeys[groups[row]] instanceof byte[] held && sign * compare(texts, row, held) < 0) {
+                row++;
+            }
         }
         return row;
     }
@@ -137,16 +149,18 @@ public final class TextExtreme implements Accumulator {
 
     private static int compare(Vector column, int row, Object held) {
         if (column instanceof TextVector text) {
-            byte[] bytes = (byte[]) held;
-            int[] offsets = text.dictionary().offsets();
-            int code = text.codes()[row];
-            return Arrays.compareUnsigned(
-                    text.dictionary().bytes(), offsets[code], offsets[code + 1], bytes, 0, bytes.length);
+            return compare(text, row, (byte[]) held);
         }
         // The two zeros must differ here, or the order of arrival would choose between them.
         return held instanceof Double number
                 ? Double.compare((Double) column.get(row), number)
                 : Values.compare(column.get(row), held);
+    }
+
+    private static int compare(TextVector text, int row, byte[] held) {
+        int[] offsets = text.dictionary().offsets();
+        int code = text.codes()[row];
+        return ShortStrings.compare(text.dictionary().bytes(), offsets[code], offsets[code + 1], held, 0, held.length);
     }
 
     private static Object copy(Vector[] columns, int argument, int row, Map<Entry, byte[]> copies) {

@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.NumberText;
@@ -34,6 +35,9 @@ final class CastEvaluators extends Evaluator {
     }
 
     static Evaluator of(Type from, Type to, Evaluator operand) {
+        if (from.isInteger() && to.equals(Type.TEXT)) {
+            return new TextRows(to, List.of(operand), call -> call.out().appendInteger(call.integer(0)));
+        }
         boolean widens = from.isInteger() && to.isInteger() && Exact.greatest(from) <= Exact.greatest(to);
         return from.equals(to)
                         || from.isNumeric() && to.isNumeric()
@@ -60,7 +64,14 @@ final class CastEvaluators extends Evaluator {
     Vector evaluate(ActiveRows input) {
         Vector source = operand.evaluate(input);
         Vector result = inLongs(source, input);
+        if (result == null && !saturates && isExact(from) && isExact(to)) {
+            result = Exact.vector(FixedPoints.of(source, from), source.nulls(), to);
+        }
         return result != null ? result : RowByRow.apply(to, values -> convert(values[0]), source);
+    }
+
+    private static boolean isExact(Type type) {
+        return type.isInteger() || type.isDecimal();
     }
 
     /** The common conversions, without boxing. Null if this is not one, or a value is too large. */

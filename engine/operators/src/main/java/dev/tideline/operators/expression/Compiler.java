@@ -1,5 +1,7 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.operators.pattern.RegularExpressions;
+import dev.tideline.plan.function.Implementation.OfTexts;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
@@ -46,7 +48,8 @@ final class Compiler {
         }
         return switch (call.function().declaration().implementation()) {
             case OfValues plain ->
-                FixedSlice.of(call, arguments.getFirst()).orElseGet(() -> RowByRow.of(call, arguments, plain));
+                RowByRow.of(call, arguments, plain);
+            case OfTexts body -> new TextRows(call.type(), arguments, body);
             case OfDouble plain -> NumberFunctions.onDoubles(arguments.getFirst(), plain.body());
             case RoundingKernel kernel -> NumberFunctions.rounding(kernel, call, arguments);
             case PowerKernel kernel ->
@@ -89,10 +92,10 @@ final class Compiler {
             case RANDOM -> new Chance(arguments);
             case PARTITION_OF -> new PartitionOf(call, arguments);
             case SORT_KEY -> new SortKeyText(call, arguments.getFirst());
-            case REGEXP_EXTRACT -> new RowByRow(Type.TEXT, arguments, new RegularExpressions()::extract);
+            case REGEXP_EXTRACT -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::extract);
             case LIKE -> new Like(arguments);
-            case REGEXP_LIKE -> new RowByRow(Type.BOOLEAN, arguments, new RegularExpressions()::like);
-            case REGEXP_REPLACE -> new RowByRow(Type.TEXT, arguments, new RegularExpressions()::replace);
+            case REGEXP_LIKE -> new TextRows(Type.BOOLEAN, arguments, new RegularExpressions()::like);
+            case REGEXP_REPLACE -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::replace);
         };
     }
 

@@ -1,5 +1,7 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.FixedPointMath;
+import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.SqlException;
@@ -80,14 +82,19 @@ final class Exact {
 
     /** The vector's values as longs, or null if one does not fit. */
     static long[] longs(Vector vector) {
-        if (!(vector instanceof WideVector wide)) {
-            return vector instanceof LongVector longs ? longs.values() : null;
+        return vector instanceof WideVector wide ? wide.asLongs() : vector instanceof LongVector longs ? longs.values() : null;
+    }
+
+    /** Rounds as {@link #box} does. Null if there are no numbers, or they must be boxed to tell whether they fit. */
+    static Vector vector(FixedPoints numbers, boolean[] nulls, Type type) {
+        if (numbers == null || type.isNumeric()) {
+            return numbers == null ? null : numbers.toNumerics(nulls);
         }
-        long excess = 0;
-        for (int i = 0; i < wide.size(); i++) {
-            excess |= wide.high()[i] ^ wide.low()[i] >> 63;
-        }
-        return excess == 0 ? wide.low() : null;
+        FixedPoints rounded = type.scale() > FixedPoints.DIGITS
+                ? null
+                : FixedPointMath.round(numbers, type.scale(), RoundingMode.HALF_UP);
+        long[] unscaled = rounded == null ? null : rounded.toUnscaled(type.scale());
+        return unscaled == null ? null : vector(unscaled, nulls, numbers.size(), type);
     }
 
     /** Makes a vector of the type, or fails if a value is out of its range. */

@@ -1,5 +1,7 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.FixedPointMath;
+import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
@@ -14,7 +16,7 @@ import java.util.List;
 
 /**
  * Arithmetic on integers, decimals of any scales, dates and timestamps. {@link #exactly} is the
- * definition. A batch is first tried in longs, then in 128 bits, and otherwise done by the definition.
+ * definition. A batch is first tried in longs, then in 128 bits or as {@link FixedPoints}, and otherwise done by the definition.
  */
 final class ExactArithmetic extends Evaluator {
     private final Function function;
@@ -58,16 +60,38 @@ final class ExactArithmetic extends Evaluator {
         int size = input.size();
         Vector first = left.evaluate(input);
         Vector second = right.evaluate(input);
-        if (type.isNumeric() || leftType.isNumeric() || rightType.isNumeric()) {
-            return RowByRow.apply(type, this::exactly, first, second);
-        }
         boolean[] nulls = Masks.either(first.nulls(), second.nulls(), size);
+        if (type.isNumeric() || leftType.isNumeric() || rightType.isNumeric()) {
+            Vector numerics = type.isNumeric() ? Exact.vector(inFixedPoint(first, second, nulls), nulls, type) : null;
+            return numerics != null ? numerics : RowByRow.apply(type, this::exactly, first, second);
+        }
         long[] result = input.newLongs();
         if (inLongs(Exact.longs(first), Exact.longs(second), nulls, result, size)) {
             return Exact.vector(result, nulls, size, type);
         }
         Vector wide = inWides(first, second, nulls);
         return wide != null ? wide : RowByRow.apply(type, this::exactly, first, second);
+    }
+
+    /** Null if the results cannot be had this way. */
+    private FixedPoints inFixedPoint(Vector first, Vector second, boolean[] nulls) {
+        if (function == Function.DIVIDE || function == Function.ORDERLY_DIVIDE) {
+            long[] dividends = Exact.longs(first);
+            long[] divisors = Exact.longs(second);
+            int shift = leftType.scale() - rightType.scale();
+            int leastScale = Math.max(type.scale(), rightType.scale());
+            return dividends == null || divisors == null
+                    ? null
+                    : FixedPointMath.divide(dividends, divisors, shift, leastScale, nulls, first.size());
+        }
+        FixedPoints these = function == Function.MODULO ? null : FixedPoints.of(first, leftType);
+        FixedPoints those = these == null ? null : FixedPoints.of(second, rightType);
+        if (those == null) {
+            return null;
+        }
+        return function == Function.MULTIPLY
+                ? FixedPointMath.multiply(these, those)
+                : FixedPointMath.add(these, those, function == Function.SUBTRACT);
     }
 
     /** The type of a sum or difference has room for any result, unless that would take more than 38 digits. */

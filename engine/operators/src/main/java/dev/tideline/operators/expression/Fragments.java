@@ -1,14 +1,18 @@
 package dev.tideline.operators.expression;
 
+import java.util.Comparator;
+import java.util.Collections;
+import dev.tideline.columns.Dictionary;
+import dev.tideline.columns.ByteSearch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.LittleEndian;
 import java.util.List;
 
-/** A LIKE pattern whose only wildcard is %: runs of bytes that must come in order. It looks at eight places at a time. */
+/** A LIKE pattern whose only wildcard is %: runs of bytes that must come in order.  */
 final class Fragments {
-    private static final long ONES = 0x0101010101010101L;
-    private static final long TOPS = ONES << 7;
+    
     private static final int LONG_RUN = 64;
+    private static final int LEAST_RARE_RUN = 3;
 
     /** At least two. The first must begin the text and the last end it, and either may be empty. */
     private final byte[][] runs;
@@ -31,27 +35,38 @@ final class Fragments {
         return at >= 0;
     }
 
-    /** Where the run's first occurrence ends, or -1. Only places with the right first and last bytes are tried. */
+    /**
+     * Which entries match. One search runs through all of them for the longest run, and only those that have it are
+     * looked at. Null if no run is long enough to be rare.
+     */
+    boolean[] matchAll(Dictionary dictionary) {
+        byte[] run = Collections.max(List.of(runs), Comparator.comparingInt(each -> each.length));
+        if (run.length < LEAST_RARE_RUN) {
+            return null;
+        }
+        byte[] text = dictionary.bytes();
+        int[] offsets = dictionary.offsets();
+        int end = offsets[dictionary.size()];
+        boolean[] verdicts = new boolean[dictionary.size()];
+        for (int at = offsets[0], entry = 0; (at = ByteSearch.indexOf(text, at, end, run, 0, run.length)) >= 0; ) {
+            while (offsets[entry + 1] <= at) {
+                entry++;
+            }
+            at = offsets[entry + 1];
+            verdicts[entry] = matches(text, offsets[entry], at);
+        }
+        return verdicts;
+    }
+
+    /** Whether it must search each text, and not only compare its ends. */
+    boolean searches() {
+        return runs.length > 2;
+    }
+
+    /** Where the run's first occurrence ends, or -1. */
     private static int after(byte[] run, byte[] text, int from, int to) {
-        int reach = run.length - 1;
-        long firsts = ONES * (run[0] & 0xFF);
-        long lasts = ONES * (run[reach] & 0xFF);
-        int at = from;
-        for (; at < to - reach && at + reach <= text.length - Long.BYTES; at += Long.BYTES) {
-            long differences = LittleEndian.getLong(text, at) ^ firsts | LittleEndian.getLong(text, at + reach) ^ lasts;
-            for (long likely = differences - ONES & ~differences & TOPS; likely != 0; likely &= likely - 1) {
-                int place = at + Long.numberOfTrailingZeros(likely) / Byte.SIZE;
-                if (place < to - reach && isAt(run, text, place)) {
-                    return place + run.length;
-                }
-            }
-        }
-        for (; at < to - reach; at++) {
-            if (isAt(run, text, at)) {
-                return at + run.length;
-            }
-        }
-        return -1;
+        int at = ByteSearch.indexOf(text, from, to, run, 0, run.length);
+        return at < 0 ? -1 : at + run.length;
     }
 
     private static boolean isAt(byte[] run, byte[] text, int at) {

@@ -1,5 +1,7 @@
 package dev.tideline.operators.expression;
 
+import java.util.Arrays;
+import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlException;
@@ -22,7 +24,15 @@ final class Like extends Evaluator {
     private static final int LONG_ATTEMPT = 16;
     private static final int LONG_TEXT = 256;
 
+    /** Searching one row's text by itself costs about as much as searching this many entries in order. */
+    private static final int ENTRIES_PER_ROW = 16;
+
     private final List<Evaluator> arguments;
+    private Dictionary sifted;
+    private List<String> siftedFor;
+    private long rowsUntilSifting;
+    private boolean[] verdicts;
+
 
     Like(List<Evaluator> arguments) {
         this.arguments = arguments;
@@ -35,7 +45,13 @@ final class Like extends Evaluator {
         TextVector patterns = (TextVector) arguments.get(1).evaluate(input);
         TextVector escapes = (TextVector) arguments.get(2).evaluate(input);
         boolean[] nulls = Masks.either(texts.nulls(), Masks.either(patterns.nulls(), escapes.nulls(), size), size);
-        long[] result = new long[size];
+        long[] result = input.newLongs();
+        if (size > 0 && isConstant(patterns) && isConstant(escapes) && !Masks.isAll(nulls, size)
+                && sifts(texts.dictionary(), patterns.get(0), escapes.get(0), size)) {
+            lookUp(texts.codes(), result, size);
+            return new LongVector(result, nulls, size);
+        }
+        Arrays.fill(result, 0, size, 0);
         int[] offsets = texts.dictionary().offsets();
         byte[] bytes = texts.dictionary().bytes();
         int[] pattern = null;
@@ -63,6 +79,32 @@ final class Like extends Evaluator {
             result[i] = matches ? 1 : 0;
         }
         return new LongVector(result, nulls, size);
+    }
+
+    private static boolean isConstant(TextVector text) {
+        return text.nulls() == null && text.dictionary().size() == 1;
+    }
+
+    /** Searches a whole dictionary at once, when it has come with enough rows. Returns whether there are verdicts. */
+    private boolean sifts(Dictionary dictionary, String pattern, String escape, int rows) {
+        List<String> wanted = List.of(pattern, escape);
+        if (dictionary != sifted || !wanted.equals(siftedFor)) {
+            sifted = dictionary;
+            siftedFor = wanted;
+            verdicts = null;
+            rowsUntilSifting = dictionary.size() / ENTRIES_PER_ROW;
+        }
+        if (rowsUntilSifting >= 0 && (rowsUntilSifting -= rows) < 0) {
+            Fragments fragments = fragments(compile(pattern, escape));
+            verdicts = fragments != null && fragments.searches() ? fragments.matchAll(dictionary) : null;
+        }
+        return verdicts != null;
+    }
+
+    private void lookUp(int[] codes, long[] result, int size) {
+        for (int row = 0; row < size; row++) {
+            result[row] = verdicts[codes[row]] ? 1 : 0;
+        }
     }
 
     private static int[] compile(String pattern, String escape) {
@@ -140,7 +182,7 @@ final class Like extends Evaluator {
         return next == pattern.length;
     }
 
-    static int nextCharacter(byte[] text, int at, int to) {
+    private static int nextCharacter(byte[] text, int at, int to) {
         do {
             at++;
         } while (at < to && (text[at] & 0xC0) == 0x80);

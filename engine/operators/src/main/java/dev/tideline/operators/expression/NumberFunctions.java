@@ -1,5 +1,9 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.plan.function.Implementation.Body;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.columns.FixedPoints;
+import java.util.Map;
 import static dev.tideline.plan.function.MathFunctions.require;
 
 import dev.tideline.columns.DoubleVector;
@@ -20,6 +24,12 @@ final class NumberFunctions {
     /** As in PostgreSQL, no number is rounded further from its point than this. */
     private static final int MOST_DIGITS = 2000;
 
+    private static final Map<RoundingKernel, RoundingMode> MODES = Map.of(
+            RoundingKernel.ROUND, RoundingMode.HALF_UP,
+            RoundingKernel.TRUNC, RoundingMode.DOWN,
+            RoundingKernel.FLOOR, RoundingMode.FLOOR,
+            RoundingKernel.CEIL, RoundingMode.CEILING);
+
     private NumberFunctions() {}
 
     /** NEGATE, ABS, SIGN and the functions that round. */
@@ -36,7 +46,7 @@ final class NumberFunctions {
                 return Exact.checked(kernel == RoundingKernel.ABS ? Math.abs(value) : -value, from);
             });
         }
-        return new RowByRow(call.type(), arguments, values -> {
+        Body definition = values -> {
             int digits = values.length == 1 ? 0 : Math.clamp((long) values[1], -MOST_DIGITS, MOST_DIGITS);
             if (values[0] instanceof Double number) {
                 return Double.isFinite(number)
@@ -44,7 +54,13 @@ final class NumberFunctions {
                         : number;
             }
             return Exact.box(exactly(kernel, Exact.number(values[0], from), digits), call.type());
-        });
+        };
+        Object places = arguments.size() == 1
+                ? (Object) 0L
+                : call.arguments().get(1) instanceof Literal literal ? literal.value() : null;
+        return from.isDecimal() && MODES.containsKey(kernel) && places instanceof Long digits && digits >= 0 && digits <= FixedPoints.DIGITS
+                ? new DecimalRounding(call, arguments, digits.intValue(), MODES.get(kernel), definition)
+                : new RowByRow(call.type(), arguments, definition);
     }
 
     private static BigDecimal exactly(RoundingKernel kernel, BigDecimal number, int digits) {
@@ -52,10 +68,7 @@ final class NumberFunctions {
             case NEGATE -> number.negate();
             case ABS -> number.abs();
             case SIGN -> BigDecimal.valueOf(number.signum());
-            case ROUND -> number.setScale(digits, RoundingMode.HALF_UP);
-            case TRUNC -> number.setScale(digits, RoundingMode.DOWN);
-            case FLOOR -> number.setScale(0, RoundingMode.FLOOR);
-            case CEIL -> number.setScale(0, RoundingMode.CEILING);
+            case ROUND, TRUNC, FLOOR, CEIL -> number.setScale(digits, MODES.get(kernel));
         };
     }
 

@@ -110,7 +110,9 @@ class LimitsOfExpressionsTest {
     }
 
     private static Object matches(String text, String pattern, String flags) {
-        return new RegularExpressions().like(new Object[] {text, pattern, flags});
+        return Evaluator.of(call(Function.REGEXP_LIKE, Type.BOOLEAN, pattern, flags))
+                .evaluate(Batch.ofRows(List.of(Type.TEXT), List.of(List.of(text))))
+                .get(0);
     }
 
     private static Expression call(Function function, Type type, String... further) {

@@ -1,5 +1,7 @@
 package dev.tideline.operators.expression;
 
+import org.junit.jupiter.api.Test;
+import java.util.function.IntUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
@@ -59,6 +61,54 @@ class TextShortcutsTest {
                         .map(text -> text.substring(
                                 Math.min(skipped, text.length()), Math.min(skipped + kept, text.length())))
                         .toList());
+    }
+
+    @Property(tries = 100)
+    void functionsOfBytesAgreeWithThoseOfStrings(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<String> texts = Stream.generate(() -> word(random, "aaazZ@[`{  éÉɐȺ語", 30)).limit(200).toList();
+        String sought = word(random, "aé ", 2) + "a";
+        Expression other = new Literal(sought, Type.TEXT);
+
+        check(texts, Function.UPPER, Type.TEXT, List.of(), text -> mapped(text, Character::toUpperCase));
+        check(texts, Function.LOWER, Type.TEXT, List.of(), text -> mapped(text, Character::toLowerCase));
+        check(texts, Function.LENGTH, Type.INTEGER, List.of(), text -> (long) text.length());
+        check(texts, Function.STRPOS, Type.INTEGER, List.of(other), text -> text.indexOf(sought) + 1L);
+        check(texts, Function.REPLACE, Type.TEXT, List.of(other, TEXT), text -> text.replace(sought, text));
+        check(texts, Function.LTRIM, Type.TEXT, List.of(other), text -> text.replaceAll("^[" + sought + "]+", ""));
+        check(texts, Function.RTRIM, Type.TEXT, List.of(other), text -> text.replaceAll("[" + sought + "]+$", ""));
+        check(texts, Function.SPLIT_PART, Type.TEXT, List.of(other, new Literal(-1L, Type.BIGINT)), text -> List.of(
+                        text.split(sought, -1))
+                .getLast());
+    }
+
+    @Test
+    void integersAreSpelledAsTheLibrarySpellsThem() {
+        List<Long> numbers = List.of(0L, 9L, 10L, -1L, -10L, 1234567L, Long.MAX_VALUE, Long.MIN_VALUE);
+
+        Vector texts = Evaluator.of(new Call(Function.CAST, List.of(new Reference(0, Type.BIGINT)), Type.TEXT))
+                .evaluate(new Batch(numbers.size(), List.of(Vector.of(Type.BIGINT, numbers))));
+
+        assertThat(IntStream.range(0, numbers.size()).mapToObj(texts::get))
+                .isEqualTo(numbers.stream().map(String::valueOf).toList());
+    }
+
+    private static void check(
+            List<String> texts,
+            Function function,
+            Type type,
+            List<Expression> further,
+            java.util.function.Function<String, Object> definition) {
+        Vector found = evaluate(
+                texts,
+                new Call(function, Stream.concat(Stream.of(TEXT), further.stream()).toList(), type));
+        assertThat(IntStream.range(0, texts.size()).mapToObj(found::get).toList())
+                .as("%s %s", function, further)
+                .isEqualTo(texts.stream().map(definition).toList());
+    }
+
+    private static String mapped(String text, IntUnaryOperator change) {
+        return text.codePoints().map(change).mapToObj(Character::toString).collect(Collectors.joining());
     }
 
     private static Vector evaluate(List<String> texts, Expression expression) {

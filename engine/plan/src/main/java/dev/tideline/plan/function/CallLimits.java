@@ -11,8 +11,13 @@ public final class CallLimits {
 
     private CallLimits() {}
 
+    /** So many bytes may yet be few enough characters. */
+    public static boolean isTooMuchGrowth(long addedCharacters) {
+        return addedCharacters > MAX_ADDED_CHARACTERS;
+    }
+
     public static void checkGrowth(long addedCharacters) {
-        if (addedCharacters > MAX_ADDED_CHARACTERS) {
+        if (isTooMuchGrowth(addedCharacters)) {
             throw new ValueTooLargeException(
                     "A function may add at most %,d characters to a text.".formatted(MAX_ADDED_CHARACTERS));
         }

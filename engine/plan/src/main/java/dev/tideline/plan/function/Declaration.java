@@ -26,6 +26,14 @@ public record Declaration(
         return evaluatedBy(body);
     }
 
+    public static Declaration onBytes(SqlSignature signature, Implementation.OfTexts body) {
+        return evaluatedBy(body, signature);
+    }
+
+    public static Declaration onBytes(Implementation.OfTexts body) {
+        return evaluatedBy(body);
+    }
+
     public static Declaration onDouble(String name, DoubleUnaryOperator body) {
         return evaluatedBy(new Implementation.OfDouble(body), SqlSignature.sql(Type.DOUBLE, name, Type.DOUBLE));
     }

@@ -19,6 +19,11 @@ public sealed interface Implementation {
         Object apply(Arguments in);
     }
 
+    /** A body that reads texts where they lie, and longs, and gives a text or a long. It makes no object for a row. */
+    non-sealed interface OfTexts extends Implementation {
+        void apply(TextCall call);
+    }
+
     /** From one double to another, without boxing. */
     record OfDouble(DoubleUnaryOperator body) implements Implementation {}
 

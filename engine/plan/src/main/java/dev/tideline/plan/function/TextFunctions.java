@@ -10,61 +10,28 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.function.IntUnaryOperator;
 
-/** Functions of text. Positions start at one and count code points. */
+/** The functions of text that are rare enough to work on strings. Positions start at one and count code points. */
 public final class TextFunctions {
     /** Padding and repetition could otherwise fill a node's memory from one small value. */
     private static final int LONGEST_GENERATED = 1 << 16;
 
     private TextFunctions() {}
 
-    public static String concat(String first, String second) {
-        CallLimits.checkGrowth(Math.min(first.length(), second.length()));
-        return first + second;
-    }
 
-    public static String left(String text, long count) {
-        return slice(text, 0, count < 0 ? length(text) + count : count);
-    }
 
-    public static String right(String text, long count) {
-        return slice(text, count < 0 ? -Math.max(count, -Long.MAX_VALUE) : length(text) - count, Long.MAX_VALUE);
-    }
+
+
+
 
     public static long firstCodePoint(String text) {
         return text.isEmpty() ? 0 : text.codePointAt(0);
     }
 
-    public static long position(String text, String sought) {
-        int at = indexOf(text, sought, 0);
-        return at < 0 ? 0 : text.codePointCount(0, at) + 1L;
-    }
 
-    /** As {@link String#indexOf(String, int)}, but a long search can be cancelled. */
-    private static int indexOf(String text, String sought, int from) {
-        int places = Math.max(1, CallLimits.BRIEF_STEPS / Math.max(1, sought.length()));
-        for (; (long) from + places + sought.length() < text.length(); from += places) {
-            Cancellation.check();
-            int found = text.indexOf(sought, from, from + places + sought.length());
-            if (found >= 0) {
-                return found;
-            }
-        }
-        return text.indexOf(sought, from);
-    }
 
-    public static String replace(String text, String from, String to) {
-        if (from.isEmpty()) {
-            return text;
-        }
-        StringBuilder result = new StringBuilder();
-        int copied = 0;
-        for (int at = indexOf(text, from, 0); at >= 0; at = indexOf(text, from, copied)) {
-            result.append(text, copied, at).append(to);
-            copied = at + from.length();
-            CallLimits.checkGrowth((long) result.length() - copied);
-        }
-        return copied == 0 ? text : result.append(text, copied, text.length()).toString();
-    }
+
+
+
 
     /** A character of {@code from} that has no partner is removed. */
     public static String translate(String text, String from, String to) {
@@ -86,17 +53,11 @@ public final class TextFunctions {
         return characters.indexOf(point);
     }
 
-    public static long length(String text) {
+    private static long length(String text) {
         return text.codePointCount(0, text.length());
     }
 
-    public static String mapped(String text, IntUnaryOperator change) {
-        StringBuilder result = new StringBuilder(text.length());
-        for (int at = 0; at < text.length(); at += Character.charCount(text.codePointAt(at))) {
-            result.appendCodePoint(change.applyAsInt(text.codePointAt(at)));
-        }
-        return result.toString();
-    }
+
 
     public static String capitalize(String text) {
         StringBuilder result = new StringBuilder();
@@ -108,13 +69,7 @@ public final class TextFunctions {
         return result.toString();
     }
 
-    public static String substring(String text, long start, long count) {
-        if (count < 0) {
-            throw new SqlException(SqlState.SUBSTRING_ERROR, "negative substring length not allowed");
-        }
-        long from = Math.clamp(start, Integer.MIN_VALUE, Integer.MAX_VALUE) - 1L;
-        return slice(text, from, from + Math.min(count, Long.MAX_VALUE / 2));
-    }
+
 
     /** The code points from one offset up to another. Either may be out of range. */
     private static String slice(String text, long from, long to) {
@@ -124,46 +79,15 @@ public final class TextFunctions {
         return text.substring(text.offsetByCodePoints(0, start), text.offsetByCodePoints(0, end));
     }
 
-    public static String part(String text, String delimiter, long number) {
-        if (number == 0) {
-            throw new SqlException(SqlState.INVALID_PARAMETER, "field position must not be zero");
-        }
-        long skip = number > 0 ? number - 1 : countParts(text, delimiter) + number;
-        int from = 0;
-        for (; skip > 0 && from <= text.length(); skip--) {
-            from = endOfPart(text, delimiter, from) + Math.max(1, delimiter.length());
-        }
-        return skip < 0 || from > text.length() ? "" : text.substring(from, endOfPart(text, delimiter, from));
-    }
 
-    private static long countParts(String text, String delimiter) {
-        long parts = 0;
-        for (int from = 0; from <= text.length(); parts++) {
-            from = endOfPart(text, delimiter, from) + Math.max(1, delimiter.length());
-        }
-        return parts;
-    }
 
-    private static int endOfPart(String text, String delimiter, int from) {
-        int at = delimiter.isEmpty() ? -1 : indexOf(text, delimiter, from);
-        return at < 0 ? text.length() : at;
-    }
 
-    public static String trimStart(String text, String characters) {
-        int start = 0;
-        while (start < text.length() && find(characters, text.codePointAt(start)) >= 0) {
-            start += Character.charCount(text.codePointAt(start));
-        }
-        return text.substring(start);
-    }
 
-    public static String trimEnd(String text, String characters) {
-        int end = text.length();
-        while (end > 0 && find(characters, text.codePointBefore(end)) >= 0) {
-            end -= Character.charCount(text.codePointBefore(end));
-        }
-        return text.substring(0, end);
-    }
+
+
+
+
+
 
     public static String padStart(String text, long width, String fill) {
         return padding(text, width, fill) + slice(text, 0, width);

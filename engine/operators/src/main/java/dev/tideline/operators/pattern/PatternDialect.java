@@ -1,4 +1,4 @@
-package dev.tideline.operators.expression;
+package dev.tideline.operators.pattern;
 
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;

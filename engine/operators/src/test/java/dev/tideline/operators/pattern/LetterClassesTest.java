@@ -1,4 +1,4 @@
-package dev.tideline.operators.expression;
+package dev.tideline.operators.pattern;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.tideline.operators.expression;
+package dev.tideline.operators.pattern;
 
 import dev.tideline.columns.Cancellation;
 import dev.tideline.plan.function.CallLimits;

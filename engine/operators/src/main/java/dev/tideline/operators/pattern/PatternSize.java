@@ -1,4 +1,4 @@
-package dev.tideline.operators.expression;
+package dev.tideline.operators.pattern;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;

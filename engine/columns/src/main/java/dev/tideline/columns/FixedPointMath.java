@@ -1,0 +1,159 @@
+package dev.tideline.columns;
+
+import static dev.tideline.columns.FixedPoints.BASE;
+import static dev.tideline.columns.FixedPoints.DIGITS;
+import static dev.tideline.columns.FixedPoints.powerOfTen;
+
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Exact arithmetic on {@link FixedPoints}. Each method gives null if some result does not fit, or is an error. */
+public final class FixedPointMath {
+    /** A double's guess at a quotient is then so near that its remainder fits a long. */
+    private static final long DIVISOR_LIMIT = 1L << 52;
+
+    /** 2^123 over the base, unsigned. */
+    private static final long RECIPROCAL =
+            BigInteger.ONE.shiftLeft(123).divide(BigInteger.valueOf(BASE)).longValue();
+
+    private FixedPointMath() {}
+
+    public static @Nullable FixedPoints add(FixedPoints first, FixedPoints second, boolean subtracts) {
+        FixedPoints sums = new FixedPoints(first.size());
+        long direction = subtracts ? -1 : 1;
+        for (int row = 0; row < sums.size(); row++) {
+            long lower = first.lower[row] + direction * second.lower[row];
+            long upper = first.upper[row] + direction * second.upper[row] + lower / BASE;
+            long whole = first.whole[row] + direction * second.whole[row] + upper / BASE;
+            lower %= BASE;
+            upper %= BASE;
+            // The first digit that is not zero has the sign, and later ones may have to borrow from it.
+            long sign = (whole != 0 ? whole : upper != 0 ? upper : lower) >> 63 | 1;
+            long third = sign * lower;
+            long middle = sign * upper + (third >> 63);
+            if (!sums.set(
+                    row,
+                    sign,
+                    sign * whole + (middle >> 63),
+                    middle + (BASE & middle >> 63),
+                    third + (BASE & third >> 63))) {
+                return null;
+            }
+        }
+        return sums;
+    }
+
+    public static @Nullable FixedPoints multiply(FixedPoints first, FixedPoints second) {
+        FixedPoints products = new FixedPoints(first.size());
+        // The first is for what would overflow, and the last two for what would be lost.
+        long[] digits = new long[6];
+        for (int row = 0; row < products.size(); row++) {
+            Arrays.fill(digits, 0);
+            for (int place = 0; place < 3; place++) {
+                long factor = Math.abs(first.digit(row, place));
+                for (int other = 0; factor != 0 && other < 3; other++) {
+                    addProduct(factor, Math.abs(second.digit(row, other)), digits, place + other);
+                }
+            }
+            if ((digits[0] | digits[4] | digits[5]) != 0
+                    || !products.set(row, first.sign(row) * second.sign(row), digits[1], digits[2], digits[3])) {
+                return null;
+            }
+        }
+        return products;
+    }
+
+    /** Adds the two digits of a product at this place and the next. */
+    private static void addProduct(long first, long second, long[] digits, int place) {
+        long low = first * second;
+        long carry = Math.unsignedMultiplyHigh(Math.multiplyHigh(first, second) << 5 | low >>> 59, RECIPROCAL);
+        long rest = low - carry * BASE;
+        for (; rest >= BASE; rest -= BASE) {
+            carry++;
+        }
+        digits[place] += carry;
+        digits[place + 1] += rest;
+    }
+
+    /**
+     * Quotients as {@link Numerics#quotient} rounds them, with zero under a NULL.
+     *
+     * @param shift the dividends' scale less the divisors'
+     */
+    public static @Nullable FixedPoints divide(
+            long[] dividends, long[] divisors, int shift, int leastScale, boolean @Nullable [] nulls, int size) {
+        if (Math.abs(shift) > DIGITS || leastScale > FixedPoints.MOST_SCALE) {
+            return null;
+        }
+        long up = powerOfTen(Math.max(0, -shift));
+        long down = powerOfTen(Math.max(0, shift));
+        long mostDividend = Long.MAX_VALUE / up;
+        long mostDivisor = DIVISOR_LIMIT / down;
+        FixedPoints quotients = new FixedPoints(size);
+        for (int row = 0; row < size; row++) {
+            if (nulls != null && nulls[row]) {
+                continue;
+            }
+            long dividend = Math.abs(dividends[row]);
+            long divisor = Math.abs(divisors[row]);
+            long sign = (dividends[row] ^ divisors[row]) >> 63 | 1;
+            if (dividend < 0
+                    || dividend > mostDividend
+                    || divisor <= 0
+                    || divisor > mostDivisor
+                    || !divide(dividend * up, divisor * down, leastScale, sign, quotients, row)) {
+                return null;
+            }
+        }
+        return quotients;
+    }
+
+    private static boolean divide(long dividend, long divisor, int leastScale, long sign, FixedPoints out, int row) {
+        long whole = dividend / divisor;
+        long rest = dividend - whole * divisor;
+        long upper = fraction(rest, divisor, BASE);
+        int scale = Numerics.scaleOfQuotient(0, leastScale);
+        if (whole == 0 && rest != 0) {
+            if (upper == 0) {
+                return false;
+            }
+            scale = Numerics.scaleOfQuotient(FixedPointText.digitsIn(upper) - 1 - DIGITS, leastScale);
+        }
+        if (scale < DIGITS) {
+            long unit = powerOfTen(DIGITS - scale);
+            return whole < BASE && out.set(row, sign, whole, (upper + unit / 2) / unit * unit, 0);
+        }
+        rest = rest * BASE - upper * divisor;
+        long power = powerOfTen(scale - DIGITS);
+        long lower = power == 1 ? 0 : fraction(rest, divisor, power);
+        lower += 2 * (rest * power - lower * divisor) >= divisor ? 1 : 0;
+        return whole < BASE && out.set(row, sign, whole, upper, lower * powerOfTen(FixedPoints.MOST_SCALE - scale));
+    }
+
+    /** The first digits of a proper fraction, cut off. */
+    private static long fraction(long rest, long divisor, long power) {
+        long guess = (long) ((double) rest / (double) divisor * (double) power);
+        return guess + Math.floorDiv(rest * power - guess * divisor, divisor);
+    }
+
+    /** To so many digits after the point, from none to eighteen. The mode is HALF_UP, DOWN, FLOOR or CEILING. */
+    public static @Nullable FixedPoints round(FixedPoints numbers, int scale, RoundingMode mode) {
+        FixedPoints rounded = new FixedPoints(numbers.size());
+        long unit = powerOfTen(DIGITS - scale);
+        for (int row = 0; row < rounded.size(); row++) {
+            long sign = numbers.sign(row);
+            long upper = sign * numbers.upper[row];
+            long lower = sign * numbers.lower[row];
+            long dropped = upper % unit;
+            boolean grows = mode == RoundingMode.HALF_UP
+                    ? 2 * dropped + (2 * lower >= BASE ? 1 : 0) >= unit
+                    : mode == (sign < 0 ? RoundingMode.FLOOR : RoundingMode.CEILING) && (dropped | lower) != 0;
+            if (!rounded.set(row, sign, sign * numbers.whole[row], upper - dropped + (grows ? unit : 0), 0)) {
+                return null;
+            }
+        }
+        return rounded;
+    }
+}

@@ -1,0 +1,96 @@
+package dev.tideline.columns;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Against BigDecimal, which is the definition. Each number is a batch by itself, since one that does not fit spoils its batch. */
+class FixedPointsTest {
+    private static final int TRIES = 100_000;
+
+    private final Random random = new Random(1);
+
+    @Test
+    void sumsProductsAndRoundingsAreExactOrRefused() {
+        int products = 0;
+        for (int attempt = 0; attempt < TRIES; attempt++) {
+            BigDecimal first = number();
+            BigDecimal second = random.nextInt(8) == 0 ? first.add(number().movePointLeft(9).setScale(36, RoundingMode.DOWN)) : number();
+            if (!fits(second)) {
+                continue;
+            }
+            check(of(first), first);
+            check(FixedPointMath.add(of(first), of(second), false), first.add(second));
+            check(FixedPointMath.add(of(first), of(second), true), first.subtract(second));
+            if (FixedPointMath.multiply(of(first), of(second)) instanceof FixedPoints product) {
+                check(product, first.multiply(second));
+                products++;
+            }
+            int scale = random.nextInt(FixedPoints.DIGITS + 1);
+            for (RoundingMode mode : List.of(RoundingMode.HALF_UP, RoundingMode.DOWN, RoundingMode.FLOOR, RoundingMode.CEILING)) {
+                check(FixedPointMath.round(of(first), scale, mode), first.setScale(scale, mode));
+            }
+        }
+        assertThat(products).isGreaterThan(TRIES / 5);
+    }
+
+    @Test
+    void quotientsHaveTheDigitsOfTheirDefinition() {
+        int done = 0;
+        for (int attempt = 0; attempt < 5 * TRIES; attempt++) {
+            long dividend = random.nextLong() >> random.nextInt(64);
+            long divisor = random.nextBoolean() ? random.nextLong() >> random.nextInt(64) : 1L << random.nextInt(53);
+            int shift = random.nextInt(-4, 5);
+            int leastScale = random.nextBoolean() ? Numerics.QUOTIENT_SCALE : random.nextInt(40);
+            FixedPoints quotient =
+                    FixedPointMath.divide(new long[] {dividend}, new long[] {divisor}, shift, leastScale, null, 1);
+            if (quotient != null) {
+                check(quotient, Numerics.quotient(BigDecimal.valueOf(dividend, shift), BigDecimal.valueOf(divisor), leastScale));
+                done++;
+            }
+        }
+        assertThat(done).isGreaterThan(3 * TRIES);
+    }
+
+    @Test
+    void decimalsComeAndGoUnchanged() {
+        for (int attempt = 0; attempt < TRIES; attempt++) {
+            long unscaled = random.nextLong() % FixedPoints.BASE >> random.nextInt(64);
+            int scale = random.nextInt(FixedPoints.DIGITS + 1);
+            FixedPoints number = requireNonNull(FixedPoints.of(LongVector.repeated(unscaled, 1), Type.decimal(18, scale)));
+            check(number, BigDecimal.valueOf(unscaled, scale));
+            assertThat(number.toUnscaled(scale)).containsExactly(unscaled);
+        }
+    }
+
+    private static void check(@Nullable FixedPoints found, BigDecimal expected) {
+        assertThat(found == null ? null : found.toNumerics(null).get(0)).isEqualTo(fits(expected) ? Numerics.pack(expected) : null);
+    }
+
+    private static boolean fits(BigDecimal number) {
+        return number.abs().compareTo(BigDecimal.valueOf(FixedPoints.BASE)) < 0;
+    }
+
+    private static FixedPoints of(BigDecimal number) {
+        return requireNonNull(FixedPoints.of(Vector.of(Type.TEXT, List.of(Numerics.pack(number))), Type.numeric(0)));
+    }
+
+    /** Runs of nines and zeros make carries. */
+    private BigDecimal number() {
+        int scale = random.nextInt(FixedPoints.MOST_SCALE + 1);
+        String choices = List.of("0123456789", "9", "09", "05").get(random.nextInt(4));
+        StringBuilder digits = new StringBuilder("0");
+        for (int left = random.nextInt(scale + FixedPoints.DIGITS + 1); left > 0; left--) {
+            digits.append(choices.charAt(random.nextInt(choices.length())));
+        }
+        BigDecimal number = new BigDecimal(new BigInteger(digits.toString()), scale);
+        return random.nextBoolean() ? number : number.negate();
+    }
+}

@@ -1,0 +1,210 @@
+package dev.tideline.operators.pattern;
+
+import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.TextView;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a text in one direction, with one lookup in a table for each character. A state is a set of {@link Steps}, and is
+ * made when it is first reached, so the time is at worst the text's length times the pattern's size. For one thread.
+ *
+ * <p>A state is known by the place of its row in the table, with its properties in the low bits.
+ */
+final class Automaton {
+    static final int NONE = -1;
+
+    private static final int ROW = 256;
+    private static final int UNKNOWN = 0;
+    private static final int DEAD = 1;
+    private static final int MATCHES = 2;
+    private static final int TAKES_THE_REST = 4;
+    private static final int MATCHES_AT_FAR_END = 8;
+
+    /** Set in every state, so that none is {@link #UNKNOWN}. */
+    private static final int KNOWN = 16;
+
+    private static final int BYTES_BETWEEN_CHECKS = 1 << 16;
+
+    private record State(BitSet steps, boolean atNearEnd) {}
+
+    private final Part pattern;
+    private final boolean backwards;
+    private final Automata all;
+    private final List<State> states = new ArrayList<>();
+    private final Map<State, Integer> known = new HashMap<>();
+    private @Nullable Steps steps;
+    private int[] table = {};
+    private int startAtNearEnd;
+    private int startWithin;
+
+    Automaton(Part pattern, boolean backwards, Automata all) {
+        this.pattern = pattern;
+        this.backwards = backwards;
+        this.all = all;
+    }
+
+    /** Forwards: whether any match begins at the text's start. */
+    boolean matchesStartOf(TextView text) {
+        int state = start(true);
+        int at = text.from();
+        for (int to = text.to(); at < to && (state & (DEAD | MATCHES | TAKES_THE_REST)) == 0; ) {
+            byte[] bytes = text.bytes();
+            int[] table = this.table;
+            int limit = Math.min(to - at, BYTES_BETWEEN_CHECKS) + at;
+            // Only states of no interest are passed in this loop.
+            for (int next; at < limit && bytes[at] >= 0 && isPlain(next = table[(state & -ROW) + bytes[at]]); at++) {
+                state = next;
+            }
+            if (at < to) {
+                checkAt(at, limit);
+                state = next(state, text, at);
+                at = text.next(at);
+            }
+        }
+        return (state & (at == text.to() ? MATCHES_AT_FAR_END : MATCHES | TAKES_THE_REST)) != 0;
+    }
+
+    /**
+     * Forwards: where the longest match from one place ends, going no further than another, or {@link #NONE}.
+     *
+     * @param ends if given, it may end only at these places, which count from the text's start
+     */
+    int longest(TextView text, int from, int limit, @Nullable BitSet ends) {
+        byte[] bytes = text.bytes();
+        int state = start(from == text.from());
+        int stops = DEAD | (ends == null && limit == text.to() ? TAKES_THE_REST : 0);
+        int found = NONE;
+        int at = from;
+        for (int read = 1; at < limit && (state & stops) == 0; read++) {
+            if ((state & MATCHES) != 0 && (ends == null || ends.get(at - text.from()))) {
+                found = at;
+            }
+            int next = bytes[at] >= 0 ? table[(state & -ROW) + bytes[at]] : UNKNOWN;
+            if (next != UNKNOWN) {
+                state = next;
+                at++;
+            } else {
+                state = next(state, text, at);
+                at = text.next(at);
+            }
+            checkAt(read % BYTES_BETWEEN_CHECKS, 0);
+        }
+        if (at < limit) {
+            return (state & DEAD) == 0 ? limit : found;
+        }
+        boolean matches = (state & (limit == text.to() ? MATCHES_AT_FAR_END : MATCHES)) != 0;
+        return matches && (ends == null || ends.get(limit - text.from())) ? limit : found;
+    }
+
+    /** Forwards: whether it matches just the stretch between two places. */
+    boolean fits(TextView text, int from, int to) {
+        return longest(text, from, to, null) == to;
+    }
+
+    /** Backwards: sets the places, counting from the text's start, from which it matches up to the given end. */
+    void markStarts(TextView text, int limit, int end, BitSet starts) {
+        byte[] bytes = text.bytes();
+        int state = start(end == text.to());
+        int at = end;
+        for (int read = 1; at > limit && (state & DEAD) == 0; read++) {
+            if ((state & MATCHES) != 0) {
+                starts.set(at - text.from());
+            }
+            int next = bytes[at - 1] >= 0 ? table[(state & -ROW) + bytes[at - 1]] : UNKNOWN;
+            if (next != UNKNOWN) {
+                state = next;
+                at--;
+            } else {
+                at = text.previous(at);
+                state = next(state, text, at);
+            }
+            checkAt(read % BYTES_BETWEEN_CHECKS, 0);
+        }
+        if ((state & (at == text.from() ? MATCHES_AT_FAR_END : MATCHES)) != 0) {
+            starts.set(at - text.from());
+        }
+    }
+
+    void forget() {
+        states.clear();
+        known.clear();
+        steps = null;
+        table = new int[0];
+        startAtNearEnd = UNKNOWN;
+        startWithin = UNKNOWN;
+    }
+
+    private static boolean isPlain(int state) {
+        return (state & (KNOWN | DEAD | MATCHES | TAKES_THE_REST)) == KNOWN;
+    }
+
+    private static void checkAt(int count, int due) {
+        if (count == due) {
+            Cancellation.check();
+        }
+    }
+
+    private int start(boolean atNearEnd) {
+        int state = atNearEnd ? startAtNearEnd : startWithin;
+        if (state != UNKNOWN) {
+            return state;
+        }
+        all.forgetIfFull();
+        state = stateOf(new State(steps().start(atNearEnd), atNearEnd));
+        if (atNearEnd) {
+            startAtNearEnd = state;
+        } else {
+            startWithin = state;
+        }
+        return state;
+    }
+
+    /** The state after the character at this place. Other states may be forgotten meanwhile. */
+    private int next(int state, TextView text, int at) {
+        byte first = text.bytes()[at];
+        int symbol = first >= 0 ? first : all.alphabet().symbol(text.codePointAt(at));
+        int row = state & -ROW;
+        if (symbol < ROW && table[row + symbol] != UNKNOWN) {
+            return table[row + symbol];
+        }
+        Cancellation.check();
+        BitSet reached = steps().after(states.get(row / ROW).steps(), all.alphabet().classesOf(symbol));
+        boolean forgot = all.forgetIfFull();
+        int next = stateOf(new State(reached, false));
+        if (symbol < ROW && !forgot) {
+            table[row + symbol] = next;
+        }
+        return next;
+    }
+
+    private int stateOf(State state) {
+        Steps its = steps();
+        return known.computeIfAbsent(state, _ -> {
+            int row = states.size() * ROW;
+            states.add(state);
+            table = row < table.length ? table : Arrays.copyOf(table, Math.max(4 * ROW, 2 * row));
+            all.charge(2L * ROW * Integer.BYTES + state.steps().size() / Byte.SIZE);
+            return row
+                    | KNOWN
+                    | (state.steps().isEmpty() ? DEAD : 0)
+                    | (state.steps().get(Steps.MATCHED) ? MATCHES : 0)
+                    | (its.takesTheRest(state.steps()) ? TAKES_THE_REST : 0)
+                    | (its.matchesAtFarEnd(state.steps(), state.atNearEnd()) ? MATCHES_AT_FAR_END : 0);
+        });
+    }
+
+    private Steps steps() {
+        if (steps == null) {
+            steps = new Steps(pattern, backwards);
+            all.enlist(this);
+            all.charge(steps.retainedBytes());
+        }
+        return steps;
+    }
+}

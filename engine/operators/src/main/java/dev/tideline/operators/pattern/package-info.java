@@ -1,0 +1,2 @@
+/** Regular expressions, run as automata on the bytes of texts. */
+package dev.tideline.operators.pattern;
