@@ -1,6 +1,7 @@
 package dev.tideline.storage;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
@@ -25,6 +26,7 @@ final class SharedCatalog {
     /** Given a node and its command, an outcome to report in place of applying it, or null. */
     volatile BiFunction<Integer, Command, Outcome> interceptor = (_, _) -> null;
 
+    private final RecentDeletions deletions = new RecentDeletions();
     private volatile CatalogState state = CatalogState.EMPTY;
 
     /** The first version that each leadership logged. */
@@ -43,6 +45,7 @@ final class SharedCatalog {
 
     synchronized Outcome apply(Command command) {
         CatalogState.Step step = state.apply(command, 0);
+        deletions.add(step.state().version(), step.deletions());
         state = step.state();
         return step.outcome();
     }
@@ -72,6 +75,11 @@ final class SharedCatalog {
                 long version = local().version();
                 return new Lineage(
                         new Tip(version, 0, leaders.floorEntry(version).getValue(), Position.EMPTY), leaders);
+            }
+
+            @Override
+            public RecentDeletions recentDeletions() {
+                return deletions;
             }
 
             @Override

@@ -6,6 +6,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillSpace;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
@@ -64,7 +65,7 @@ public final class Gateway implements Database {
         this.catalog = catalog;
         this.storage = storage;
         this.memory = memory;
-        this.queries = new Queries(engine, system, log, queue);
+        this.queries = new Queries(engine, storage, system, log, queue);
         this.writes = new Writes(catalog, planner, queries, log, disk);
     }
 
@@ -94,6 +95,10 @@ public final class Gateway implements Database {
                 if (request.statement() instanceof Statement.Insert insert) {
                     return new Signature(
                             planner.describe(insert, view.context(request)).parameterTypes(), Optional.empty());
+                }
+                if (request.statement() instanceof Statement.Correct correct) {
+                    return new Signature(
+                            planner.describe(correct, view.context(request)).parameterTypes(), Optional.empty());
                 }
                 Planner.Description query =
                         planner.describe((Statement.Query) request.statement(), view.context(request));
@@ -164,11 +169,17 @@ public final class Gateway implements Database {
     private Rows explain(Statement.Explain explain, Request request, StatementSnapshot view, Caller caller) {
         Plan planned = switch (explain.subject()) {
             case Statement.Insert insert -> planner.plan(insert, view.context(request));
+            case Statement.Correct correct -> planner.plan(correct, view.context(request));
             case Statement.CreateTableAs create -> planner.plan(create.query(), view.context(request));
             default -> planner.plan((Statement.Query) explain.subject(), view.context(request));
         };
+        if (view.names().hidesRows()) {
+            throw new SqlException(
+                    SqlState.NO_PRIVILEGE,
+                    "permission denied: EXPLAIN tells of all the rows beneath a view, so it needs SELECT on what the view reads");
+        }
         Optional<Table> target = writes.tables().targetOf(explain.subject(), planned, view);
-        Plan plan = queries.filledIn(planned, view, caller);
+        Plan plan = queries.filledIn(planned, view);
         Function<Plan, Certificate> certifier = each -> {
             caller.interruption().check();
             return queries.certify(each, view, caller);

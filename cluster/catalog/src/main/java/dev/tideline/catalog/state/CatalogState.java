@@ -24,10 +24,11 @@ public final class CatalogState {
             LoadIds.EMPTY,
             SavedLoads.EMPTY,
             Views.EMPTY,
-            Users.NONE);
+            Users.NONE,
+            Registry.EMPTY);
 
-    /** A state, and the outcome of the command that led to it. */
-    public record Step(CatalogState state, Outcome outcome) {}
+    /** A state, the outcome of the command that led to it, and what that deleted. */
+    public record Step(CatalogState state, Outcome outcome, List<Deletion> deletions) {}
 
     private final long identity;
     private final long version;
@@ -39,6 +40,7 @@ public final class CatalogState {
     final Tables tables;
     final Views views;
     private final Users users;
+    final Registry registry;
     final LoadIds loads;
     final SavedLoads savedLoads;
 
@@ -55,7 +57,8 @@ public final class CatalogState {
             LoadIds loads,
             SavedLoads savedLoads,
             Views views,
-            Users users) {
+            Users users,
+            Registry registry) {
         this.identity = identity;
         this.version = version;
         this.clockMillis = clockMillis;
@@ -68,6 +71,7 @@ public final class CatalogState {
         this.savedLoads = savedLoads;
         this.views = views;
         this.users = users;
+        this.registry = registry;
     }
 
     /** The next version. The same on every node, since it depends on nothing but its arguments. */
@@ -79,8 +83,8 @@ public final class CatalogState {
      * This state as a transaction sees it that has taken these steps, under the same version. The rules are those of the
      * commit, and throw what it would be refused with.
      */
-    public CatalogState preview(List<TransactionStep> steps) {
-        return steps.isEmpty() ? this : CommandRules.preview(this, steps);
+    public CatalogState preview(List<TransactionStep> steps, Rights rights) {
+        return steps.isEmpty() ? this : CommandRules.preview(this, steps, rights);
     }
 
     /** Drawn at the founding. It tells this catalog from any other that was founded at the same addresses. */
@@ -127,6 +131,15 @@ public final class CatalogState {
         return Optional.ofNullable(tables.segment(id));
     }
 
+    /** Those of them that the table has, by id. */
+    public Map<Long, Segment> segments(long table, List<Long> ids) {
+        return tables.byId().get(table) instanceof StoredTable stored ? stored.segments(ids) : Map.of();
+    }
+
+    public boolean lists(long table, long segment) {
+        return tables.byId().get(table) instanceof StoredTable stored && stored.has(segment);
+    }
+
     /** What CREATE AGGREGATE has saved, by name. */
     public PSortedMap<String, byte[]> aggregates() {
         return aggregates;
@@ -134,6 +147,10 @@ public final class CatalogState {
 
     public Map<String, StoredView> views() {
         return views.byName();
+    }
+
+    public Directory directory() {
+        return new Directory(tables, views, registry, users);
     }
 
     public Users users() {

@@ -5,6 +5,7 @@ import static java.util.function.Predicate.not;
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
@@ -22,6 +23,7 @@ public final class Footprint {
     private static final long OBJECT = 2048;
 
     private static final long COLUMN = 128;
+    private static final long GRANT = 32;
     private static final long PARTITION = 8;
     private static final long PAGE = 192;
     private static final long INDEXED_SEGMENT = 12;
@@ -58,6 +60,8 @@ public final class Footprint {
                 OBJECT + texts(grant.names()) + CHARACTER * grant.roles().size();
             case Command.ChangeUsers(Users.Create create) ->
                 OBJECT + CHARACTER * create.roles().size();
+            case Command.ChangeUsers(Users.Join join) -> OBJECT + texts(join.names()) + texts(join.groups());
+            case Command.ChangeObjects _ -> OBJECT + CHARACTER * Entry.COMMANDS.encode(command).length;
             default -> OBJECT;
         };
     }
@@ -72,7 +76,13 @@ public final class Footprint {
     }
 
     static long of(Table table) {
-        return table(table.name(), table.columns(), table.partitions());
+        return table(table.name(), table.columns(), table.partitions())
+                + table.alterations().stream()
+                        .mapToLong(change ->
+                                change instanceof Alteration.Added added && added.value() instanceof String value
+                                        ? text(value)
+                                        : 0)
+                        .sum();
     }
 
     static long definitions(CatalogState state) {
@@ -81,7 +91,23 @@ public final class Footprint {
                 + state.aggregates().entrySet().stream()
                         .mapToLong(saved -> aggregate(saved.getKey(), saved.getValue()))
                         .sum()
-                + OBJECT * state.users().byName().size();
+                + OBJECT * state.users().byName().size()
+                + GRANT
+                        * state.users().byName().values().stream()
+                                .mapToLong(user -> user.groups().size())
+                                .sum()
+                + OBJECT * state.registry.schemas().size()
+                + state.registry.details().values().stream()
+                        .mapToLong(Footprint::of)
+                        .sum();
+    }
+
+    private static long of(Details details) {
+        return GRANT * (details.grants().size() + details.futureGrants().size())
+                + texts(List.copyOf(details.comments().values()))
+                + texts(details.defaults().values().stream()
+                        .map(Details.ColumnDefault::text)
+                        .toList());
     }
 
     static long segmentLists(CatalogState state) {
@@ -175,7 +201,12 @@ public final class Footprint {
                 + text(view.query())
                 + columns(view.columns())
                 + texts(view.relations())
-                + texts(view.aggregates());
+                + texts(view.aggregates())
+                + view.sources().stream()
+                        .mapToLong(source -> texts(source.columns().stream()
+                                .map(ViewSource.SourceColumn::name)
+                                .toList()))
+                        .sum();
     }
 
     private static long table(String name, List<Column> columns, int partitions) {

@@ -8,6 +8,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
 import dev.tideline.columns.segment.EncodedSegment;
+import dev.tideline.columns.segment.SegmentFormat;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.table.Segment;
@@ -164,7 +165,7 @@ public final class SegmentCutter implements AutoCloseable {
     private boolean trySpill(Pending pending) {
         try {
             if (!pending.buffered.isEmpty()) {
-                EncodedSegment rows = SegmentWriter.encode(types, pending.buffered);
+                EncodedSegment rows = SegmentWriter.encode(types, SegmentFormat.UNCOMPRESSED, pending.buffered);
                 pending.spilled.add(new Spilled(spill.append(rows.bytes()), rows.checksum()));
                 dropBuffer(pending);
             }
@@ -176,7 +177,7 @@ public final class SegmentCutter implements AutoCloseable {
 
     private void cut(Pending pending) {
         pending.rowsBefore += memory.withSegmentRoom(pending.bytes, () -> {
-            EncodedSegment segment = SegmentWriter.encode(types, take(pending));
+            EncodedSegment segment = SegmentWriter.encode(table, take(pending));
             output.accept(pending.partition, pending.rowsBefore, segment);
             return segment.rows();
         });
@@ -188,7 +189,7 @@ public final class SegmentCutter implements AutoCloseable {
                 output.accept(
                         Segment.FRESH,
                         0,
-                        SegmentWriter.encode(types, List.of(PartitionOrder.sorted(table, rows.get()))));
+                        SegmentWriter.encode(table, List.of(PartitionOrder.sorted(table, rows.get()))));
             }
         }
     }

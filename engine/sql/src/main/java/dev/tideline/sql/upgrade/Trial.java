@@ -14,6 +14,7 @@ import dev.tideline.plan.estimate.ZoneRanges;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
+import dev.tideline.sql.bind.Namespace;
 import java.math.BigInteger;
 import java.util.EnumSet;
 import java.util.List;
@@ -61,10 +62,7 @@ final class Trial {
     /** The binder forgives a view some mistakes that earlier builds accepted. */
     private static Planner.Context asView(String query, Planner.Context context) {
         return new Planner.Context(
-                context.tables(),
-                name -> name.equals(NAME)
-                        ? Optional.of(new Planner.View(query, List.of(), true, Optional.empty()))
-                        : context.views().apply(name),
+                _ -> Optional.of(new Namespace.View(NAME, query, List.of(), true, Optional.empty(), context.names())),
                 context.aggregates(),
                 List.of(),
                 context.user(),

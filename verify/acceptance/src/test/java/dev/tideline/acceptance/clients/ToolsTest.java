@@ -45,7 +45,8 @@ class ToolsTest {
                     rough REAL, label VARCHAR(20), due DATE, seen TIMESTAMP, wait INTERVAL) PARTITION BY HASH (id) PARTITIONS 4;
                 INSERT INTO parcels VALUES (1, true, -7, 3.5, -123456789012345678901234567890.25, 0.25, 1.5, 'é, "x"', '1969-12-01', '2026-01-02 03:04:05.678901', '1 day');
                 INSERT INTO parcels (id) VALUES (2);
-                CREATE VIEW labels AS SELECT label FROM parcels""");
+                CREATE VIEW labels AS SELECT label FROM parcels;
+                GRANT ALL ON parcels TO ada""");
     }
 
     @AfterAll
