@@ -15,7 +15,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -28,6 +30,11 @@ import org.postgresql.copy.CopyIn;
 /** Loads batches into a table as one commit, and repeats the load safely if its reply is lost. Thread-safe. */
 public final class Loader {
     private static final int ATTEMPTS = 6;
+
+    /** A name without a schema is looked for as a statement's would be. */
+    private static final String COLUMNS_OF_TABLE = """
+            system.columns JOIN system.relations ON full_name = table_name
+            WHERE ? IN (schema_name || '.' || relation_name, CASE WHEN is_on_path THEN relation_name END)""";
 
     /** The rows of one load. After a failure it is asked again, and must give the same rows. */
     @FunctionalInterface
@@ -74,8 +81,8 @@ public final class Loader {
     }
 
     private static List<Column> columns(String url, String table) throws SQLException {
-        String query =
-                "SELECT column_name, kind, digits, decimals, nullable, refuses_rounding FROM system.columns WHERE table_name = ? ORDER BY ordinal_position";
+        String query = "SELECT column_name, kind, digits, decimals, nullable, refuses_rounding FROM " + COLUMNS_OF_TABLE
+                + " ORDER BY ordinal_position";
         try (Connection connection = Connections.open(url);
                 PreparedStatement statement = connection.prepareStatement(query)) {
             statement.setString(1, table);
@@ -86,10 +93,38 @@ public final class Loader {
                 columns.add(rows.getBoolean(6) ? column.withoutRounding() : column);
             }
             if (columns.isEmpty()) {
-                throw new SQLException("There is no table \"" + table + "\".", SqlState.UNDEFINED_TABLE.code());
+                throw new SQLException(
+                        "There is no table \"" + table + "\" that you may use.", SqlState.UNDEFINED_TABLE.code());
             }
             return columns;
         }
+    }
+
+    /** The values that the table's defaults have now, as texts, by the names of their columns. */
+    Map<String, String> defaults(String table) throws SQLException, IOException {
+        return persistently(url -> {
+            try (Connection connection = Connections.open(url);
+                    PreparedStatement listing = connection.prepareStatement(
+                            "SELECT column_name FROM " + COLUMNS_OF_TABLE + " AND column_default IS NOT NULL");
+                    PreparedStatement value = connection.prepareStatement("SELECT column_default_value(?, ?)::text")) {
+                listing.setString(1, table);
+                value.setString(1, quoted(table));
+                Map<String, String> values = new HashMap<>();
+                for (ResultSet columns = listing.executeQuery(); columns.next(); ) {
+                    value.setString(2, columns.getString(1));
+                    ResultSet row = value.executeQuery();
+                    if (row.next() && row.getString(1) != null) {
+                        values.put(columns.getString(1), row.getString(1));
+                    }
+                }
+                return values;
+            }
+        });
+    }
+
+    /** No table or schema has a dot in its name, so a dot divides the two. */
+    private static String quoted(String table) {
+        return '"' + table.replace("\"", "\"\"").replace(".", "\".\"") + '"';
     }
 
     /** Returns the number of rows once they are saved. */
@@ -196,8 +231,7 @@ public final class Loader {
                     Statement statement = connection.createStatement()) {
                 PGConnection postgres = connection.unwrap(PGConnection.class);
                 statement.execute("SET tideline.load_id = '" + postgres.escapeLiteral(loadId) + "'");
-                CopyIn copy = postgres.getCopyAPI()
-                        .copyIn("COPY " + postgres.escapeIdentifier(table) + " FROM STDIN (FORMAT batches)");
+                CopyIn copy = postgres.getCopyAPI().copyIn("COPY " + quoted(table) + " FROM STDIN (FORMAT batches)");
                 // If the source fails, closing the connection abandons the load.
                 source.writeTo(batch -> send(copy, batch));
                 maybeSaved = true;

@@ -18,13 +18,19 @@ import dev.tideline.server.session.Rows;
 import dev.tideline.sql.ColumnLists;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
+import dev.tideline.sql.tree.QueryNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Runs INSERT and COPY FROM. Each method returns how many rows it added. */
 final class RowWrites {
+    /** @param rows empty unless binding has worked them all out */
+    private record BoundInsert(TableSnapshot target, Plan plan, Optional<Batch> rows) {}
+
     private final Planner planner;
     private final Queries queries;
     private final CopyMemory copyMemory;
@@ -36,8 +42,23 @@ final class RowWrites {
     }
 
     long insert(Statement.Insert insert, Request request, WriteStatement write) throws IOException {
-        TableSnapshot target = write.view().names().content(insert.table(), Privilege.INSERT);
-        return addResult(target, request, planner.plan(insert, write.view().context(request)), write);
+        Supplier<BoundInsert> binding = () -> {
+            TableSnapshot target = write.view().names().content(insert.table(), Privilege.INSERT);
+            Plan plan = planner.plan(insert, write.view().context(request));
+            return new BoundInsert(target, plan, ListedRows.of(plan));
+        };
+        BoundInsert bound = (insert.source().tree() instanceof QueryNode.ValuesList
+                        ? write.view().tryWithLocalCopy(binding)
+                        : Optional.<BoundInsert>empty())
+                .filter(quick -> quick.rows().isPresent())
+                .orElseGet(binding);
+        if (bound.rows().isEmpty()) {
+            return addResult(bound.target(), request, bound.plan(), write);
+        }
+        return write.addRows(bound.target(), out -> {
+            out.accept(bound.rows().get());
+            return WriteStatement.Stored.NONE;
+        });
     }
 
     long copyText(Statement.CopyFrom copy, Request request, WriteStatement write) throws IOException {

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -23,18 +23,14 @@ public final class TableSnapshot implements TableStatistics {
     /** Unpacked, a segment takes ten times the memory, so only a small table keeps its list for the next query. */
     private static final int MOST_KEPT_UNPACKED = 16_384;
 
-    private record Totals(int segments, long rows, long bytes, int pages, long pageBytes, long summaries) {}
-
     private final Table table;
     /** The pages of each partition, and then those of the fresh segments. */
     private final List<List<SegmentPage>> partitions;
 
     private final long arrivals;
-    private final Droppable<Map<Integer, Summary>> summaries = new Droppable<>();
-    private final Droppable<Map<Integer, ZoneMaps>> pageMarks = new Droppable<>();
+    private final PageSums dealt;
+    private final PageSums fresh;
     private final Droppable<SegmentList> kept = new Droppable<>();
-    private volatile List<SegmentPage> pageList;
-    private volatile Totals totals;
 
     /** Takes the segments in the order in which their rows arrived. */
     public TableSnapshot(Table table, List<Segment> segments) {
@@ -42,6 +38,12 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     private TableSnapshot(Table table, List<List<SegmentPage>> partitions, long arrivals) {
+        this(table, partitions, sumsOfPartitions(partitions), arrivals);
+    }
+
+    private TableSnapshot(Table table, List<List<SegmentPage>> partitions, PageSums dealt, long arrivals) {
+        this.dealt = dealt;
+        this.fresh = new PageSums(List.of(partitions.getLast()));
         this.table = table;
         this.partitions = partitions;
         this.arrivals = arrivals;
@@ -78,24 +80,14 @@ public final class TableSnapshot implements TableStatistics {
         return partitions.stream().flatMap(List::stream);
     }
 
-    /** The {@link #pages()}, numbered as in {@link #pageMarks}. */
+    /** The pages but for the fresh ones, numbered as in {@link #pageMarks}. */
     public List<SegmentPage> pageList() {
-        if (pageList == null) {
-            pageList = pages().toList();
-        }
-        return pageList;
+        return dealt.pages();
     }
 
-    /** All pages' bounds in one place, so that a filter can rule pages out without visiting each. */
+    /** Those pages' bounds in one place, so that a filter can rule pages out without visiting each. */
     public ZoneMaps pageMarks(int column) {
-        ColumnStatistics whole = statistics(column);
-        return pageMarks
-                .get(ConcurrentHashMap::new)
-                .computeIfAbsent(
-                        column,
-                        _ -> ZoneMaps.of(
-                                whole,
-                                pages().map(page -> page.statistics(column)).toArray(ColumnStatistics[]::new)));
+        return dealt.marks(column);
     }
 
     public SegmentList segments() {
@@ -126,21 +118,21 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     public int segmentCount() {
-        return totals().segments();
+        return (int) total(PageSums.Totals::segments);
     }
 
     public int pageCount() {
-        return totals().pages();
+        return (int) total(PageSums.Totals::pages);
     }
 
     /** What the list of segments takes, packed. */
     public long pageBytes() {
-        return totals().pageBytes();
+        return total(PageSums.Totals::pageBytes);
     }
 
     /** How many columns' summaries the pages keep beside those bytes. */
     public long summaryCount() {
-        return totals().summaries();
+        return total(PageSums.Totals::summaries);
     }
 
     /** How many segments have ever been appended. */
@@ -155,16 +147,16 @@ public final class TableSnapshot implements TableStatistics {
 
     @Override
     public long rows() {
-        return totals().rows();
+        return total(PageSums.Totals::rows);
     }
 
     /** Those of the {@link #rows} that are masked. */
     public long deletedRows() {
-        return pages().mapToLong(SegmentPage::deletedRows).sum();
+        return total(PageSums.Totals::deletedRows);
     }
 
     public long bytes() {
-        return totals().bytes();
+        return total(PageSums.Totals::bytes);
     }
 
     @Override
@@ -173,7 +165,7 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     public ColumnStatistics statistics(int partition, int column) {
-        return summarise(pages(partition).stream(), column).merged();
+        return PageSums.summarise(pages(partition).stream(), column).merged();
     }
 
     /** The bounds that lie within every segment's, or {@link ColumnStatistics#EMPTY}. They tell no segments apart. */
@@ -182,7 +174,10 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     public TableSnapshot append(List<Segment> added) {
-        return new TableSnapshot(table, appended(partitions, arrivals, completed(added)), arrivals + added.size());
+        return with(
+                appended(partitions, arrivals, completed(added)),
+                added.stream().allMatch(Segment::isFresh),
+                arrivals + added.size());
     }
 
     /** Takes, by partition and then by id, what is to stand in a segment's place: one of its partition, or nothing. */
@@ -190,7 +185,7 @@ public final class TableSnapshot implements TableStatistics {
         List<List<SegmentPage>> changed = new ArrayList<>(partitions);
         changes.forEach((partition, own) ->
                 changed.set(slot(changed, partition), Pages.replace(pages(partition), completed(own))));
-        return new TableSnapshot(table, changed, arrivals);
+        return with(changed, Set.of(Segment.FRESH).containsAll(changes.keySet()), arrivals);
     }
 
     /** Adds segments whose rows the table had already, in fresh ones. So they are no {@link #arrivals}. */
@@ -276,33 +271,20 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     private Summary summary(int column) {
-        return summaries.get(ConcurrentHashMap::new).computeIfAbsent(column, _ -> summarise(pages(), column));
+        return pages(Segment.FRESH).isEmpty()
+                ? dealt.summary(column)
+                : dealt.summary(column).plus(fresh.summary(column));
     }
 
-    private static Summary summarise(Stream<SegmentPage> pages, int column) {
-        return pages.map(page -> page.summary(column)).reduce(Summary.NONE, Summary::plus);
+    private long total(ToLongFunction<PageSums.Totals> part) {
+        return part.applyAsLong(dealt.totals()) + part.applyAsLong(fresh.totals());
     }
 
-    private Totals totals() {
-        if (totals == null) {
-            int segments = 0;
-            long rows = 0;
-            long bytes = 0;
-            int pages = 0;
-            long pageBytes = 0;
-            long summarised = 0;
-            for (List<SegmentPage> partition : partitions) {
-                for (SegmentPage page : partition) {
-                    segments += page.size();
-                    rows += page.rows();
-                    bytes += page.bytes();
-                    pages++;
-                    summarised += page.summaryCount();
-                    pageBytes += page.encoded().length;
-                }
-            }
-            totals = new Totals(segments, rows, bytes, pages, pageBytes, summarised);
-        }
-        return totals;
+    private static PageSums sumsOfPartitions(List<List<SegmentPage>> pages) {
+        return new PageSums(pages.subList(0, pages.size() - 1));
+    }
+
+    private TableSnapshot with(List<List<SegmentPage>> changed, boolean onlyFresh, long arrivals) {
+        return new TableSnapshot(table, changed, onlyFresh ? dealt : sumsOfPartitions(changed), arrivals);
     }
 }
