@@ -75,7 +75,8 @@ public final class ByteSearch {
             byte last = run[runFrom + reach];
             int at = from;
             for (; at <= limit - SPECIES.length(); at += SPECIES.length()) {
-                long likely = places(text, at, first) & places(text, at + reach / 2, middle) & places(text, at + reach, last);
+                long likely =
+                        places(text, at, first) & places(text, at + reach / 2, middle) & places(text, at + reach, last);
                 if (likely != 0) {
                     return at + Long.numberOfTrailingZeros(likely);
                 }

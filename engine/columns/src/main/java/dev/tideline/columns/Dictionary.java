@@ -1,7 +1,6 @@
 package dev.tideline.columns;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /**
  * UTF-8 strings laid end to end; entry {@code i} spans {@code offsets[i]} to {@code offsets[i + 1]}.
@@ -56,7 +55,7 @@ public final class Dictionary {
     /** The same entries, whose hashes have come with them. */
     public Dictionary withHashes(long[] known) {
         Dictionary hashed = new Dictionary(bytes(), offsets(), size);
- hashed.hashes = known;
+        hashed.hashes = known;
         return hashed;
     }
 

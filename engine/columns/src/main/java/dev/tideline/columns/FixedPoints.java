@@ -36,7 +36,9 @@ public final class FixedPoints {
     public static @Nullable FixedPoints of(Vector vector, Type type) {
         if (vector instanceof TextVector packed) {
             FixedPoints entries = packed.dictionary().numbers();
-            return entries == null ? FixedPointText.read(packed) : entries.gather(packed.codes(), packed.size(), packed.nulls());
+            return entries == null
+                    ? FixedPointText.read(packed)
+                    : entries.gather(packed.codes(), packed.size(), packed.nulls());
         }
         long[] unscaled = vector instanceof WideVector wide ? wide.asLongs() : ((LongVector) vector).values();
         if (unscaled == null || type.scale() > DIGITS) {

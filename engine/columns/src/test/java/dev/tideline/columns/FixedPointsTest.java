@@ -22,7 +22,9 @@ class FixedPointsTest {
         int products = 0;
         for (int attempt = 0; attempt < TRIES; attempt++) {
             BigDecimal first = number();
-            BigDecimal second = random.nextInt(8) == 0 ? first.add(number().movePointLeft(9).setScale(36, RoundingMode.DOWN)) : number();
+            BigDecimal second = random.nextInt(8) == 0
+                    ? first.add(number().movePointLeft(9).setScale(36, RoundingMode.DOWN))
+                    : number();
             if (!fits(second)) {
                 continue;
             }
@@ -34,7 +36,8 @@ class FixedPointsTest {
                 products++;
             }
             int scale = random.nextInt(FixedPoints.DIGITS + 1);
-            for (RoundingMode mode : List.of(RoundingMode.HALF_UP, RoundingMode.DOWN, RoundingMode.FLOOR, RoundingMode.CEILING)) {
+            for (RoundingMode mode :
+                    List.of(RoundingMode.HALF_UP, RoundingMode.DOWN, RoundingMode.FLOOR, RoundingMode.CEILING)) {
                 check(FixedPointMath.round(of(first), scale, mode), first.setScale(scale, mode));
             }
         }
@@ -52,7 +55,10 @@ class FixedPointsTest {
             FixedPoints quotient =
                     FixedPointMath.divide(new long[] {dividend}, new long[] {divisor}, shift, leastScale, null, 1);
             if (quotient != null) {
-                check(quotient, Numerics.quotient(BigDecimal.valueOf(dividend, shift), BigDecimal.valueOf(divisor), leastScale));
+                check(
+                        quotient,
+                        Numerics.quotient(
+                                BigDecimal.valueOf(dividend, shift), BigDecimal.valueOf(divisor), leastScale));
                 done++;
             }
         }
@@ -64,14 +70,16 @@ class FixedPointsTest {
         for (int attempt = 0; attempt < TRIES; attempt++) {
             long unscaled = random.nextLong() % FixedPoints.BASE >> random.nextInt(64);
             int scale = random.nextInt(FixedPoints.DIGITS + 1);
-            FixedPoints number = requireNonNull(FixedPoints.of(LongVector.repeated(unscaled, 1), Type.decimal(18, scale)));
+            FixedPoints number =
+                    requireNonNull(FixedPoints.of(LongVector.repeated(unscaled, 1), Type.decimal(18, scale)));
             check(number, BigDecimal.valueOf(unscaled, scale));
             assertThat(number.toUnscaled(scale)).containsExactly(unscaled);
         }
     }
 
     private static void check(@Nullable FixedPoints found, BigDecimal expected) {
-        assertThat(found == null ? null : found.toNumerics(null).get(0)).isEqualTo(fits(expected) ? Numerics.pack(expected) : null);
+        assertThat(found == null ? null : found.toNumerics(null).get(0))
+                .isEqualTo(fits(expected) ? Numerics.pack(expected) : null);
     }
 
     private static boolean fits(BigDecimal number) {

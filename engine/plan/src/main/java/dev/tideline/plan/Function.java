@@ -1,7 +1,5 @@
 package dev.tideline.plan;
 
-import dev.tideline.plan.function.TextBytes;
-import static dev.tideline.plan.function.Declaration.onBytes;
 import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.DATE;
@@ -9,6 +7,7 @@ import static dev.tideline.columns.Type.DOUBLE;
 import static dev.tideline.columns.Type.INTEGER;
 import static dev.tideline.columns.Type.TEXT;
 import static dev.tideline.plan.function.Declaration.evaluatedBy;
+import static dev.tideline.plan.function.Declaration.onBytes;
 import static dev.tideline.plan.function.Declaration.onDouble;
 import static dev.tideline.plan.function.Declaration.plain;
 import static dev.tideline.plan.function.SqlSignature.sql;
@@ -25,8 +24,8 @@ import dev.tideline.plan.function.MathFunctions;
 import dev.tideline.plan.function.NullRule;
 import dev.tideline.plan.function.OrderRule;
 import dev.tideline.plan.function.Stability;
+import dev.tideline.plan.function.TextBytes;
 import dev.tideline.plan.function.TextFunctions;
-import java.nio.charset.StandardCharsets;
 
 /**
  * The scalar functions, with PostgreSQL's meanings, by the names under which plans carry them. All arithmetic is checked.
@@ -160,7 +159,8 @@ public enum Function {
                     call -> call.give(call.text(0).characters()))
             .neverFails()),
     OCTET_LENGTH(onBytes(
-                    sql(INTEGER, "octet_length", TEXT), call -> call.give(call.text(0).byteLength()))
+                    sql(INTEGER, "octet_length", TEXT),
+                    call -> call.give(call.text(0).byteLength()))
             .neverFails()),
     LOWER(onBytes(sql(TEXT, "lower", TEXT), call -> call.out().appendInCase(call.text(0), false))
             .neverFails()),
@@ -176,21 +176,15 @@ public enum Function {
                     sql(TEXT, "substring", TEXT, BIGINT, BIGINT).alias("substr").withDefaults(Long.MAX_VALUE),
                     TextBytes::substring)
             .fails(FailureRule.IF_LAST_IS_NEGATIVE)),
-    LEFT(onBytes(sql(TEXT, "left", TEXT, BIGINT), TextBytes::left)
+    LEFT(onBytes(sql(TEXT, "left", TEXT, BIGINT), TextBytes::left).neverFails()),
+    RIGHT(onBytes(sql(TEXT, "right", TEXT, BIGINT), TextBytes::right).neverFails()),
+    STRPOS(onBytes(sql(INTEGER, "strpos", TEXT, TEXT), TextBytes::position).neverFails()),
+    STARTS_WITH(onBytes(
+                    sql(BOOLEAN, "starts_with", TEXT, TEXT),
+                    call -> call.give(call.text(0).startsWith(call.text(1)) ? 1 : 0))
             .neverFails()),
-    RIGHT(onBytes(sql(TEXT, "right", TEXT, BIGINT), TextBytes::right)
-            .neverFails()),
-    STRPOS(onBytes(sql(INTEGER, "strpos", TEXT, TEXT), TextBytes::position)
-            .neverFails()),
-    STARTS_WITH(onBytes(sql(BOOLEAN, "starts_with", TEXT, TEXT), call -> call.give(call.text(0).startsWith(call.text(1)) ? 1 : 0))
-            .neverFails()),
-    REPLACE(onBytes(
-                    sql(TEXT, "replace", TEXT, TEXT, TEXT),
-                    TextBytes::replace)
-            .neverFails()),
-    SPLIT_PART(onBytes(
-                    sql(TEXT, "split_part", TEXT, TEXT, BIGINT),
-                    TextBytes::part)
+    REPLACE(onBytes(sql(TEXT, "replace", TEXT, TEXT, TEXT), TextBytes::replace).neverFails()),
+    SPLIT_PART(onBytes(sql(TEXT, "split_part", TEXT, TEXT, BIGINT), TextBytes::part)
             .fails(FailureRule.IF_LAST_IS_ZERO)),
     LTRIM(onBytes(sql(TEXT, "ltrim", TEXT, TEXT).withDefaults(" "), TextBytes::trimStart)
             .neverFails()),

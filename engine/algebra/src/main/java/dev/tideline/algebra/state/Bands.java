@@ -1,8 +1,8 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.columns.FixedPoints;
 import dev.tideline.algebra.fold.Sums;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;

@@ -1,8 +1,8 @@
 package dev.tideline.algebra.state;
 
+import dev.tideline.algebra.term.Fold;
 import dev.tideline.columns.FixedPointMath;
 import dev.tideline.columns.FixedPoints;
-import dev.tideline.algebra.term.Fold;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;

@@ -1,9 +1,9 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
@@ -122,7 +122,9 @@ public final class TextExtreme implements Accumulator {
             }
         } else if (keys instanceof TextVector texts) {
             int sign = greatest ? 1 : -1;
-            while (row < count && bestKeys[groups[row]] instanceof byte[] held && sign * compare(texts, row, held) < 0) {
+            while (row < count
+                    && bestKeys[groups[row]] instanceof byte[] held
+                    && sign * compare(texts, row, held) < 0) {
                 row++;
             }
         }

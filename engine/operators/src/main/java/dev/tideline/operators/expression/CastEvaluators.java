@@ -1,7 +1,7 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.NumberText;
 import dev.tideline.columns.Type;

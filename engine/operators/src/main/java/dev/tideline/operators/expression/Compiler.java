@@ -1,8 +1,7 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.operators.pattern.RegularExpressions;
-import dev.tideline.plan.function.Implementation.OfTexts;
 import dev.tideline.columns.Type;
+import dev.tideline.operators.pattern.RegularExpressions;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
@@ -10,6 +9,7 @@ import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.function.Implementation.IntervalKernel;
 import dev.tideline.plan.function.Implementation.Kernel;
 import dev.tideline.plan.function.Implementation.OfDouble;
+import dev.tideline.plan.function.Implementation.OfTexts;
 import dev.tideline.plan.function.Implementation.OfValues;
 import dev.tideline.plan.function.Implementation.PowerKernel;
 import dev.tideline.plan.function.Implementation.RoundingKernel;
@@ -47,8 +47,7 @@ final class Compiler {
             arguments.add(compile(argument));
         }
         return switch (call.function().declaration().implementation()) {
-            case OfValues plain ->
-                RowByRow.of(call, arguments, plain);
+            case OfValues plain -> RowByRow.of(call, arguments, plain);
             case OfTexts body -> new TextRows(call.type(), arguments, body);
             case OfDouble plain -> NumberFunctions.onDoubles(arguments.getFirst(), plain.body());
             case RoundingKernel kernel -> NumberFunctions.rounding(kernel, call, arguments);

@@ -27,7 +27,8 @@ final class DecimalRounding extends Evaluator {
     @Override
     Vector evaluate(ActiveRows input) {
         Vector[] vectors = evaluateAll(arguments, input);
-        FixedPoints numbers = FixedPoints.of(vectors[0], call.arguments().getFirst().type());
+        FixedPoints numbers =
+                FixedPoints.of(vectors[0], call.arguments().getFirst().type());
         FixedPoints rounded = numbers == null ? null : FixedPointMath.round(numbers, digits, mode);
         Vector result = Exact.vector(rounded, vectors[0].nulls(), call.type());
         return result != null ? result : RowByRow.apply(call.type(), definition, vectors);

@@ -82,7 +82,9 @@ final class Exact {
 
     /** The vector's values as longs, or null if one does not fit. */
     static long[] longs(Vector vector) {
-        return vector instanceof WideVector wide ? wide.asLongs() : vector instanceof LongVector longs ? longs.values() : null;
+        return vector instanceof WideVector wide
+                ? wide.asLongs()
+                : vector instanceof LongVector longs ? longs.values() : null;
     }
 
     /** Rounds as {@link #box} does. Null if there are no numbers, or they must be boxed to tell whether they fit. */

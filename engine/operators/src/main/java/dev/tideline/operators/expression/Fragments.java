@@ -1,16 +1,15 @@
 package dev.tideline.operators.expression;
 
-import java.util.Comparator;
-import java.util.Collections;
-import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.ByteSearch;
 import dev.tideline.columns.Cancellation;
-import dev.tideline.columns.LittleEndian;
+import dev.tideline.columns.Dictionary;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /** A LIKE pattern whose only wildcard is %: runs of bytes that must come in order.  */
 final class Fragments {
-    
+
     private static final int LONG_RUN = 64;
     private static final int LEAST_RARE_RUN = 3;
 

@@ -1,8 +1,7 @@
 package dev.tideline.operators.expression;
 
-import java.util.Arrays;
-import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -11,6 +10,7 @@ import dev.tideline.columns.Vector;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -33,7 +33,6 @@ final class Like extends Evaluator {
     private long rowsUntilSifting;
     private boolean[] verdicts;
 
-
     Like(List<Evaluator> arguments) {
         this.arguments = arguments;
     }
@@ -46,7 +45,10 @@ final class Like extends Evaluator {
         TextVector escapes = (TextVector) arguments.get(2).evaluate(input);
         boolean[] nulls = Masks.either(texts.nulls(), Masks.either(patterns.nulls(), escapes.nulls(), size), size);
         long[] result = input.newLongs();
-        if (size > 0 && isConstant(patterns) && isConstant(escapes) && !Masks.isAll(nulls, size)
+        if (size > 0
+                && isConstant(patterns)
+                && isConstant(escapes)
+                && !Masks.isAll(nulls, size)
                 && sifts(texts.dictionary(), patterns.get(0), escapes.get(0), size)) {
             lookUp(texts.codes(), result, size);
             return new LongVector(result, nulls, size);

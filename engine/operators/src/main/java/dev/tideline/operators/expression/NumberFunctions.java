@@ -1,22 +1,22 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.plan.function.Implementation.Body;
-import dev.tideline.plan.Expression.Literal;
-import dev.tideline.columns.FixedPoints;
-import java.util.Map;
 import static dev.tideline.plan.function.MathFunctions.require;
 
 import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.function.Implementation.Body;
 import dev.tideline.plan.function.Implementation.PowerKernel;
 import dev.tideline.plan.function.Implementation.RoundingKernel;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.Map;
 import java.util.function.DoubleUnaryOperator;
 
 /** Functions of numbers. */
@@ -58,7 +58,11 @@ final class NumberFunctions {
         Object places = arguments.size() == 1
                 ? (Object) 0L
                 : call.arguments().get(1) instanceof Literal literal ? literal.value() : null;
-        return from.isDecimal() && MODES.containsKey(kernel) && places instanceof Long digits && digits >= 0 && digits <= FixedPoints.DIGITS
+        return from.isDecimal()
+                        && MODES.containsKey(kernel)
+                        && places instanceof Long digits
+                        && digits >= 0
+                        && digits <= FixedPoints.DIGITS
                 ? new DecimalRounding(call, arguments, digits.intValue(), MODES.get(kernel), definition)
                 : new RowByRow(call.type(), arguments, definition);
     }

@@ -71,7 +71,9 @@ final class TextRows extends Evaluator {
             this.views = new TextView[vectors.length];
             Arrays.setAll(views, _ -> new TextView());
             long expected = (long) size * (bytesPerRow + bytesPerRow / 16);
-            this.out = givesText ? new TextWriter(size, (int) Math.min(expected, MOST_EXPECTED_BYTES)) : new TextWriter(0, 0);
+            this.out = givesText
+                    ? new TextWriter(size, (int) Math.min(expected, MOST_EXPECTED_BYTES))
+                    : new TextWriter(0, 0);
             for (Vector vector : vectors) {
                 nulls = Masks.either(nulls, vector.nulls(), size);
             }

@@ -174,7 +174,8 @@ final class Automaton {
             return table[row + symbol];
         }
         Cancellation.check();
-        BitSet reached = steps().after(states.get(row / ROW).steps(), all.alphabet().classesOf(symbol));
+        BitSet reached =
+                steps().after(states.get(row / ROW).steps(), all.alphabet().classesOf(symbol));
         boolean forgot = all.forgetIfFull();
         int next = stateOf(new State(reached, false));
         if (symbol < ROW && !forgot) {

@@ -31,7 +31,9 @@ final class PatternReader {
 
     private Part sequence() {
         List<Part> parts = new ArrayList<>();
-        while (next < tokens.size() && !tokens.get(next).equals("|") && !tokens.get(next).equals(")")) {
+        while (next < tokens.size()
+                && !tokens.get(next).equals("|")
+                && !tokens.get(next).equals(")")) {
             Part part = atom();
             while (next < tokens.size() && isQuantifier(tokens.get(next))) {
                 part = repeated(part, tokens.get(next++));
@@ -67,7 +69,8 @@ final class PatternReader {
             case "*" -> new Part.Repeat(once, 0, Part.UNBOUNDED);
             case "+" -> new Part.Repeat(once, 1, Part.UNBOUNDED);
             default -> {
-                String[] bounds = quantifier.substring(1, quantifier.length() - 1).split(",", -1);
+                String[] bounds =
+                        quantifier.substring(1, quantifier.length() - 1).split(",", -1);
                 String most = bounds[bounds.length - 1];
                 yield new Part.Repeat(
                         once, Integer.parseInt(bounds[0]), most.isEmpty() ? Part.UNBOUNDED : Integer.parseInt(most));

@@ -21,7 +21,12 @@ public final class RegularExpressions {
 
     /** A pattern that RE2 has accepted, with the bytes that it was made from. */
     private record Compiled(
-            byte[] source, byte[] flags, PatternDialect dialect, Pattern checked, Part.Choice tree, Automata automata) {}
+            byte[] source,
+            byte[] flags,
+            PatternDialect dialect,
+            Pattern checked,
+            Part.Choice tree,
+            Automata automata) {}
 
     private @Nullable Compiled compiled;
     private @Nullable Automaton anywhere;
@@ -96,7 +101,8 @@ public final class RegularExpressions {
     private static void checkGrowth(TextCall call, int consumed) {
         long added = call.out().rowLength() - (consumed - call.text(0).from());
         if (CallLimits.isTooMuchGrowth(added)) {
-            CallLimits.checkGrowth(call.out().rowCharacters() - (consumed - call.text(0).from()));
+            CallLimits.checkGrowth(
+                    call.out().rowCharacters() - (consumed - call.text(0).from()));
         }
     }
 
@@ -141,7 +147,8 @@ public final class RegularExpressions {
             // This refuses one that is too large, before RE2 sees it.
             dialect.steps();
             Pattern checked = check(dialect, flags.toString());
-            List<String> tokens = new ArrayList<>(dialect.tokens(flags.toString().contains("i")));
+            List<String> tokens =
+                    new ArrayList<>(dialect.tokens(flags.toString().contains("i")));
             int caseless = 0;
             if (!tokens.isEmpty() && tokens.getFirst().equals("(?i)")) {
                 tokens.removeFirst();

@@ -1,7 +1,5 @@
 package dev.tideline.operators.expression;
 
-import org.junit.jupiter.api.Test;
-import java.util.function.IntUnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
@@ -14,11 +12,13 @@ import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Function;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 /** The routines that work on bytes, against the library's on strings. */
 class TextShortcutsTest {
@@ -66,7 +66,9 @@ class TextShortcutsTest {
     @Property(tries = 100)
     void functionsOfBytesAgreeWithThoseOfStrings(@ForAll long seed) {
         Random random = new Random(seed);
-        List<String> texts = Stream.generate(() -> word(random, "aaazZ@[`{  éÉɐȺ語", 30)).limit(200).toList();
+        List<String> texts = Stream.generate(() -> word(random, "aaazZ@[`{  éÉɐȺ語", 30))
+                .limit(200)
+                .toList();
         String sought = word(random, "aé ", 2) + "a";
         Expression other = new Literal(sought, Type.TEXT);
 
@@ -77,9 +79,12 @@ class TextShortcutsTest {
         check(texts, Function.REPLACE, Type.TEXT, List.of(other, TEXT), text -> text.replace(sought, text));
         check(texts, Function.LTRIM, Type.TEXT, List.of(other), text -> text.replaceAll("^[" + sought + "]+", ""));
         check(texts, Function.RTRIM, Type.TEXT, List.of(other), text -> text.replaceAll("[" + sought + "]+$", ""));
-        check(texts, Function.SPLIT_PART, Type.TEXT, List.of(other, new Literal(-1L, Type.BIGINT)), text -> List.of(
-                        text.split(sought, -1))
-                .getLast());
+        check(
+                texts,
+                Function.SPLIT_PART,
+                Type.TEXT,
+                List.of(other, new Literal(-1L, Type.BIGINT)),
+                text -> List.of(text.split(sought, -1)).getLast());
     }
 
     @Test
@@ -101,7 +106,10 @@ class TextShortcutsTest {
             java.util.function.Function<String, Object> definition) {
         Vector found = evaluate(
                 texts,
-                new Call(function, Stream.concat(Stream.of(TEXT), further.stream()).toList(), type));
+                new Call(
+                        function,
+                        Stream.concat(Stream.of(TEXT), further.stream()).toList(),
+                        type));
         assertThat(IntStream.range(0, texts.size()).mapToObj(found::get).toList())
                 .as("%s %s", function, further)
                 .isEqualTo(texts.stream().map(definition).toList());

@@ -31,7 +31,9 @@ class AutomatonTest {
         compare(
                 pattern(random, 2),
                 random.nextInt(4) == 0 ? "i" : "",
-                Stream.generate(() -> word(random, LETTERS, random.nextInt(8))).limit(30).toList());
+                Stream.generate(() -> word(random, LETTERS, random.nextInt(8)))
+                        .limit(30)
+                        .toList());
     }
 
     /** It has 2^14 states, far more than are kept. */
@@ -41,12 +43,15 @@ class AutomatonTest {
         compare(
                 "a[ab]{13}$|b{9}",
                 "",
-                Stream.generate(() -> word(random, List.of("a", "b"), 200)).limit(200).toList());
+                Stream.generate(() -> word(random, List.of("a", "b"), 200))
+                        .limit(200)
+                        .toList());
     }
 
     @Test
     void aLazyPatternCountsBytesAndNotCharacters() {
-        assertThat(evaluate(Function.REGEXP_REPLACE, Type.TEXT, List.of("é<𝄞a>b<é>"), "<(.*?)>", "[\\1]", "g").get(0))
+        assertThat(evaluate(Function.REGEXP_REPLACE, Type.TEXT, List.of("é<𝄞a>b<é>"), "<(.*?)>", "[\\1]", "g")
+                        .get(0))
                 .isEqualTo("é[𝄞a]b[é]");
     }
 
@@ -64,7 +69,8 @@ class AutomatonTest {
                     .as("%s ~ %s", text, pattern)
                     .isEqualTo(
                             found
-                                    ? text.substring(0, match.start()) + "<" + match.group() + ">" + text.substring(match.end())
+                                    ? text.substring(0, match.start()) + "<" + match.group() + ">"
+                                            + text.substring(match.end())
                                     : text);
         }
     }

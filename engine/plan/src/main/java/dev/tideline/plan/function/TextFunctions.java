@@ -8,7 +8,6 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
-import java.util.function.IntUnaryOperator;
 
 /** The functions of text that are rare enough to work on strings. Positions start at one and count code points. */
 public final class TextFunctions {
@@ -17,21 +16,9 @@ public final class TextFunctions {
 
     private TextFunctions() {}
 
-
-
-
-
-
-
     public static long firstCodePoint(String text) {
         return text.isEmpty() ? 0 : text.codePointAt(0);
     }
-
-
-
-
-
-
 
     /** A character of {@code from} that has no partner is removed. */
     public static String translate(String text, String from, String to) {
@@ -57,8 +44,6 @@ public final class TextFunctions {
         return text.codePointCount(0, text.length());
     }
 
-
-
     public static String capitalize(String text) {
         StringBuilder result = new StringBuilder();
         boolean inWord = false;
@@ -69,8 +54,6 @@ public final class TextFunctions {
         return result.toString();
     }
 
-
-
     /** The code points from one offset up to another. Either may be out of range. */
     private static String slice(String text, long from, long to) {
         int length = (int) length(text);
@@ -78,16 +61,6 @@ public final class TextFunctions {
         int end = Math.clamp(to, start, length);
         return text.substring(text.offsetByCodePoints(0, start), text.offsetByCodePoints(0, end));
     }
-
-
-
-
-
-
-
-
-
-
 
     public static String padStart(String text, long width, String fill) {
         return padding(text, width, fill) + slice(text, 0, width);
