@@ -1,5 +1,6 @@
 package dev.tideline.cli.salvage;
 
+import java.util.LinkedHashMap;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
@@ -50,8 +51,10 @@ public final class Inventory {
         damaged.removeIf(path -> names.contains(path.getFileName()));
         items.sort(
                 Comparator.comparingInt(Item::rows).thenComparing(Item::listed).reversed());
-        for (int place = 0; place < items.size(); place++) {
-            findParts(items.get(place), items.subList(place + 1, items.size()));
+        findDealt();
+        List<Item> undealt = distinct();
+        for (int place = 0; place < undealt.size(); place++) {
+            findParts(undealt.get(place), undealt.subList(place + 1, undealt.size()));
         }
     }
 
@@ -91,6 +94,35 @@ public final class Inventory {
         if (layouts.equals(types.stream().map(Type::layout).toList())) {
             items.add(new Item(file, listed, file.rows(), RowHash.of(first.columns(), first.size())[0]));
         }
+    }
+
+    /** A fresh segment's rows go on to many later files, so none of those has them all. The first that has any stands for the rest. */
+    private void findDealt() {
+        Map<Item, long[]> unfound = new LinkedHashMap<>();
+        for (Item later : setAside()) {
+            long[] rows = later.file().sortedRowHashes();
+            for (Item item : items) {
+                if (item.file().id() < later.file().id() && Arrays.binarySearch(rows, item.firstRowHash()) >= 0) {
+                    long[] own = item.file().sortedRowHashes();
+                    if (without(own, rows).length > 0 && unfound.putIfAbsent(item, own) == null) {
+                        containers.put(item, later);
+                    }
+                }
+            }
+        }
+        for (Item later : unfound.isEmpty() ? List.<Item>of() : setAside()) {
+            long[] rows = unfound.containsKey(later) ? new long[0] : later.file().sortedRowHashes();
+            unfound.replaceAll((item, rest) -> item.file().id() < later.file().id() ? without(rest, rows) : rest);
+        }
+        unfound.forEach((item, rest) -> {
+            if (rest.length > 0) {
+                containers.remove(item);
+            }
+        });
+    }
+
+    private List<Item> setAside() {
+        return items.stream().filter(item -> !item.listed()).toList();
     }
 
     /** A row of the whole stands for one row of one part, so equal loads are all kept. Two listed files share no rows. */
