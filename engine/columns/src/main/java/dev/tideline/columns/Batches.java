@@ -23,6 +23,11 @@ public final class Batches {
         return concatenate(batches, DictionaryBuilder::allowingRepeats);
     }
 
+    /** Holds each text once in the columns that have few, so that their rows can be scattered without touching any text. */
+    public static Batch concatenateFindingFew(List<Batch> batches) {
+        return concatenate(batches, DictionaryBuilder::findingFew);
+    }
+
     /** Slower, but holds each text once, however many of the batches use it. */
     public static Batch concatenateWithoutRepeats(List<Batch> batches) {
         return concatenate(batches, DictionaryBuilder::new);

@@ -15,6 +15,7 @@ public final class DictionaryBuilder {
     private long[] slots = new long[16];
 
     private final int mostHashed;
+    private boolean searchesAnySource;
     private int expectedBytes;
     private Dictionary lastSource;
     /** For each entry of the last source, its code here plus one, or zero if it has not been added. */
@@ -33,11 +34,18 @@ public final class DictionaryBuilder {
         return new DictionaryBuilder(MOST_HASHED_IN_TRANSIT);
     }
 
+    /** Likewise, but only its own entries count as proof. A parser's dictionary has one for each row, however few differ. */
+    static DictionaryBuilder findingFew() {
+        DictionaryBuilder builder = allowingRepeats();
+        builder.searchesAnySource = true;
+        return builder;
+    }
+
     /** Adds the vector's strings, and writes each row's new code to {@code codes} from {@code at}. */
     public void addAll(TextVector vector, int[] codes, int at) {
         Dictionary source = vector.dictionary();
         int[] sourceCodes = vector.codes();
-        if ((source.size() > mostHashed || size >= mostHashed) && addRun(vector, codes, at)) {
+        if (((source.size() > mostHashed && !searchesAnySource) || size >= mostHashed) && addRun(vector, codes, at)) {
             return;
         }
         if (source != lastSource && source.size() > 8L * vector.size()) {

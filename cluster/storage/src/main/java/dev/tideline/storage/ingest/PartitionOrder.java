@@ -31,7 +31,7 @@ public final class PartitionOrder {
 
     /** The rows as a fresh segment has them. The table must have a key. */
     public static Batch sorted(Table table, List<Batch> batches) {
-        Batch all = Batches.concatenate(batches);
+        Batch all = Batches.concatenateFindingFew(batches);
         return all.size() == 1
                 ? all
                 : all.gather(new PartitionOrder(table.partitionsOf(all), table.partitions()).rows, all.size());

@@ -32,9 +32,8 @@ final class StatisticsCollector {
         Vector values = withoutNulls(vector);
         int count = values.size();
         Extremes bounds = count == 0 ? new Extremes(null, null) : boundsOf(values);
-        for (int row = 0; row < vector.size(); row++) {
-            if (!vector.isNull(row)) {
-                see(hashes[row]);
+        boolean[] nulls = vector.nulls();
+ for (int row = 0, size = vector.size(); row < size; row++) { if (nulls == null || !nulls[row]) { see(hashes[row]);
             }
         }
         boolean bounded = bounds.least() != null && bounds.greatest() != null;

@@ -37,6 +37,9 @@ public final class QueryBinder {
      */
     public static Plan rowsFor(
             Binding binding, QueryNode query, Namespace.Target target, List<Integer> targets, boolean allNeeded) {
+        if (query instanceof ValuesList values && ParameterRows.bind(binding, values, target, targets).orElse(null) instanceof Plan rows) {
+            return rows;
+        }
         Table table = target.table();
         Scope scope = Scope.top(binding, query);
         List<Column> columns = targets.stream().map(table.columns()::get).toList();
