@@ -48,7 +48,7 @@ final class BuiltIns {
             case SINGLE_VALUE -> singleValue(types);
             case STRING_AGG ->
                 new ProvedAggregate(
-                        Type.TEXT, List.of(Type.TEXT), ProvedLaws.ofModel(JoinedTexts.MODEL), JoinedTexts::new);
+                        result, List.of(Type.TEXT), ProvedLaws.ofModel(JoinedTexts.MODEL), JoinedTexts::new);
         };
     }
 
@@ -61,7 +61,9 @@ final class BuiltIns {
     private static boolean accepts(BuiltIn function, List<Type> types) {
         return switch (function) {
             case COUNT -> true;
-            case STRING_AGG -> types.equals(Collections.nCopies(3, Type.TEXT));
+            // Arrays, and bytes, are joined by joining what they are packed into.
+case STRING_AGG -> types.size() == 3 && types.getLast().equals(Type.TEXT) && types.get(1).equals(types.getFirst())
+ && (types.getFirst().isArray() || List.of(Type.TEXT, Type.BYTEA).contains(types.getFirst()));
             case MIN, MAX, SINGLE_VALUE -> types.size() == 1;
             case ARG_MIN, ARG_MAX -> types.size() >= 2;
             case BOOL_AND, BOOL_OR -> types.equals(List.of(Type.BOOLEAN));
@@ -135,7 +137,7 @@ final class BuiltIns {
     }
 
     private static ProvedAggregate extreme(boolean greatest, List<Type> types) {
-        if (types.size() > 2 || types.stream().anyMatch(type -> type.layout() == Type.Layout.TEXT)) {
+        if (types.size() > 2 || types.stream().anyMatch(type -> type.layout() == Type.Layout.TEXT || type.equals(Type.UUID))) {
             Set<Law> laws = ProvedLaws.ofModel(TextExtreme.model(greatest, types.size()));
             return new ProvedAggregate(types.getFirst(), types, laws, () -> new TextExtreme(greatest, types));
         }

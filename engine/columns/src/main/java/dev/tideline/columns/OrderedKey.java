@@ -8,6 +8,9 @@ public sealed interface OrderedKey {
 
     record Itself() implements OrderedKey {}
 
+    /** The type has no equality. */
+    record None() implements OrderedKey {}
+
     /** For a type with equal values that print differently, as a day and 24 hours do. */
     record Derived(Type type, UnaryOperator<Object> function) implements OrderedKey {}
 }

@@ -24,4 +24,23 @@ final class SoundValues {
         }
         return rows;
     }
+
+    /** For values that are packed into text. One that cannot even be read is not sound. */
+    static int firstUnreadable(Vector values, int rows, Predicate<Utf8Span> isSound) {
+        int row = 0;
+        try {
+            for (; row < rows; row++) {
+                if (!values.isNull(row)) {
+                    Utf8Span value = Utf8Span.of(values, row);
+                    Utf8.check(value.bytes(), value.from(), value.to());
+                    if (!isSound.test(value)) {
+                        return row;
+                    }
+                }
+            }
+        } catch (IndexOutOfBoundsException _) {
+            return row;
+        }
+        return rows;
+    }
 }

@@ -27,10 +27,7 @@ final class TextType extends Type {
 
     @Override
     public void writeBinary(Vector values, int row, BinarySink out) {
-        TextVector text = (TextVector) values;
-        Dictionary dictionary = text.dictionary();
-        int code = text.codes()[row];
-        out.value(dictionary.bytes(), dictionary.offsets()[code], dictionary.length(code));
+        Utf8Span.of(values, row).writeTo(out);
     }
 
     @Override

@@ -18,6 +18,8 @@ public final class TimeText {
     private static final long LAST_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
     private static final Pattern SUFFIX = Pattern.compile(
             "(?i)\\s*+(?<zone>[+-]\\d{1,2}(?::?\\d\\d){0,2}|(?:utc|gmt)[+-][\\d:]++|[a-z]++/[\\w/+-]++|(?!(?:ad|bc)\\b)[a-z]++)?\\s*+(?:ad|(?<bc>bc))?\\s*+(?<late>[+-]\\d\\d(?::\\d\\d){0,2})?");
+    private static final Pattern OTHER_CLOCK = Pattern.compile("(?i)allballs|t?\\d{4}(\\d\\d(\\.\\d+)?)?([-+ ].*)?|t\\d\\d?:.*");
+
     private static final int NO_OFFSET = Integer.MIN_VALUE;
     private static final Pattern WORD = Pattern.compile("(?i)[+-]?infinity|epoch|now|today|tomorrow|yesterday");
 
@@ -64,6 +66,26 @@ public final class TimeText {
 
     public static long parseTimestamp(byte[] bytes, int from, int to) {
         return new TimeText("timestamp", bytes, from, to).read().localTime();
+    }
+
+    /** A time of day. As in PostgreSQL, a date before it and a zone after it are read and dropped. */
+    static long parseTime(byte[] bytes, int from, int to) {
+        TimeText text = new TimeText("time", bytes, from, to);
+        int digits = 0;
+        while (from + digits < to && Utf8.isDigit(bytes[from + digits])) {
+            digits++;
+        }
+        if (from + digits < to && bytes[from + digits] == '-' && digits > 2 && Utf8.string(bytes, from, to).contains(":")) {
+            return text.read().microsOfDay;
+        }
+        if (OTHER_CLOCK.matcher(digits == 1 || digits == 2 ? "" : Utf8.string(bytes, from, to)).matches()) {
+            throw SqlException.notSupported("A time in another form than HH:MI:SS, as '" + Utf8.string(bytes, from, to) + "' is,");
+        }
+        text.readTime();
+        if (text.at < to) {
+            text.readSuffix();
+        }
+        return text.microsOfDay;
     }
 
     /** @param zone that of a text which names none */
@@ -140,7 +162,18 @@ public final class TimeText {
         int second = Math.floorMod(seconds, 86_400);
         int fraction = Math.floorMod(micros, (int) MICROS_PER_SECOND);
         StringBuilder text = dateText(date);
-        pad(text.append(' '), second / 3600, 10);
+        addClock(text.append(' '), second, fraction);
+        return withEra(date, text.append(offset));
+    }
+
+    static String formatTime(long micros) {
+        StringBuilder text = new StringBuilder(16);
+        addClock(text, (int) (micros / MICROS_PER_SECOND), (int) (micros % MICROS_PER_SECOND));
+        return text.toString();
+    }
+
+    private static void addClock(StringBuilder text, int second, int fraction) {
+        pad(text, second / 3600, 10);
         pad(text.append(':'), second / 60 % 60, 10);
         pad(text.append(':'), second % 60, 10);
         if (fraction != 0) {
@@ -149,7 +182,6 @@ public final class TimeText {
                 text.setLength(text.length() - 1);
             }
         }
-        return withEra(date, text.append(offset));
     }
 
     private static StringBuilder dateText(LocalDate date) {
@@ -210,6 +242,17 @@ public final class TimeText {
         if (skip(':')) {
             second = number(1, 2);
             micros = skip('.') ? readFraction() : 0;
+        }
+        int meridiem = Utf8.start(bytes, at, to);
+        if (meridiem + 1 < to
+                && (bytes[meridiem + 1] | 0x20) == 'm'
+                && ((bytes[meridiem] | 0x20) == 'a' || (bytes[meridiem] | 0x20) == 'p')
+                && (meridiem + 2 == to || !Character.isLetter(bytes[meridiem + 2]))) {
+            if (hour > 12) {
+                throw outOfRange();
+            }
+            hour = hour % 12 + ((bytes[meridiem] | 0x20) == 'p' ? 12 : 0);
+            at = meridiem + 2;
         }
         microsOfDay = (hour * 3600L + minute * 60 + second) * MICROS_PER_SECOND + micros;
         if (minute > 59 || second > 60 || microsOfDay > MICROS_PER_DAY) {

@@ -1,5 +1,6 @@
 package dev.tideline.columns;
 
+import java.util.stream.Stream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -19,7 +20,7 @@ public abstract sealed class Type
                 TextType,
                 DateType,
                 TimestampType,
-                IntervalType {
+                IntervalType, TimeOfDayType, UuidType, ByteaType, JsonType, ArrayType, RecordType {
     public enum Kind {
         BOOLEAN,
         SMALLINT,
@@ -37,7 +38,23 @@ public abstract sealed class Type
         NUMERIC,
         /** A moment, as microseconds since 1970 in UTC. A {@link Zone} gives its local time. */
         @Since(5)
-        TIMESTAMPTZ
+        TIMESTAMPTZ,
+        @Since(6)
+        TIME,
+        @Since(6)
+        UUID,
+        @Since(6)
+        BYTEA,
+        @Since(6)
+        JSON,
+        @Since(6)
+        JSONB,
+        /** Of one dimension, which starts at one. */
+        @Since(6)
+        ARRAY,
+        /** A row without names, which no table can hold. */
+        @Since(6)
+        RECORD
     }
 
     /** How values are held in a {@link Vector}, and boxed outside one. Segments store the position: add at the end. */
@@ -46,9 +63,9 @@ public abstract sealed class Type
         LONG,
         /** {@link Double}. A REAL is a double that a float can hold. */
         DOUBLE,
-        /** {@link java.math.BigInteger}: the unscaled value of a decimal too wide for a long, or a packed {@link Interval}. */
+        /** {@link java.math.BigInteger}: the unscaled value of a decimal too wide for a long, a packed {@link Interval}, or a UUID. */
         WIDE,
-        /** {@link String}: a text, or a packed NUMERIC. */
+        /** {@link String}: a text, or any other value that is packed into UTF-8 with no zero byte. */
         TEXT
     }
 
@@ -72,6 +89,13 @@ public abstract sealed class Type
     public static final Type TIMESTAMPTZ = new TimestampType(
             Kind.TIMESTAMPTZ, new PostgresType(1184, 1185, "timestamptz", "timestamp with time zone", 8, 'D'));
     public static final Type INTERVAL = new IntervalType();
+    public static final Type TIME = new TimeOfDayType();
+    public static final Type UUID = new UuidType();
+    public static final Type BYTEA = new ByteaType();
+    public static final Type JSON = new JsonType(Kind.JSON, new PostgresType(114, 199, "json", "json", -1, 'U'));
+    public static final Type JSONB = new JsonType(Kind.JSONB, new PostgresType(3802, 3807, "jsonb", "jsonb", -1, 'U'));
+    public static final Type RECORD = new RecordType();
+    public static final Type TEXT_ARRAY = arrayOf(TEXT);
 
     private final Kind kind;
     private final int precision;
@@ -91,6 +115,7 @@ public abstract sealed class Type
         this.postgres = postgres;
     }
 
+    /** Any type but an array. */
     public static Type of(Kind kind, int precision, int scale) {
         return switch (kind) {
             case BOOLEAN -> BOOLEAN;
@@ -106,6 +131,13 @@ public abstract sealed class Type
             case TIMESTAMP -> TIMESTAMP;
             case TIMESTAMPTZ -> TIMESTAMPTZ;
             case INTERVAL -> INTERVAL;
+            case TIME -> TIME;
+            case UUID -> UUID;
+            case BYTEA -> BYTEA;
+            case JSON -> JSON;
+            case JSONB -> JSONB;
+            case RECORD -> RECORD;
+            case ARRAY -> throw new IllegalArgumentException("An array needs the type of its elements");
         };
     }
 
@@ -117,11 +149,19 @@ public abstract sealed class Type
         return new NumericType(Math.min(leastScale, Numerics.MOST_ROUNDED_SCALE));
     }
 
-    /** One type for each of PostgreSQL's that we have. */
+    public static Type arrayOf(Type element) {
+        if (element.isArray()) {
+            throw ArrayText.manyDimensions();
+        }
+        return new ArrayType(element);
+    }
+
+    /** One type for each of PostgreSQL's that we have, arrays included. */
     public static List<Type> all() {
         return Arrays.stream(Kind.values())
-                .filter(kind -> kind != Kind.DECIMAL)
+                .filter(kind -> kind != Kind.DECIMAL && kind != Kind.ARRAY)
                 .map(kind -> of(kind, 0, 0))
+                .flatMap(type -> Stream.of(type, arrayOf(type)))
                 .toList();
     }
 
@@ -185,6 +225,19 @@ public abstract sealed class Type
         return postgres;
     }
 
+    public final boolean isArray() {
+        return kind == Kind.ARRAY;
+    }
+
+    /** The type of an array's elements. Any other type gives itself. */
+    public Type element() {
+        return this;
+    }
+
+    public boolean isJson() {
+        return kind == Kind.JSON || kind == Kind.JSONB;
+    }
+
     public boolean isInteger() {
         return kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
     }
@@ -231,6 +284,10 @@ public abstract sealed class Type
     @Override
     public String toString() {
         return kind.name();
+    }
+
+    public final SqlException noEquality() {
+        return new SqlException(SqlState.UNDEFINED_FUNCTION, "could not identify an equality operator for type " + postgres.longName());
     }
 
     final SqlException badBinary() {

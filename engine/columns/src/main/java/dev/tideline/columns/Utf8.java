@@ -6,6 +6,8 @@ import java.nio.charset.StandardCharsets;
 
 /** Text from outside, which may be anything. */
 public final class Utf8 {
+    private static final int EXCERPT_BYTES = 200;
+
     private Utf8() {}
 
     /** Refuses what PostgreSQL refuses: malformed UTF-8 and the zero byte. */
@@ -68,5 +70,10 @@ public final class Utf8 {
         int from = in.arrayOffset() + in.position();
         check(in.array(), from, from + in.remaining());
         return string(in.array(), from, from + in.remaining());
+    }
+
+    /** For an error about a value that may be long. */
+    static String excerpt(byte[] bytes, int from, int to) {
+        return to - from <= EXCERPT_BYTES ? string(bytes, from, to) : string(bytes, from, from + EXCERPT_BYTES) + "...";
     }
 }

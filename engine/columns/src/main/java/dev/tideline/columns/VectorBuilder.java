@@ -40,7 +40,7 @@ public final class VectorBuilder {
         return size;
     }
 
-    /** Adds a value boxed as {@link Type.Layout} describes. */
+    /** Adds a value boxed as {@link Type.Layout} describes, or the bytes of a text. */
     public void add(Object value) {
         switch (value) {
             case null -> addNull();
@@ -51,6 +51,7 @@ public final class VectorBuilder {
                 byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
                 addText(encoded, 0, encoded.length);
             }
+            case Utf8Span text -> addText(text.bytes(), text.from(), text.length());
             default -> throw new IllegalArgumentException("Not a SQL value: " + value.getClass());
         }
     }

@@ -42,8 +42,8 @@ public final class ExpressionText {
         String text = ValueText.format(literal.type(), literal.value());
         return switch (literal.type().kind()) {
             case BOOLEAN -> Expressions.isTrue(literal) ? "TRUE" : "FALSE";
-            case TEXT, DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> "'" + text.replace("'", "''") + "'";
-            default -> text;
+            case SMALLINT, INTEGER, BIGINT, DECIMAL, NUMERIC, REAL, DOUBLE -> text;
+            default -> "'" + text.replace("'", "''") + "'";
         };
     }
 

@@ -22,7 +22,7 @@ final class TextBag {
 
     static int fitting(long bytes) {
         if (bytes > MOST_BYTES) {
-            throw new SqlException(SqlState.RESOURCE_LIMIT, "A string_agg can be at most 1 GB long.");
+            throw new SqlException(SqlState.RESOURCE_LIMIT, "What an aggregate joins can be at most 1 GB long.");
         }
         return (int) bytes;
     }

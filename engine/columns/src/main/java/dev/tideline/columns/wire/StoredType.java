@@ -1,10 +1,12 @@
 package dev.tideline.columns.wire;
 
+import org.jspecify.annotations.Nullable;
+import dev.tideline.columns.Since;
 import dev.tideline.columns.Type;
 
-/** What is sent and stored for a {@link Type}. */
+/** What is sent and stored for a {@link Type}. An array has the precision and scale of its elements. */
 @WireName("Type")
-record StoredType(Type.Kind kind, int precision, int scale) {
+record StoredType(Type.Kind kind, int precision, int scale, @Since(6) Type.@Nullable Kind element) {
     /** The record that stands for a class in all formats: itself, unless it is {@link Type}. */
     static Class<?> standIn(Class<?> declared) {
         return declared == Type.class ? StoredType.class : declared;
@@ -17,13 +19,16 @@ record StoredType(Type.Kind kind, int precision, int scale) {
     }
 
     private static StoredType of(Type type) {
-        return new StoredType(type.kind(), type.precision(), type.scale());
+        Type element = type.element();
+return new StoredType(type.kind(), element.precision(), element.scale(), type.isArray() ? element.kind() : null);
     }
 
     private Type type() {
-        if (kind == null) {
+        Type.Kind named = element == null ? kind : element;
+        if (named == null || named == Type.Kind.ARRAY) {
             throw new MalformedException("A type has no kind");
         }
-        return Type.of(kind, precision, scale);
+        Type type = Type.of(named, precision, scale);
+        return element == null ? type : Type.arrayOf(type);
     }
 }

@@ -47,7 +47,7 @@ public record BoxValue(Expression expression, Range range) {
 
     /** Equal intervals can be packed differently, so their bounds would mislead. */
     public static Range ordered(Range range, Type type) {
-        return type.equals(Type.INTERVAL) ? new Range(null, null, range.hasValues(), range.nullable(), false) : range;
+        return !type.isItsOwnKey() ? new Range(null, null, range.hasValues(), range.nullable(), false) : range;
     }
 
     private static BoxValue of(Call call, List<BoxValue> arguments) {
@@ -87,7 +87,7 @@ public record BoxValue(Expression expression, Range range) {
     private static Range analysed(Call call, List<BoxValue> arguments) {
         List<Expression> standIns = IntStream.range(0, arguments.size())
                 .mapToObj(index -> call.arguments().get(index) instanceof Literal constant
-                                && !constant.type().equals(Type.INTERVAL)
+                                && constant.type().isItsOwnKey()
                         ? constant
                         : (Expression)
                                 new Reference(index, call.arguments().get(index).type()))

@@ -52,7 +52,7 @@ final class ScanFrontier {
         List<Expression> parts = scan.table().partitionKey().stream()
                 .filter(scan.ordinals()::contains)
                 .map(ordinal -> columns.get(scan.ordinals().indexOf(ordinal)))
-                .filter(column -> !column.type().equals(Type.INTERVAL))
+                .filter(column -> column.type().isItsOwnKey())
                 .toList();
         boolean isWhole = parts.size() == scan.table().partitionKey().size();
         this.key = isWhole && scan.table().partitions() > 1 ? parts : List.of();

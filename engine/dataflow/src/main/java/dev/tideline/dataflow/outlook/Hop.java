@@ -168,7 +168,7 @@ public final class Hop {
             Expression own = columns.get(foundSide == 0 ? key.left() : key.right());
             int other = foundSide == 0 ? key.right() : key.left();
             Range range = edge.get(other);
-            if (!key.nullsMatch() && !own.type().equals(Type.INTERVAL)) {
+            if (!key.nullsMatch() && own.type().isItsOwnKey()) {
                 equalToEdge.put(other, own);
                 if (range.low() != null && range.high() != null) {
                     tests.add(Expressions.test(Function.GREATER_OR_EQUAL, own, new Literal(range.low(), own.type())));

@@ -77,7 +77,7 @@ record ValuesToCome(
         if (most == 0) {
             return Range.exactly(soFar);
         }
-        if (call.result().type().equals(Type.INTERVAL) || call.function() == BuiltIn.AVG && argument.isNumeric()) {
+        if (!call.result().type().isItsOwnKey() || call.function() == BuiltIn.AVG && argument.isNumeric()) {
             // Intervals are not packed in their order. Where an average of NUMERICs is rounded depends on their digits.
 
             return Range.ANY;

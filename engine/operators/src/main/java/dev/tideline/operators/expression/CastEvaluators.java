@@ -1,5 +1,9 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.Utf8Span;
+import dev.tideline.columns.VectorBuilder;
+import dev.tideline.columns.Zone;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.NumberText;
@@ -34,10 +38,15 @@ final class CastEvaluators extends Evaluator {
     }
 
     static Evaluator of(Type from, Type to, Evaluator operand) {
+        if (from.isArray() && to.isArray()) {
+            return from.equals(to) || (from.element().isInteger() && to.element().equals(Type.BIGINT)) ? operand : new ArrayCast(from, to, operand);
+        }
         boolean widens = from.isInteger() && to.isInteger() && Exact.greatest(from) <= Exact.greatest(to);
         return from.equals(to)
                         || from.isNumeric() && to.isNumeric()
                         || widens
+ || from.isHeldAsItsText() && to.equals(Type.TEXT)
+ || from.equals(Type.JSONB) && to.equals(Type.JSON)
                         || from.isTime() && to.isTime() && !from.equals(Type.DATE) && !to.equals(Type.DATE)
                         || from.equals(Type.REAL) && to.equals(Type.DOUBLE)
                 ? operand
@@ -59,8 +68,28 @@ final class CastEvaluators extends Evaluator {
     @Override
     Vector evaluate(ActiveRows input) {
         Vector source = operand.evaluate(input);
+        if (from.isHeldAsItsText()) {
+            return parsed(source, input.size());
+        }
         Vector result = inLongs(source, input);
         return result != null ? result : RowByRow.apply(to, values -> convert(values[0]), source);
+    }
+
+    private Vector parsed(Vector texts, int size) {
+        VectorBuilder result = new VectorBuilder(to);
+        long bytes = 0;
+        for (int row = 0; row < size; row++) {
+            if (texts.isNull(row)) {
+                result.addNull();
+            } else {
+                Cancellation.check();
+                Utf8Span text = Utf8Span.of(texts, row);
+                bytes += to.layout() == Type.Layout.TEXT ? text.length() : 0;
+                BatchTooLargeException.check(bytes, size);
+                to.parse(text.bytes(), text.from(), text.to(), result, Zone.UTC);
+            }
+        }
+        return result.build();
     }
 
     /** The common conversions, without boxing. Null if this is not one, or a value is too large. */
@@ -123,9 +152,6 @@ final class CastEvaluators extends Evaluator {
     }
 
     private Object convert(Object value) {
-        if (from.equals(Type.TEXT)) {
-            return ValueText.parse(to, (String) value);
-        }
         if (saturates) {
             BigInteger unscaled = Exact.number(value, from).setScale(to.scale()).unscaledValue();
             return unscaled.min(BEYOND_DECIMALS).max(BEYOND_DECIMALS.negate());

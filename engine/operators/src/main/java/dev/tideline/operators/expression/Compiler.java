@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.plan.function.Implementation;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
@@ -31,7 +32,7 @@ final class Compiler {
             case Literal literal -> new Constant(literal);
             case Call call -> {
                 List<Reference> read = byDictionary ? references(call) : List.of();
-                yield read.size() == 1 && read.getFirst().type().equals(Type.TEXT)
+                yield read.size() == 1 && read.getFirst().type().layout() == Type.Layout.TEXT && !read.getFirst().type().isNumeric()
                         ? new ByDictionary(read.getFirst().column(), new Compiler(false).compileCall(call))
                         : compileCall(call);
             }
@@ -46,7 +47,8 @@ final class Compiler {
         }
         return switch (call.function().declaration().implementation()) {
             case OfValues plain ->
-                FixedSlice.of(call, arguments.getFirst()).orElseGet(() -> RowByRow.of(call, arguments, plain));
+                FixedSlice.of(call, arguments.getFirst()).orElseGet(() -> RowByRow.of(call, arguments, plain, false));
+case Implementation.SeeingNulls(OfValues body) -> RowByRow.of(call, arguments, body, true);
             case OfDouble plain -> NumberFunctions.onDoubles(arguments.getFirst(), plain.body());
             case RoundingKernel kernel -> NumberFunctions.rounding(kernel, call, arguments);
             case PowerKernel kernel ->
@@ -90,6 +92,8 @@ final class Compiler {
             case PARTITION_OF -> new PartitionOf(call, arguments);
             case SORT_KEY -> new SortKeyText(call, arguments.getFirst());
             case REGEXP_EXTRACT -> new RowByRow(Type.TEXT, arguments, new RegularExpressions()::extract);
+            case REGEXP_MATCH -> new RowByRow(call.type(), arguments, new RegularExpressions()::match);
+            case REGEXP_SPLIT -> new RowByRow(call.type(), arguments, new RegularExpressions()::split);
             case LIKE -> new Like(arguments);
             case REGEXP_LIKE -> new RowByRow(Type.BOOLEAN, arguments, new RegularExpressions()::like);
             case REGEXP_REPLACE -> new RowByRow(Type.TEXT, arguments, new RegularExpressions()::replace);

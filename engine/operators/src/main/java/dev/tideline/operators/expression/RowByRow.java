@@ -1,114 +1,116 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.plan.function.Arguments;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.function.CallLimits;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.plan.Expression;
 import dev.tideline.columns.Headroom;
+import java.util.List;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.Expression.Call;
-import dev.tideline.plan.function.Arguments;
-import dev.tideline.plan.function.CallLimits;
-import dev.tideline.plan.function.Implementation;
 import dev.tideline.plan.function.Implementation.Body;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
-import java.util.List;
+import dev.tideline.plan.function.Implementation.OfValues;
 
-/** A function of boxed values that is NULL if any argument is. For what is rare, or costly anyway. */
+/** A function that is worked out for one row at a time. For what is rare, or costly anyway. */
 final class RowByRow extends Evaluator {
     /** The arguments as strings, and a value as long as they are, both as a string and encoded. Other values take none. */
     private static final int COPIES_OF_TEXT = 3;
 
     private final Type type;
+    private final List<Type> argumentTypes;
     private final List<Evaluator> arguments;
-    private final Body body;
+    private final OfValues body;
+    private final boolean seesNulls;
 
+    /** It is NULL if any argument is. */
     RowByRow(Type type, List<Evaluator> arguments, Body body) {
-        this.type = type;
-        this.arguments = arguments;
-        this.body = body;
+        this(type, List.of(), arguments, in -> body.apply(boxed(in)), false);
     }
 
-    static RowByRow of(Call call, List<Evaluator> arguments, Implementation.OfValues body) {
-        List<Type> types = call.arguments().stream().map(Expression::type).toList();
-        return new RowByRow(
-                call.type(), arguments, values -> body.apply(new Arguments(Arrays.asList(values), types, call.type())));
+    private RowByRow(Type type, List<Type> argumentTypes, List<Evaluator> arguments, OfValues body, boolean seesNulls) {
+        this.type = type;
+        this.argumentTypes = argumentTypes;
+        this.arguments = arguments;
+        this.body = body;
+        this.seesNulls = seesNulls;
+    }
+
+    static RowByRow of(Call call, List<Evaluator> arguments, OfValues body, boolean seesNulls) {
+        return new RowByRow(call.type(), call.arguments().stream().map(Expression::type).toList(), arguments, body, seesNulls);
     }
 
     @Override
     Vector evaluate(ActiveRows input) {
-        return apply(type, body, evaluateAll(arguments, input));
+        return apply(evaluateAll(arguments, input));
     }
 
     static Vector apply(Type type, Body body, Vector... vectors) {
+        return new RowByRow(type, List.of(), body).apply(vectors);
+    }
+
+    private Vector apply(Vector[] vectors) {
         VectorBuilder result = new VectorBuilder(type);
-        Object[] values = new Object[vectors.length];
+        Arguments in = new Arguments(vectors, argumentTypes, type);
+        int rows = vectors[0].size();
         long characters = 0;
         int copies = type.layout() == Type.Layout.TEXT ? COPIES_OF_TEXT : 1;
-        for (int row = 0; row < vectors[0].size(); row++) {
+        for (int row = 0; row < rows; row++) {
             Cancellation.check();
-            long copiedBytes = copies * textBytes(vectors, row);
-            if (copiedBytes < Headroom.LARGE_BYTES) {
-                Object value = compute(body, vectors, row, values);
-                characters += length(value);
-                BatchTooLargeException.check(characters, vectors[0].size());
-                result.add(value);
-            } else {
-                characters += addLongRow(body, vectors, row, copiedBytes, result);
-                BatchTooLargeException.check(characters, vectors[0].size());
+            boolean anyNull = false;
+            long bytes = 0;
+            int longest = 0;
+            for (Vector vector : vectors) {
+                if (vector.isNull(row)) {
+                    anyNull = true;
+                } else if (vector instanceof TextVector text) {
+                    int length = text.dictionary().length(text.codes()[row]);
+                    bytes += length;
+                    longest = Math.max(longest, length);
+                }
             }
+            if (anyNull && !seesNulls) {
+                result.addNull();
+                continue;
+            }
+            in.moveTo(row);
+            Object value = copies * bytes < Headroom.LARGE_BYTES ? compute(in, longest) : computeLong(in, longest, copies * bytes);
+            characters += length(value);
+            BatchTooLargeException.check(characters, rows);
+            result.add(value);
         }
         return result.build();
     }
 
     /**
      * A few threads that each copied megabytes at once would use up the heap's reserve between two checks, so this waits
-     * for room before it makes any copy. Returns the length of the value.
+     * for room before it makes any copy. The result asks for its own room, and by then the strings are garbage.
      */
-    private static int addLongRow(Body body, Vector[] vectors, int row, long copiedBytes, VectorBuilder result) {
-        record EncodedText(byte[] bytes, int characters) {}
-        Object value = Headroom.callSlow(copiedBytes, () -> {
-            Object computed = compute(body, vectors, row, new Object[vectors.length]);
-            return computed instanceof String text
-                    ? new EncodedText(text.getBytes(StandardCharsets.UTF_8), text.length())
-                    : computed;
+    private Object computeLong(Arguments in, int longest, long copiedBytes) {
+        return Headroom.callSlow(copiedBytes, () -> {
+            Object computed = compute(in, longest);
+            return computed instanceof String text ? Utf8Span.of(text) : computed;
         });
-        // The result asks for its own room, and by now the strings are garbage.
-        if (value instanceof EncodedText(byte[] bytes, int characters)) {
-            result.addText(bytes, 0, bytes.length);
-            return characters;
-        }
-        result.add(value);
-        return 0;
     }
 
-    /** @param values is filled with the row's arguments */
-    private static Object compute(Body body, Vector[] vectors, int row, Object[] values) {
-        boolean anyNull = false;
-        int longest = 0;
-        for (int index = 0; index < vectors.length; index++) {
-            values[index] = vectors[index].get(row);
-            anyNull |= values[index] == null;
-            longest = Math.max(longest, length(values[index]));
-        }
-        Object value = anyNull ? null : body.apply(values);
-        CallLimits.checkGrowth(length(value) - longest);
+    private Object compute(Arguments in, int longestArgument) {
+        Object value = body.apply(in);
+        CallLimits.checkGrowth(length(value) - longestArgument);
         return value;
     }
 
-    private static long textBytes(Vector[] vectors, int row) {
-        long bytes = 0;
-        for (Vector vector : vectors) {
-            if (vector instanceof TextVector text && !text.isNull(row)) {
-                bytes += text.dictionary().length(text.codes()[row]);
-            }
+    private static Object[] boxed(Arguments in) {
+        Object[] values = new Object[in.size()];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = in.orNull(index);
         }
-        return bytes;
+        return values;
     }
 
     private static int length(Object value) {
-        return value instanceof String text ? text.length() : 0;
+        return value instanceof Utf8Span bytes ? bytes.length() : value instanceof String text ? text.length() : 0;
     }
 }

@@ -37,9 +37,7 @@ final class ZoneFunctions {
         return switch (kernel) {
             case SHIFT -> shift((long) values[0], Interval.unpack(values[1]), zone);
             case CAST ->
-                values[0] instanceof String text
-                        ? ValueText.parse(Type.TIMESTAMPTZ, text, zone)
-                        : ValueText.format(Type.TIMESTAMPTZ, values[0], zone);
+call.type().equals(Type.TEXT) ? call.arguments().getFirst().type().format(values[0], zone) : ValueText.parse(call.type(), (String) values[0], zone);
             case TO_LOCAL, TO_MOMENT, SATURATING_TO_MOMENT, TRUNCATE ->
                 mapping(kernel, call, zone).applyAsLong((long) values[0]);
         };

@@ -94,9 +94,12 @@ public final class Ranges {
     }
 
     private static Range unbounded(Call call, Range[] arguments, boolean nullable, boolean mayFail) {
-        return call.function().declaration().nullRule() == NullRule.STRICT && neverFails(call, arguments)
-                ? new Range(null, null, all(arguments, Range::hasValues), nullable, mayFail)
-                : Range.ANY.withMayFail(true);
+        boolean safe = neverFails(call, arguments);
+        return switch (call.function().declaration().nullRule()) {
+            case STRICT -> safe ? new Range(null, null, all(arguments, Range::hasValues), nullable, mayFail) : Range.ANY.withMayFail(true);
+            case NEVER, ANY_TIME -> Range.ANY.withMayFail(mayFail || !safe);
+            case ONLY_IF_ANY_IS, ONLY_IF_ALL_ARE -> Range.ANY.withMayFail(true);
+        };
     }
 
     private static boolean neverFails(Call call, Range[] arguments) {
@@ -108,6 +111,7 @@ public final class Ranges {
             case UNLESS_SORTABLE_PATTERN -> Monotonic.formattedTime(call).isPresent();
             case UNLESS_ONE_DOUBLE ->
                 arguments.length == 1 && call.arguments().getFirst().type().equals(Type.DOUBLE);
+            case IF_FIRST_IS_JSON -> !call.arguments().getFirst().type().element().equals(Type.JSON);
             case IF_BADLY_ESCAPED ->
                 call.arguments().get(1) instanceof Literal(String pattern, Type _)
                         && call.arguments().get(2) instanceof Literal(String escape, Type _)

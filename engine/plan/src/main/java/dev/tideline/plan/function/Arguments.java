@@ -1,26 +1,65 @@
 package dev.tideline.plan.function;
 
-import dev.tideline.columns.Type;
+import dev.tideline.columns.DoubleVector;
+import java.util.stream.IntStream;
 import java.util.List;
-import java.util.Objects;
+import dev.tideline.columns.LongVector;
 import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.tideline.columns.PackedArray;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Utf8Span;
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.Zone;
+/** The arguments of a call, at one row. A value is boxed only when it is asked for. A body must not keep this. */
+public final class Arguments {
+    private final Vector[] vectors;
+    private final List<Type> types;
+    private final Type result;
+    private int row;
 
-/** One row's arguments, boxed as their types' layouts say, with the types of the call. A body must not keep it. */
-public record Arguments(List<@Nullable Object> values, List<Type> types, Type result) {
+    public Arguments(Vector[] vectors, List<Type> types, Type result) {
+        this.vectors = vectors;
+        this.types = types;
+        this.result = result;
+    }
+
+    public void moveTo(int next) {
+        row = next;
+    }
+
     public int size() {
-        return types.size();
+        return vectors.length;
     }
 
     public Type type(int index) {
         return types.get(index);
     }
 
+    public List<Type> types() {
+        return types;
+    }
+
+    /** The first so many, boxed. */
+    public List<@Nullable Object> values(int count) {
+        return IntStream.range(0, count).mapToObj(this::orNull).toList();
+    }
+
+    public Type result() {
+        return result;
+    }
+
+    public boolean isNull(int index) {
+        return vectors[index].isNull(row);
+    }
+
+    /** Boxed as its type's layout says. */
     public @Nullable Object orNull(int index) {
-        return values.get(index);
+        return vectors[index].get(row);
     }
 
     public Object value(int index) {
-        return Objects.requireNonNull(values.get(index));
+        return Objects.requireNonNull(orNull(index));
     }
 
     /** Any value that is held as text. */
@@ -28,12 +67,36 @@ public record Arguments(List<@Nullable Object> values, List<Type> types, Type re
         return (String) value(index);
     }
 
+    /** The same, without a copy. */
+    public Utf8Span bytes(int index) {
+        return Utf8Span.of(vectors[index], row);
+    }
+
+    /** The array of just this argument, which may be NULL. */
+    public Utf8Span asArray(int index) {
+        return PackedArray.of(vectors[index], row, row + 1);
+    }
+
     /** Any value that is held in a long. */
     public long integer(int index) {
-        return (long) value(index);
+        return ((LongVector) vectors[index]).values()[row];
+    }
+
+    public boolean isTrue(int index) {
+        return integer(index) != 0;
     }
 
     public double real(int index) {
-        return (double) value(index);
+        return ((DoubleVector) vectors[index]).values()[row];
+    }
+
+    /** For a function that is declared {@link SqlSignature#inZone}. */
+    public Zone zone() {
+        return Zone.named(text(size() - 1));
+    }
+
+    /** A boxed BOOLEAN. */
+    public static long truth(boolean value) {
+        return value ? 1 : 0;
     }
 }

@@ -1,17 +1,17 @@
 package dev.tideline.plan.function;
 
-import dev.tideline.columns.Type;
-import java.util.Optional;
+import java.util.List;
 import java.util.function.DoubleUnaryOperator;
-
+import java.util.stream.Stream;
+import dev.tideline.columns.Type;
 /**
  * All that is stated of one scalar function. Unless it says otherwise, a function is immutable, is NULL just when an
  * argument is, may fail, and keeps no order.
  *
- * @param signature empty if the binder chooses the types, as it does for operators
+ * @param signatures none if the binder chooses the types, as it does for arithmetic
  */
 public record Declaration(
-        Optional<SqlSignature> signature,
+        List<SqlSignature> signatures,
         Implementation implementation,
         Stability stability,
         NullRule nullRule,
@@ -26,33 +26,57 @@ public record Declaration(
         return evaluatedBy(body);
     }
 
+    /** For a body that may give NULL for values. */
+    public static Declaration partial(SqlSignature signature, Implementation.OfValues body) {
+        return plain(signature, body).givesNull(NullRule.ANY_TIME);
+    }
+
+    public static Declaration seeingNulls(SqlSignature signature, Implementation.OfValues body) {
+        return seeingNulls(body).also(signature);
+    }
+
+    public static Declaration seeingNulls(Implementation.OfValues body) {
+        return evaluatedBy(new Implementation.SeeingNulls(body)).givesNull(NullRule.ANY_TIME);
+    }
+
     public static Declaration onDouble(String name, DoubleUnaryOperator body) {
         return evaluatedBy(new Implementation.OfDouble(body), SqlSignature.sql(Type.DOUBLE, name, Type.DOUBLE));
     }
 
     public static Declaration evaluatedBy(Implementation implementation, SqlSignature signature) {
-        return withDefaults(Optional.of(signature), implementation);
+        return evaluatedBy(implementation).also(signature);
     }
 
     public static Declaration evaluatedBy(Implementation implementation) {
-        return withDefaults(Optional.empty(), implementation);
+        return new Declaration(
+                List.of(), implementation, Stability.IMMUTABLE, NullRule.STRICT, FailureRule.POSSIBLY, OrderRule.NONE);
     }
 
-    private static Declaration withDefaults(Optional<SqlSignature> signature, Implementation implementation) {
-        return new Declaration(
-                signature, implementation, Stability.IMMUTABLE, NullRule.STRICT, FailureRule.POSSIBLY, OrderRule.NONE);
+    /** Another way in which SQL calls the same body. */
+    public Declaration also(SqlSignature signature) {
+        List<SqlSignature> all = Stream.concat(signatures.stream(), Stream.of(signature)).toList();
+        return new Declaration(all, implementation, stability, nullRule, failureRule, orderRule);
+    }
+
+    /** For each signature so far, another that has JSONB for JSON, in its types and in its names. */
+    public Declaration alsoForJsonb() {
+        Declaration both = this;
+        for (SqlSignature signature : signatures) {
+            both = both.also(signature.forJsonb());
+        }
+        return both;
     }
 
     public Declaration with(Stability other) {
-        return new Declaration(signature, implementation, other, nullRule, failureRule, orderRule);
+        return new Declaration(signatures, implementation, other, nullRule, failureRule, orderRule);
     }
 
     public Declaration givesNull(NullRule rule) {
-        return new Declaration(signature, implementation, stability, rule, failureRule, orderRule);
+        return new Declaration(signatures, implementation, stability, rule, failureRule, orderRule);
     }
 
     public Declaration fails(FailureRule rule) {
-        return new Declaration(signature, implementation, stability, nullRule, rule, orderRule);
+        return new Declaration(signatures, implementation, stability, nullRule, rule, orderRule);
     }
 
     public Declaration neverFails() {
@@ -60,6 +84,6 @@ public record Declaration(
     }
 
     public Declaration ordersAs(OrderRule rule) {
-        return new Declaration(signature, implementation, stability, nullRule, failureRule, rule);
+        return new Declaration(signatures, implementation, stability, nullRule, failureRule, rule);
     }
 }

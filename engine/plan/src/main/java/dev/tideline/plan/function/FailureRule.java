@@ -12,6 +12,8 @@ public enum FailureRule {
     UNLESS_ONE_DOUBLE,
     /** A call whose pattern is a literal of fixed-width fields, from the year down, cannot fail. */
     UNLESS_SORTABLE_PATTERN,
+    /** A JSONB never makes it fail. A JSON can, by an escape that no text can hold. */
+    IF_FIRST_IS_JSON,
     /** The second argument is a pattern, and the third its escape: at most one character, which must not end it. */
     IF_BADLY_ESCAPED
 }

@@ -13,11 +13,14 @@ public sealed interface Implementation {
         Object apply(Object[] arguments);
     }
 
-    /** A body that is given boxed values. Unless its function says that it sees NULLs, none of them is one. */
+    /** A body that is not called if an argument is NULL. It gives a boxed value, the bytes of one that is held as text, or null. */
     non-sealed interface OfValues extends Implementation {
         @Nullable
         Object apply(Arguments in);
     }
+
+    /** A body that is called for NULLs too. */
+    record SeeingNulls(OfValues body) implements Implementation {}
 
     /** From one double to another, without boxing. */
     record OfDouble(DoubleUnaryOperator body) implements Implementation {}
@@ -43,6 +46,8 @@ public sealed interface Implementation {
         GCD,
         LIKE,
         REGEXP_LIKE,
+        REGEXP_MATCH,
+        REGEXP_SPLIT,
         REGEXP_REPLACE,
         REGEXP_EXTRACT
     }

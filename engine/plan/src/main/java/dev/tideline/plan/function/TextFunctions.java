@@ -144,7 +144,7 @@ public final class TextFunctions {
         return parts;
     }
 
-    private static int endOfPart(String text, String delimiter, int from) {
+    static int endOfPart(String text, String delimiter, int from) {
         int at = delimiter.isEmpty() ? -1 : indexOf(text, delimiter, from);
         return at < 0 ? text.length() : at;
     }
@@ -199,11 +199,6 @@ public final class TextFunctions {
     }
 
     public static String md5(String text) {
-        try {
-            return HexFormat.of()
-                    .formatHex(MessageDigest.getInstance("MD5").digest(text.getBytes(StandardCharsets.UTF_8)));
-        } catch (NoSuchAlgorithmException missing) {
-            throw new IllegalStateException(missing);
-        }
+return HexFormat.of().formatHex(ByteFunctions.digest("MD5", text.getBytes(StandardCharsets.UTF_8)));
     }
 }

@@ -1,0 +1,230 @@
+package dev.tideline.columns;
+
+import java.util.ArrayList;
+import java.math.BigInteger;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+/**
+ * The values of arrays. An array is its elements laid end to end, each in a form that shows where it ends and that sorts as
+ * the element does, with NULL last. So arrays sort as their bytes do, and joining two is joining their bytes.
+ *
+ * <pre>
+ * NULL     0x7F
+ * a long   'N' plus its number of digits, or if it is negative 'M' minus that; then six bits to a digit, from '0' up
+ * a double the long that sorts as it does
+ * wide     '#', then the high and the low word as longs
+ * a text   '"', its bytes with 1 and 2 written as 2 2 and 2 3, and then 1
+ * </pre>
+ */
+public final class PackedArray {
+    public static final Utf8Span EMPTY = Utf8Span.of("");
+
+    private static final byte NULL = 0x7F;
+    private static final byte TEXT = '"';
+    private static final byte WIDE = '#';
+    private static final byte NEGATIVE = 'M';
+    private static final byte POSITIVE = 'N';
+    private static final byte END = 1;
+    private static final byte ESCAPE = 2;
+    private static final int DIGIT_BITS = 6;
+
+    private PackedArray() {}
+
+    public static Utf8Span of(Iterable<? extends @Nullable Object> values) {
+        ByteBuilder out = new ByteBuilder();
+        for (Object value : values) {
+            add(out, value);
+        }
+        return out.span();
+    }
+
+    /** The array of some rows of a vector. */
+    public static Utf8Span of(Vector values, int from, int to) {
+        ByteBuilder out = new ByteBuilder();
+        for (int row = from; row < to; row++) {
+            add(out, values instanceof TextVector && !values.isNull(row) ? Utf8Span.of(values, row) : values.get(row));
+        }
+        return out.span();
+    }
+
+    /** The array of one element. */
+    public static Utf8Span just(@Nullable Object value) {
+        ByteBuilder out = new ByteBuilder();
+        add(out, value);
+        return out.span();
+    }
+
+    /** Takes what {@link VectorBuilder#add(Object)} takes. */
+    public static void add(ByteBuilder out, @Nullable Object value) {
+        switch (value) {
+            case null -> out.int8(NULL);
+            case Long number -> addLong(out, number);
+            case Double number -> addLong(out, ordered(Double.doubleToLongBits(number)));
+            case BigInteger number -> {
+                addLong(out.int8(WIDE), number.shiftRight(Long.SIZE).longValue());
+                addLong(out, number.longValue() ^ Long.MIN_VALUE);
+            }
+            case Utf8Span text -> addText(out, text);
+            default -> addText(out, Utf8Span.of((String) value));
+        }
+    }
+
+    /** Each element, as an array of just that. */
+    public static List<Utf8Span> split(Utf8Span array) {
+        List<Utf8Span> elements = new ArrayList<>();
+        for (int at = array.from(); at < array.to(); at = elements.getLast().to()) {
+            elements.add(array.part(at, next(array.bytes(), at)));
+        }
+        return elements;
+    }
+
+    public static Utf8Span join(List<Utf8Span> arrays) {
+        ByteBuilder out = new ByteBuilder();
+        arrays.forEach(out::add);
+        return out.span();
+    }
+
+    public static Vector elements(Utf8Span array, Type element) {
+        VectorBuilder out = new VectorBuilder(element);
+        for (int at = array.from(); at < array.to(); ) {
+            at = read(array.bytes(), at, element.layout(), out);
+        }
+        return out.build();
+    }
+
+    public static int count(Utf8Span array) {
+        int count = 0;
+        for (int at = array.from(); at < array.to(); at = next(array.bytes(), at)) {
+            count++;
+        }
+        return count;
+    }
+
+    /** Where the element after so many starts, or else the end. */
+    public static int skip(Utf8Span array, long count) {
+        int at = array.from();
+        for (long left = count; left > 0 && at < array.to(); left--) {
+            at = next(array.bytes(), at);
+        }
+        return at;
+    }
+
+    public static boolean isNull(byte[] bytes, int at) {
+        return bytes[at] == NULL;
+    }
+
+    /** Where the element that starts here ends. */
+    public static int next(byte[] bytes, int at) {
+        return switch (bytes[at]) {
+            case NULL -> at + 1;
+            case WIDE -> afterLong(bytes, afterLong(bytes, at + 1));
+            case TEXT -> {
+                int end = at + 1;
+                while (bytes[end] != END) {
+                    end++;
+                }
+                yield end + 1;
+            }
+            default -> afterLong(bytes, at);
+        };
+    }
+
+    /** The element that starts here, boxed, but a text as its bytes. */
+    public static @Nullable Object get(byte[] bytes, int at, Type.Layout layout) {
+        if (isNull(bytes, at)) {
+            return null;
+        }
+        return switch (layout) {
+            case LONG -> readLong(bytes, at);
+            case DOUBLE -> Double.longBitsToDouble(ordered(readLong(bytes, at)));
+            case WIDE -> WideVector.join(readLong(bytes, at + 1), readLong(bytes, afterLong(bytes, at + 1)) ^ Long.MIN_VALUE);
+            case TEXT -> readText(bytes, at + 1);
+        };
+    }
+
+    /** Adds the element that starts here, and gives where it ends. */
+    public static int read(byte[] bytes, int at, Type.Layout layout, VectorBuilder out) {
+        if (layout == Type.Layout.LONG && !isNull(bytes, at)) {
+            out.addLong(readLong(bytes, at));
+        } else {
+            out.add(get(bytes, at, layout));
+        }
+        return next(bytes, at);
+    }
+
+    /** The array of its elements' keys, whose bytes are equal just when SQL holds the elements equal. */
+    public static Utf8Span keys(Utf8Span array, Type element) {
+        if (hasOwnKeys(element)) {
+            return array;
+        }
+        Vector elements = elements(array, element);
+        ByteBuilder out = new ByteBuilder();
+        for (int index = 0; index < elements.size(); index++) {
+            Object value = elements.get(index);
+            add(out, value == null ? null : switch (element.key()) {
+                case OrderedKey.Itself _ -> (double) value + 0.0;
+                case OrderedKey.Derived derived -> derived.function().apply(value);
+                case OrderedKey.None _ -> throw element.noEquality();
+            });
+        }
+        return out.span();
+    }
+
+    /** Vectors of doubles know that the two zeros are equal, but bytes do not. */
+    static boolean hasOwnKeys(Type element) {
+        return element.isItsOwnKey() && element.layout() != Type.Layout.DOUBLE;
+    }
+
+    private static void addLong(ByteBuilder out, long value) {
+        int digits = Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(value < 0 ? ~value : value), DIGIT_BITS);
+        out.int8(value < 0 ? NEGATIVE - digits : POSITIVE + digits);
+        for (int shift = (digits - 1) * DIGIT_BITS; shift >= 0; shift -= DIGIT_BITS) {
+            out.int8('0' + (int) (value >> shift & 63));
+        }
+    }
+
+    private static long readLong(byte[] bytes, int at) {
+        long value = bytes[at] < POSITIVE ? -1 : 0;
+        for (int digit = at + 1, end = afterLong(bytes, at); digit < end; digit++) {
+            value = value << DIGIT_BITS | (bytes[digit] - '0');
+        }
+        return value;
+    }
+
+    private static int afterLong(byte[] bytes, int at) {
+        return at + 1 + (bytes[at] < POSITIVE ? NEGATIVE - bytes[at] : bytes[at] - POSITIVE);
+    }
+
+    private static void addText(ByteBuilder out, Utf8Span text) {
+        byte[] bytes = text.bytes();
+        int copied = text.from();
+        out.int8(TEXT);
+        for (int at = copied; at < text.to(); at++) {
+            if (bytes[at] == END || bytes[at] == ESCAPE) {
+                out.add(bytes, copied, at).int8(ESCAPE).int8(bytes[at] + 1);
+                copied = at + 1;
+            }
+        }
+        out.add(bytes, copied, text.to()).int8(END);
+    }
+
+    private static Utf8Span readText(byte[] bytes, int from) {
+        int at = from;
+        while (bytes[at] != END && bytes[at] != ESCAPE) {
+            at++;
+        }
+        if (bytes[at] == END) {
+            return new Utf8Span(bytes, from, at);
+        }
+        ByteBuilder out = new ByteBuilder().add(bytes, from, at);
+        for (; bytes[at] != END; at++) {
+            out.int8(bytes[at] == ESCAPE ? bytes[++at] - 1 : bytes[at]);
+        }
+        return out.span();
+    }
+
+    /** Its own inverse. */
+    private static long ordered(long bits) {
+        return bits ^ (bits >> 63 >>> 1);
+    }
+}

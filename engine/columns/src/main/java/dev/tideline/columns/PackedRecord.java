@@ -1,0 +1,40 @@
+package dev.tideline.columns;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.StringJoiner;
+/** The values of a RECORD: a {@link PackedArray} of two texts. The first has the keys of its fields, and the second is its text. */
+public final class PackedRecord {
+    private PackedRecord() {}
+
+    /** @param fields boxed, each of the type at its place */
+    public static Utf8Span of(List<@Nullable Object> fields, List<Type> types, Zone zone) {
+        ByteBuilder keys = new ByteBuilder();
+        StringJoiner text = new StringJoiner(",", "(", ")");
+        for (int index = 0; index < fields.size(); index++) {
+            Object field = fields.get(index);
+            Type type = types.get(index);
+            // Records with decimals of two scales may meet.
+            Object comparable = field != null && type.kind() == Type.Kind.DECIMAL ? Numerics.pack(Numerics.number(field, type)) : field;
+            keys.add(PackedArray.keys(PackedArray.just(comparable), type.isDecimal() ? Type.TEXT : type));
+            text.add(field == null ? "" : quoted(type.format(field, zone)));
+        }
+        return PackedArray.of(List.of(keys.span(), text.toString()));
+    }
+
+    static String key(Object record) {
+        return part(record, 0);
+    }
+
+    static String text(Object record) {
+        return part(record, 1);
+    }
+
+    private static String part(Object record, int index) {
+        return (String) PackedArray.elements(Utf8Span.of((String) record), Type.TEXT).get(index);
+    }
+
+    private static String quoted(String field) {
+        return ArrayText.needsQuotes(field, "(),\"\\") ? '"' + field.replace("\\", "\\\\").replace("\"", "\"\"") + '"' : field;
+    }
+}
