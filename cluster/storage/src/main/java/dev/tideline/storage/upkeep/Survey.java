@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What one table needs done, and by whom. Every node works it out alike from the catalog, so work
@@ -75,6 +76,12 @@ public final class Survey {
                 survey(partition, content.segments(partition), policy);
             }
         }
+        if (content.pages(Segment.FRESH).stream().anyMatch(ofInterest)) {
+            Map<List<Integer>, Standing> standings = new HashMap<>();
+            content.segments(Segment.FRESH)
+                    .forEach(segment -> considerMove(
+                            segment, standings.computeIfAbsent(segment.replicas(), this::judgeFresh), false));
+        }
     }
 
     public List<Merge> merges() {
@@ -120,8 +127,21 @@ public final class Survey {
 
     private Standing judge(Place place) {
         ReplicationFile.Targets targets = targets(place.partition(), place.shard());
-        List<Integer> replicas = place.replicas();
-        List<Integer> home = targets.choose(COPIES, List.of(), node -> !peers.isGone(node));
+        return judge(place.replicas(), targets.choose(COPIES, List.of(), node -> !peers.isGone(node)), targets);
+    }
+
+    /** A fresh segment is at home wherever it is, unless a holder is gone or is being drained. */
+    private Standing judgeFresh(List<Integer> replicas) {
+        ReplicationFile.Targets targets = targets(Segment.FRESH, replicas.getFirst());
+        List<Integer> staying = replicas.stream()
+                .filter(node -> !peers.isGone(node) && members.get(node).isActive())
+                .limit(COPIES)
+                .toList();
+        List<Integer> others = targets.choose(COPIES - staying.size(), staying, node -> !peers.isGone(node));
+        return judge(replicas, Stream.concat(staying.stream(), others.stream()).toList(), targets);
+    }
+
+    private Standing judge(List<Integer> replicas, List<Integer> home, ReplicationFile.Targets targets) {
         return new Standing(
                 replicas.stream().filter(peers::isUp).toList(),
                 home,
