@@ -1,5 +1,8 @@
 package dev.tideline.cli.output;
 
+import dev.tideline.columns.ArrayText;
+import org.jspecify.annotations.Nullable;
+import dev.tideline.columns.Utf8Span;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tideline.columns.Column;
@@ -15,17 +18,31 @@ record JsonWriter(List<Column> columns, List<String> names, OutputStream out) im
         StringBuilder line = new StringBuilder("{");
         for (int i = 0; i < values.length; i++) {
             quote(names.get(i), line.append(i == 0 ? "" : ",")).append(':');
-            String value = values[i];
-            if (value == null
-                    || OutputFormat.isNumber(columns.get(i)) && Character.isDigit(value.charAt(value.length() - 1))) {
-                line.append(value);
-            } else if (columns.get(i).type().equals(Type.BOOLEAN)) {
-                line.append(value.equals("t"));
-            } else {
-                quote(value, line);
-            }
+            add(values[i], columns.get(i), line);
         }
         out.write(line.append("}\n").toString().getBytes(UTF_8));
+    }
+
+    private static void add(@Nullable String value, Column column, StringBuilder line) {
+        Type type = column.type();
+        if (value == null || OutputFormat.isNumber(column) && Character.isDigit(value.charAt(value.length() - 1))) {
+            line.append(value);
+        } else if (type.equals(Type.BOOLEAN)) {
+            line.append(value.equals("t"));
+        } else if (type.isJson()) {
+            // Inside its strings, a line break is an escape.
+            line.append(value.replace('\n', ' ').replace('\r', ' '));
+        } else if (type.isArray()) {
+            String separator = "";
+            line.append('[');
+            for (Utf8Span element : ArrayText.split(Utf8Span.of(value))) {
+                add(element == null ? null : element.toString(), new Column(column.name(), type.element(), true), line.append(separator));
+                separator = ",";
+            }
+            line.append(']');
+        } else {
+            quote(value, line);
+        }
     }
 
     private static StringBuilder quote(String text, StringBuilder line) {

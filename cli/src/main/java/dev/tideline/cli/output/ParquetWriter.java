@@ -1,5 +1,10 @@
 package dev.tideline.cli.output;
 
+import dev.tideline.columns.ArrayText;
+import dev.tideline.columns.ByteStrings;
+import org.jspecify.annotations.Nullable;
+import java.util.UUID;
+import dev.tideline.columns.Utf8Span;
 import static dev.hardwood.metadata.RepetitionType.OPTIONAL;
 
 import dev.hardwood.OutputFile;
@@ -7,6 +12,7 @@ import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.FileSchema;
 import dev.hardwood.writer.ParquetFileWriter;
+import dev.hardwood.writer.ListBuilder;
 import dev.hardwood.writer.StructBuilder;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
@@ -25,8 +31,8 @@ import java.util.List;
 
 /** Every value is kept exactly. Parquet's own intervals have no sign and no microseconds, so ours are text. So is a NUMERIC that {@link MeasuredParquetWriter} finds no other type for. */
 final class ParquetWriter implements RowWriter {
-    private static final int WIDE_DECIMAL_BYTES = 16;
-    private static final LocalDateTime EPOCH = LocalDate.EPOCH.atStartOfDay();
+    /** A wide decimal, or a UUID. */
+    private static final int FIXED_BYTES = 16;
 
     private final List<Column> columns;
     private final ParquetFileWriter file;
@@ -54,51 +60,95 @@ final class ParquetWriter implements RowWriter {
         file.close();
     }
 
-    private static FileSchema.Builder add(FileSchema.Builder schema, String name, Type type) {
+    /** How a type is stored, with no logical type if the physical one says it all. */
+    private record Form(PhysicalType physical, @Nullable LogicalType logical) {
+        boolean isFixed() {
+            return physical == PhysicalType.FIXED_LEN_BYTE_ARRAY;
+        }
+    }
+
+    private static void add(FileSchema.Builder schema, String name, Type type) {
+        Form form = form(type.element());
+        if (type.isArray()) {
+            schema.list(name, OPTIONAL, element -> {
+                if (form.isFixed()) {
+                    element.primitive(form.physical(), OPTIONAL, FIXED_BYTES, form.logical());
+                } else {
+                    element.primitive(form.physical(), OPTIONAL, form.logical());
+                }
+            });
+        } else if (form.isFixed()) {
+            schema.addColumn(name, form.physical(), OPTIONAL, FIXED_BYTES, form.logical());
+        } else {
+            schema.addColumn(name, form.physical(), OPTIONAL, form.logical());
+        }
+    }
+
+    private static Form form(Type type) {
         return switch (type.kind()) {
-            case BOOLEAN -> schema.addColumn(name, PhysicalType.BOOLEAN, OPTIONAL);
-            case SMALLINT ->
-                schema.addColumn(name, PhysicalType.INT32, OPTIONAL, LogicalType.intType(Short.SIZE, true));
-            case INTEGER -> schema.addColumn(name, PhysicalType.INT32, OPTIONAL);
-            case BIGINT -> schema.addColumn(name, PhysicalType.INT64, OPTIONAL);
-            case REAL -> schema.addColumn(name, PhysicalType.FLOAT, OPTIONAL);
-            case DOUBLE -> schema.addColumn(name, PhysicalType.DOUBLE, OPTIONAL);
-            case DECIMAL -> {
-                LogicalType decimal = LogicalType.decimal(type.precision(), type.scale());
-                yield type.precision() <= Type.MAX_LONG_PRECISION
-                        ? schema.addColumn(name, PhysicalType.INT64, OPTIONAL, decimal)
-                        : schema.addColumn(
-                                name, PhysicalType.FIXED_LEN_BYTE_ARRAY, OPTIONAL, WIDE_DECIMAL_BYTES, decimal);
-            }
-            case TIMESTAMPTZ ->
-                schema.addColumn(
-                        name, PhysicalType.INT64, OPTIONAL, LogicalType.timestamp(true, LogicalType.TimeUnit.MICROS));
-            case DATE -> schema.addColumn(name, PhysicalType.INT32, OPTIONAL, LogicalType.date());
-            case TIMESTAMP ->
-                schema.addColumn(
-                        name, PhysicalType.INT64, OPTIONAL, LogicalType.timestamp(false, LogicalType.TimeUnit.MICROS));
-            case TEXT, INTERVAL, NUMERIC ->
-                schema.addColumn(name, PhysicalType.BYTE_ARRAY, OPTIONAL, LogicalType.string());
+            case BOOLEAN -> new Form(PhysicalType.BOOLEAN, null);
+            case SMALLINT -> new Form(PhysicalType.INT32, LogicalType.intType(Short.SIZE, true));
+            case INTEGER -> new Form(PhysicalType.INT32, null);
+            case BIGINT -> new Form(PhysicalType.INT64, null);
+            case REAL -> new Form(PhysicalType.FLOAT, null);
+            case DOUBLE -> new Form(PhysicalType.DOUBLE, null);
+            case DECIMAL -> new Form(type.layout() == Type.Layout.LONG ? PhysicalType.INT64 : PhysicalType.FIXED_LEN_BYTE_ARRAY, LogicalType.decimal(type.precision(), type.scale()));
+            case DATE -> new Form(PhysicalType.INT32, LogicalType.date());
+            case TIME -> new Form(PhysicalType.INT64, LogicalType.time(false, LogicalType.TimeUnit.MICROS));
+            case TIMESTAMP, TIMESTAMPTZ -> new Form(PhysicalType.INT64, LogicalType.timestamp(type.equals(Type.TIMESTAMPTZ), LogicalType.TimeUnit.MICROS));
+            case UUID -> new Form(PhysicalType.FIXED_LEN_BYTE_ARRAY, LogicalType.uuid());
+            case BYTEA -> new Form(PhysicalType.BYTE_ARRAY, null);
+            case JSON, JSONB -> new Form(PhysicalType.BYTE_ARRAY, LogicalType.json());
+            case TEXT, INTERVAL, NUMERIC, RECORD, ARRAY -> new Form(PhysicalType.BYTE_ARRAY, LogicalType.string());
+        };
+    }
+
+    /** The value as the Java type that the library takes for its form. */
+    private static Object stored(Type type, String text) {
+        return switch (type.kind()) {
+            case BOOLEAN -> text.equals("t");
+            case SMALLINT, INTEGER -> Integer.valueOf(text);
+            case DATE -> Integer.valueOf(Math.toIntExact((long) ValueText.parse(type, text)));
+            case BIGINT, TIME, TIMESTAMP, TIMESTAMPTZ -> ValueText.parse(type, text);
+            case REAL -> Float.valueOf(text);
+            case DOUBLE -> Double.valueOf(text);
+            case DECIMAL -> new BigDecimal(text).setScale(type.scale());
+            case UUID -> UUID.fromString(text);
+            case BYTEA -> ByteStrings.unpack((String) ValueText.parse(type, text));
+            case TEXT, INTERVAL, NUMERIC, JSON, JSONB, RECORD, ARRAY -> text;
         };
     }
 
     private static StructBuilder set(StructBuilder row, int index, Type type, String text) {
-        if (text == null) {
-            return row.setNull(index);
+        if (text != null && type.isArray()) {
+            return row.setList(index, list -> ArrayText.split(Utf8Span.of(text)).forEach(element -> append(list, type.element(), element)));
         }
-        return switch (type.kind()) {
-            case BOOLEAN -> row.setBoolean(index, text.equals("t"));
-            case SMALLINT, INTEGER -> row.setInt(index, Integer.parseInt(text));
-            case BIGINT -> row.setLong(index, Long.parseLong(text));
-            case REAL -> row.setFloat(index, Float.parseFloat(text));
-            case DOUBLE -> row.setDouble(index, Double.parseDouble(text));
-            case DECIMAL -> row.setDecimal(index, new BigDecimal(text).setScale(type.scale()));
-            case TIMESTAMPTZ ->
-                row.setTimestamp(index, Instant.EPOCH.plus((long) ValueText.parse(type, text), ChronoUnit.MICROS));
-            case DATE -> row.setDate(index, LocalDate.ofEpochDay((long) ValueText.parse(type, text)));
-            case TIMESTAMP ->
-                row.setLocalTimestamp(index, EPOCH.plus((long) ValueText.parse(type, text), ChronoUnit.MICROS));
-            case TEXT, INTERVAL, NUMERIC -> row.setString(index, text);
+        return switch (text == null ? null : stored(type, text)) {
+            case null -> row.setNull(index);
+            case Boolean value -> row.setBoolean(index, value);
+            case Integer value -> row.setInt(index, value);
+            case Long value -> row.setLong(index, value);
+            case Float value -> row.setFloat(index, value);
+            case Double value -> row.setDouble(index, value);
+            case BigDecimal value -> row.setDecimal(index, value);
+            case UUID value -> row.setUuid(index, value);
+            case byte[] value -> row.setBinary(index, value);
+            default -> row.setString(index, text);
+        };
+    }
+
+    private static ListBuilder append(ListBuilder list, Type type, @Nullable Utf8Span text) {
+        return switch (text == null ? null : stored(type, text.toString())) {
+            case null -> list.addNull();
+            case Boolean value -> list.addBoolean(value);
+            case Integer value -> list.addInt(value);
+            case Long value -> list.addLong(value);
+            case Float value -> list.addFloat(value);
+            case Double value -> list.addDouble(value);
+            case BigDecimal value -> list.addDecimal(value);
+            case UUID value -> list.addUuid(value);
+            case byte[] value -> list.addBinary(value);
+            default -> list.addString(text.toString());
         };
     }
 

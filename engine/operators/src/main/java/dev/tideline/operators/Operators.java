@@ -31,6 +31,7 @@ public final class Operators {
         return switch (operation) {
             case Operation.Filter(var step) -> taking(new Filter(step.condition(), out));
             case Operation.Project(var step) -> taking(new Projection(step.expressions(), out));
+            case Operation.Unnest(var step) -> taking(new Unnesting(step, out));
             case Operation.Aggregate aggregate ->
                 PercentileStep.of(aggregate.step()).isPresent()
                         ? percentiles(aggregate, budget, out)

@@ -202,6 +202,26 @@ public sealed interface Plan {
         }
     }
 
+    /**
+     * Each input row once for each place in the longest of some arrays, followed by the elements there and by the place.
+     * A shorter array gives NULLs. It is not {@link Unary}, since those steps give no more rows than they take.
+     */
+    record Unnest(Plan input, List<Integer> arrays) implements Plan {
+        @Override
+        public List<Plan> inputs() {
+            Cancellation.check();
+            return List.of(input);
+        }
+
+        @Override
+        public List<Column> columns() {
+            List<Column> columns = new ArrayList<>(input.columns());
+            arrays.forEach(array -> columns.add(new Column("element", columns.get(array).type().element(), true)));
+            columns.add(new Column("ordinality", Type.BIGINT, false));
+            return columns;
+        }
+    }
+
     record Limit(Plan input, long offset, long count) implements Unary {}
 
     /**

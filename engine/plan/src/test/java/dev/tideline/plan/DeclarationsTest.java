@@ -7,11 +7,11 @@ import org.junit.jupiter.api.Test;
 
 class DeclarationsTest {
     @Test
-    void noTwoFunctionsShareASqlName() {
+    void noTwoFunctionsShareASqlNameAndItsTypes() {
         assertThat(Arrays.stream(Function.values())
-                        .flatMap(function -> function.declaration().signature().stream())
-                        .flatMap(signature -> signature.names().stream()))
-                .contains("cbrt", "substr")
+                        .flatMap(function -> function.declaration().signatures().stream())
+                        .flatMap(signature -> signature.names().stream().map(name -> name + signature.parameters())))
+                .contains("cbrt[Exactly[type=DOUBLE PRECISION]]")
                 .doesNotHaveDuplicates();
     }
 }

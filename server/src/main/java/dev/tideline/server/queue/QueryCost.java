@@ -53,7 +53,7 @@ public record QueryCost(QuerySize size, long processorMicros) {
         return switch (step) {
             case Plan.Grouped groups -> !groups.keys().isEmpty();
             case Plan.Join _, Plan.Window _, Plan.Sort _, Plan.SetOperation _, Plan.Recursion _ -> true;
-            case Plan.Leaf _, Plan.Filter _, Plan.Project _, Plan.Limit _, Plan.Union _ -> false;
+            case Plan.Leaf _, Plan.Filter _, Plan.Project _, Plan.Unnest _, Plan.Limit _, Plan.Union _ -> false;
         };
     }
 

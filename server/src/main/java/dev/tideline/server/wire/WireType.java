@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import java.util.List;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import java.util.HashMap;
@@ -23,6 +24,8 @@ public final class WireType {
     static {
         int name = 19;
         register(name, Type.TEXT);
+ // The arrays of VARCHAR and of NAME.
+ List.of(1015, 1003).forEach(oid -> register(oid, Type.TEXT_ARRAY));
     }
 
     final int oid;
@@ -51,10 +54,11 @@ public final class WireType {
 
     /** What a client makes of a result column's description. What it does not know, it takes as text. */
     public static Type described(int oid, int modifier) {
-        if (oid == NUMERIC.oid && modifier >= 0) {
-            return Type.decimal(modifier - 4 >> 16, modifier - 4 & 0xFFFF);
-        }
         Type known = BY_OID.getOrDefault(oid, UNKNOWN).type;
+        if (known != null && known.element().isNumeric() && modifier >= 0) {
+            Type decimal = Type.decimal(modifier - 4 >> 16, modifier - 4 & 0xFFFF);
+            return known.isArray() ? Type.arrayOf(decimal) : decimal;
+        }
         return known == null ? Type.TEXT : known;
     }
 }

@@ -140,7 +140,7 @@ public final class GatewayOperators {
                 Sink barrier = Operators.of(held, query.budget(), out.sink()).input(0);
                 connect(node.input(), out.through(replanning.watchRowsToStore(node, barrier)));
             }
-            case Operation.Filter _, Operation.Project _, Operation.Barrier _ -> {
+            case Operation.Filter _, Operation.Project _, Operation.Unnest _, Operation.Barrier _ -> {
                 Operator operator = Operators.of((Operation.Local) node.operation(), query.budget(), out.sink());
                 source.reads(connect(node.input(), out.through(operator.input(0))));
             }

@@ -96,7 +96,7 @@ final class Fragment {
                     Operation.Partners _,
                     Operation.Union _,
                     Operation.Filter _,
-                    Operation.Project _,
+                    Operation.Project _, Operation.Unnest _,
                     Operation.Tile _,
                     Operation.MarkRanges _,
                     Operation.CountSlots _,

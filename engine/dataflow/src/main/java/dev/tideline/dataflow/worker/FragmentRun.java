@@ -116,7 +116,7 @@ final class FragmentRun {
             case Operation.Local local -> {
                 Operator operator = Operators.of(local, budget, out);
                 boolean keeps = switch (local) {
-                    case Operation.Filter _, Operation.Project _ -> keepsRows;
+                    case Operation.Filter _, Operation.Project _, Operation.Unnest _ -> keepsRows;
                     case Operation.Aggregate grouping ->
                         PercentileStep.of(grouping.step()).isPresent();
                     default -> true;

@@ -1,5 +1,9 @@
 package dev.tideline.dataflow.soundness;
 
+import java.util.stream.IntStream;
+import dev.tideline.columns.PackedArray;
+import dev.tideline.columns.Utf8Span;
+import dev.tideline.columns.Vector;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
@@ -70,6 +74,7 @@ final class SingleNode {
                                 .<Object>map(expression -> value(expression, row))
                                 .toList())
                         .toList();
+            case Plan.Unnest unnest -> rows(unnest.input()).stream().flatMap(row -> unnested(unnest, row)).toList();
             case Plan.Aggregate aggregate -> groups(aggregate);
             case Plan.Having having ->
                 groups(having).stream()
@@ -311,5 +316,19 @@ final class SingleNode {
 
     private static List<Object> nulls(Plan plan) {
         return Collections.nCopies(plan.columns().size(), null);
+    }
+
+    private static Stream<List<Object>> unnested(Plan.Unnest unnest, List<Object> row) {
+        List<Vector> arrays = unnest.arrays().stream()
+                .map(column -> PackedArray.elements(
+                        row.get(column) instanceof String packed ? Utf8Span.of(packed) : PackedArray.EMPTY,
+                        unnest.input().types().get(column).element()))
+                .toList();
+        return IntStream.range(0, arrays.stream().mapToInt(Vector::size).max().orElseThrow()).mapToObj(index -> {
+            List<Object> longer = new ArrayList<>(row);
+            arrays.forEach(array -> longer.add(index < array.size() ? array.get(index) : null));
+            longer.add(index + 1L);
+            return longer;
+        });
     }
 }

@@ -1,5 +1,8 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.ByteBuilder;
+import java.util.stream.IntStream;
+import dev.tideline.columns.PackedArray;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
@@ -27,6 +30,42 @@ final class RegularExpressions {
     Object extract(Object[] values) {
         Matcher match = matcher(new Object[] {values[0], values[1], "\\1", values[2]});
         return match.find() ? groups((String) values[0], match).apply(Math.min(1, match.groupCount())) : null;
+    }
+
+    /** The groups of the first match, or the match if there is no group. */
+    Object match(Object[] values) {
+        refuseGlobal(values[2], "regexp_match");
+        Matcher match = matcher(new Object[] {values[0], values[1], "\\1", values[2]});
+        if (!match.find()) {
+            return null;
+        }
+        IntFunction<String> groups = groups((String) values[0], match);
+        return PackedArray.of(IntStream.rangeClosed(Math.min(1, match.groupCount()), match.groupCount()).mapToObj(groups).toList());
+    }
+
+    /** As in PostgreSQL, an empty match does not count at either end of the text, or just after another match. */
+    Object split(Object[] values) {
+        refuseGlobal(values[2], "regexp_split");
+        String text = (String) values[0];
+        Matcher match = matcher(new Object[] {text, values[1], "", values[2]});
+        ByteBuilder parts = new ByteBuilder();
+        int copied = 0;
+        for (int next = 0; next < text.length() && match.find(next) && match.start() < text.length(); ) {
+            Cancellation.check();
+            if (match.end() > copied) {
+                PackedArray.add(parts, text.substring(copied, match.start()));
+                copied = match.end();
+            }
+            next = match.start() < match.end() ? match.end() : text.offsetByCodePoints(match.end(), 1);
+        }
+        PackedArray.add(parts, text.substring(copied));
+        return parts.span();
+    }
+
+    private static void refuseGlobal(Object flags, String function) {
+        if (((String) flags).contains("g")) {
+            throw new SqlException(SqlState.INVALID_PARAMETER, function + " does not support the \"global\" option");
+        }
     }
 
     Object replace(Object[] values) {

@@ -197,6 +197,7 @@ public final class TinyRun {
         return switch (step) {
             case Plan.Filter filter -> new Operation.Filter(filter);
             case Plan.Project project -> new Operation.Project(project);
+            case Plan.Unnest unnest -> new Operation.Unnest(unnest);
             case Plan.Grouped grouped -> new Operation.Aggregate(grouped, false, OnSight.NONE, Optional.empty());
             case Plan.Window window -> new Operation.Window(window, Optional.empty(), false);
             case Plan.Join join -> new Operation.Join(join, Operation.Join.Method.ON_GATEWAY);

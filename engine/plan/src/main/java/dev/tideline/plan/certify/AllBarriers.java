@@ -29,7 +29,7 @@ final class AllBarriers {
 
     private static Certificate step(Plan plan) {
         Verdict verdict = switch (plan) {
-            case Plan.Leaf _, Plan.Filter _, Plan.Project _, Plan.Union _, Plan.Limit _ ->
+            case Plan.Leaf _, Plan.Filter _, Plan.Project _, Plan.Unnest _, Plan.Union _, Plan.Limit _ ->
                 Verdict.streams("it exchanges nothing");
             case Plan.Join join
             when join.kind() != JoinKind.FULL && !Plans.readsFound(join.right()) ->

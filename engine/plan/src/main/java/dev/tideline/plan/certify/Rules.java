@@ -32,7 +32,7 @@ final class Rules {
         return switch (plan) {
             case Plan.Scan _, Plan.RemoteSource _ -> streams("the ledger counts each piece once");
             case Plan.Rows _ -> streams("its rows are constants");
-            case Plan.Filter _, Plan.Project _ -> streams("each row is treated on its own");
+            case Plan.Filter _, Plan.Project _, Plan.Unnest _ -> streams("each row is treated on its own");
             case Plan.Union _ -> streams("each row is passed on as it is");
             case Plan.Limit _ -> streams("the first rows to come will do");
             case Plan.Recursion _, Plan.WorkTable _ -> streams("what has been derived stays derived");

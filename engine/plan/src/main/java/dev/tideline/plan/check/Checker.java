@@ -68,6 +68,8 @@ public final class Checker {
             case Plan.Leaf _ -> Step.SCAN;
             case Plan.Filter _ -> Step.FILTER;
             case Plan.Project _ -> Step.PROJECT;
+            // It is a join with a relation that never changes: that of all arrays, their places and their elements.
+            case Plan.Unnest _ -> Step.INNER_JOIN;
             case Plan.Union _ -> Step.UNION;
             case Plan.Aggregate grouping ->
                 grouping.calls().isEmpty() && !grouping.keys().isEmpty() ? Step.DISTINCT : Step.AGGREGATE;

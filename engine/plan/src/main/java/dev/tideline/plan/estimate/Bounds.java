@@ -53,7 +53,7 @@ public record Bounds(Snapshot snapshot) {
                 mayFail(
                         new Plan.Join(JoinKind.INNER, join.left(), join.right(), join.keys(), Expression.TRUE),
                         join.residual());
-            case Plan.Leaf _, Plan.Sort _, Plan.Limit _, Plan.Union _, Plan.SetOperation _, Plan.Recursion _ -> false;
+            case Plan.Leaf _, Plan.Sort _, Plan.Limit _, Plan.Union _, Plan.SetOperation _, Plan.Recursion _, Plan.Unnest _ -> false;
         };
     }
 
@@ -75,6 +75,7 @@ public record Bounds(Snapshot snapshot) {
             case Plan.Sort sort -> column(sort.input(), column, known);
             case Plan.Window window ->
                 column < Plans.width(window.input()) ? column(window.input(), column, known) : computed(window, column);
+            case Plan.Unnest unnest -> column < Plans.width(unnest.input()) ? column(unnest.input(), column, known) : column == Plans.width(unnest) - 1 ? ROW_POSITIONS : Range.ANY;
             case Plan.Limit limit -> column(limit.input(), column, known);
             case Plan.Join join -> joined(join, column, known);
             case Plan.Union union ->
@@ -128,7 +129,7 @@ public record Bounds(Snapshot snapshot) {
             case Plan.Scan scan ->
                 statistics(snapshot, scan).map(table -> (double) table.rows()).orElse(Double.POSITIVE_INFINITY);
             case Plan.Rows rows -> rows.rows().size();
-            case Plan.WorkTable _, Plan.RemoteSource _, Plan.Recursion _ -> Double.POSITIVE_INFINITY;
+            case Plan.WorkTable _, Plan.RemoteSource _, Plan.Recursion _, Plan.Unnest _ -> Double.POSITIVE_INFINITY;
             case Plan.Grouped grouped when grouped.keys().isEmpty() -> 1;
             case Plan.Unary unary -> mostRows(unary.input());
             case Plan.Join join

@@ -23,6 +23,9 @@ import java.util.function.Predicate;
 
 /** Guesses at sizes. Only speed may depend on them. */
 public final class Estimates {
+    /** Nothing records how long arrays are. */
+    private static final double USUAL_ELEMENTS = 10;
+
     private static final double UNKNOWN_ROWS = 1000;
     private static final double LARGE_RECURSION_ROWS = 1e8;
     private static final double UNKNOWN_SHARE = 0.3;
@@ -72,6 +75,7 @@ public final class Estimates {
             case Plan.Having grouped -> distinct(grouped.input(), grouped.keys()) * UNKNOWN_SHARE;
             case Plan.Sort sort -> Math.min(rows(sort.input()), sort.limit());
             case Plan.Window window -> rows(window.input());
+            case Plan.Unnest unnest -> rows(unnest.input()) * USUAL_ELEMENTS;
             case Plan.Limit limit -> Math.min(rows(limit.input()), limit.count());
             case Plan.Join join -> joined(join);
             case Plan.Union union ->
@@ -117,6 +121,7 @@ public final class Estimates {
                         ? domain(grouped.input(), grouped.keys().get(column))
                         : rows(grouped);
             case Plan.Window window when column >= Plans.width(window.input()) -> rows(window);
+            case Plan.Unnest unnest -> column < Plans.width(unnest.input()) ? domain(unnest.input(), column) : rows(unnest);
             case Plan.Unary unary -> domain(unary.input(), column);
             case Plan.Join join ->
                 column < Plans.width(join.left())

@@ -17,6 +17,7 @@ public final class Arguments {
     private final List<Type> types;
     private final Type result;
     private int row;
+    private @Nullable Zone zone;
 
     public Arguments(Vector[] vectors, List<Type> types, Type result) {
         this.vectors = vectors;
@@ -90,9 +91,12 @@ public final class Arguments {
         return ((DoubleVector) vectors[index]).values()[row];
     }
 
-    /** For a function that is declared {@link SqlSignature#inZone}. */
+    /** For a function that is declared {@link SqlSignature#inZone}, whose last argument is a constant. */
     public Zone zone() {
-        return Zone.named(text(size() - 1));
+        if (zone == null) {
+ zone = Zone.named(text(size() - 1));
+ }
+ return zone;
     }
 
     /** A boxed BOOLEAN. */

@@ -34,6 +34,7 @@ final class Distributions {
             case Operation.Tile _, Operation.Sort _, Operation.Limit _, Operation.OfRanges _ ->
                 inputs.getFirst().gives();
             case Operation.Filter(var step) -> through(step, inputs.getFirst().gives());
+            case Operation.Unnest(var step) -> through(step, inputs.getFirst().gives());
             case Operation.Project(var step) -> through(step, inputs.getFirst().gives());
             // A group, or a window, leaves in one pass, however its rows came.
             case Operation.Aggregate grouping ->

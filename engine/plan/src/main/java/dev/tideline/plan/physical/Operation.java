@@ -95,6 +95,8 @@ public sealed interface Operation {
 
     record Project(Plan.Project step) implements OfStep, Local {}
 
+    record Unnest(Plan.Unnest step) implements OfStep, Local {}
+
     record Union(List<Column> columns) implements Operation {}
 
     /** @param mergesStates its input is {@link OutputForm.Partials}, not rows */

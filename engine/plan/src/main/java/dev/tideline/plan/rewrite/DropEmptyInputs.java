@@ -37,6 +37,7 @@ final class DropEmptyInputs {
                         || !Ranges.of(filter.condition(), _ -> Range.ANY).mayBeTrue();
             // Without keys there is a row even if there is no input.
             case Plan.Grouped grouped -> !grouped.keys().isEmpty() && isEmpty(grouped.input());
+            case Plan.Unnest unnest -> isEmpty(unnest.input());
             case Plan.Unary unary -> isEmpty(unary.input());
             case Plan.Join join
             when join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI ->

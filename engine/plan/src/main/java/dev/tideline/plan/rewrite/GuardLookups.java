@@ -37,7 +37,7 @@ record GuardLookups(FailingSteps failures, ImprovingValue improving) {
             case Plan.Unary unary -> Plans.mapInputs(plan, input -> apply(input, ofInput(unary, wanted)));
             case Plan.Recursion recursion ->
                 Plans.mapInputs(plan, new GuardLookups(failures, ImprovingValue.of(recursion))::apply);
-            case Plan.Leaf _, Plan.SetOperation _ -> Plans.mapInputs(plan, this::apply);
+            case Plan.Leaf _, Plan.SetOperation _, Plan.Unnest _ -> Plans.mapInputs(plan, this::apply);
         };
     }
 

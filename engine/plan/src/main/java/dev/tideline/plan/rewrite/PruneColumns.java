@@ -30,6 +30,7 @@ final class PruneColumns {
             case Plan.Grouped grouped -> grouped(grouped, wanted);
             case Plan.Sort sort -> sort(sort, wanted);
             case Plan.Window window -> window(window, wanted);
+            case Plan.Unnest unnest -> unnest(unnest, wanted);
             case Plan.Limit limit -> Plans.mapInputs(limit, input -> keep(input, wanted));
             case Plan.Join join -> join(join, wanted);
             case Plan.Union union ->
@@ -122,6 +123,15 @@ final class PruneColumns {
         });
         List<Integer> read = with(used, wanted.subList(0, wanted.size() - computed.size()));
         return narrow(fewer.remap(keep(window.input(), read), read::indexOf), Lists.join(read, computed), wanted);
+    }
+
+    private static Plan unnest(Plan.Unnest unnest, List<Integer> wanted) {
+        int width = Plans.width(unnest.input());
+        BitSet used = new BitSet();
+        wanted.stream().filter(column -> column < width).forEach(used::set);
+        List<Integer> read = with(used, unnest.arrays());
+        Plan pruned = new Plan.Unnest(keep(unnest.input(), read), Lists.map(unnest.arrays(), read::indexOf));
+        return narrow(pruned, Lists.join(read, Plans.positions(width, Plans.width(unnest))), wanted);
     }
 
     private static Plan join(Plan.Join join, List<Integer> wanted) {

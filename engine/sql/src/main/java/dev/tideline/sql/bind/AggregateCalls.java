@@ -67,12 +67,14 @@ final class AggregateCalls {
         return node instanceof FunctionCall call
                 && (call.hasAggregateClause()
                         || isPercentile(call)
+ || Collecting.has(call.name())
                         || isGrouping(call)
                         || function(call, binding).isPresent());
     }
 
     static boolean isBuiltIn(String name) {
         return BY_NAME.containsKey(name)
+ || Collecting.has(name) || TableFunctions.has(name)
                 || BOUND_APART.contains(name)
                 || WindowBinder.FUNCTIONS.contains(name)
                 || Library.has(name);
@@ -110,13 +112,14 @@ final class AggregateCalls {
 
     /** A FILTER makes the arguments NULL in the rows that fail it, and every aggregate skips those. */
     static Compound read(FunctionCall call, Scope scope, List<WindowStep.Key> windowOrder) {
-        if (!call.order().isEmpty() && !call.name().equals("string_agg")) {
+        if (!call.order().isEmpty() && !call.name().equals("string_agg") && !Collecting.has(call.name())) {
             throw Syntax.unsupported(call.span(), "ORDER BY inside a call of " + call.name());
         }
         boolean filtered = call.filter() != null;
         Expression condition = filtered ? filter(call, scope) : Expression.TRUE;
         SubqueryGuard guard = filtered ? SubqueryGuard.NONE.ifTrue(condition) : SubqueryGuard.NONE;
-        Measure measure = isPercentile(call) ? percentile(call, scope) : ordinary(call, scope, guard, windowOrder);
+        Optional<Compound> collecting = Collecting.read(call, scope, guard, windowOrder);
+        Measure measure = collecting.map(whole -> whole.parts().getFirst()).orElseGet(() -> isPercentile(call) ? percentile(call, scope) : ordinary(call, scope, guard, windowOrder));
         List<Expression> arguments = new ArrayList<>(measure.arguments());
         if (filtered) {
             if (arguments.isEmpty()) {
@@ -125,7 +128,8 @@ final class AggregateCalls {
             arguments.replaceAll(
                     argument -> Conditions.choose(condition, argument, new Literal(null, argument.type())));
         }
-        return Compound.of(new Measure(measure.function(), arguments, measure.distinct()));
+        Measure ofSome = new Measure(measure.function(), arguments, measure.distinct());
+        return collecting.map(whole -> new Compound(List.of(ofSome), whole.finish())).orElseGet(() -> Compound.of(ofSome));
     }
 
     private static Expression filter(FunctionCall call, Scope scope) {

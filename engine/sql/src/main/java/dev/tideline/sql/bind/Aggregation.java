@@ -59,11 +59,11 @@ final class Aggregation {
         return new Relation.With(joined, values);
     }
 
-    /** As {@link #of}, but intervals of the same length are one key, however they are spelled. The least spelling stands for it. */
+    /** As {@link #of}, but equal values, such as intervals of the same length, are one key, however they are spelled. The least spelling stands for it. */
     static Relation.With byValue(Relation input, List<Expression> keys, List<Measure> measures) {
         List<Measure> withSpellings = new ArrayList<>(measures);
         keys.stream()
-                .filter(key -> key.type().equals(Type.INTERVAL))
+                .filter(key -> !key.type().isItsOwnKey())
                 .forEach(key -> withSpellings.add(Measure.of(BuiltIn.MIN, key)));
         Relation.With groups = of(
                 input,
@@ -71,7 +71,7 @@ final class Aggregation {
                 withSpellings);
         List<Expression> values = new ArrayList<>(groups.values());
         for (int key = 0; key < keys.size(); key++) {
-            if (keys.get(key).type().equals(Type.INTERVAL)) {
+            if (!keys.get(key).type().isItsOwnKey()) {
                 values.set(key, values.remove(keys.size() + measures.size()));
             }
         }

@@ -242,6 +242,10 @@ final class Block {
         }
     }
 
+    void rememberByText(ExpressionNode node, Expression value) {
+        boundByText.add(Map.entry(node, value));
+    }
+
     /** Gives a key that changes nothing, such as {@code +x}, a column apart from its operand's. */
     Expression copyAsKey(ExpressionNode key, Expression column) {
         Relation.With copied = relation.withoutRepeats(List.of(column, column));

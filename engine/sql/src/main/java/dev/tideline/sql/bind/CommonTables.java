@@ -70,12 +70,6 @@ final class CommonTables {
     }
 
     private static Result bind(Scope scope, CommonTable item, boolean recursive) {
-        if (item.search() != null) {
-            throw Syntax.unsupported(item.search().span(), "SEARCH");
-        }
-        if (item.cycle() != null) {
-            throw Syntax.unsupported(item.cycle().span(), "CYCLE");
-        }
         List<String> aliases = item.columns();
         String name = item.name();
         boolean keyed = !item.key().isEmpty();
@@ -85,6 +79,9 @@ final class CommonTables {
                         : null;
         if (keyed && (!recursive || union == null)) {
             throw Syntax.syntaxError("USING KEY needs WITH RECURSIVE and a UNION");
+        }
+        if (RecursionPaths.areAskedFor(item) && (!recursive || union == null || uses(union.right(), name) == 0)) {
+            throw Syntax.syntaxError("WITH query is not recursive");
         }
         if (!recursive) {
             return QueryBinder.bind(scope, item.query()).renamed(aliases);
@@ -99,7 +96,7 @@ final class CommonTables {
 
         Result start = QueryBinder.bind(withoutItself, union.left()).renamed(aliases);
         Optional<Plan.Recursion.Best> best = keyed ? Optional.of(best(item.key(), start.names())) : Optional.empty();
-        Result all = recursion(scope, name, union, start, best);
+        Result all = recursion(scope, item, union, start, best);
         return best.map(wanted -> bestOfEachKey(all, wanted)).orElse(all);
     }
 
@@ -146,7 +143,8 @@ final class CommonTables {
 
     /** Binds the step over the seed's columns, and again over wider ones until they hold all that it derives. */
     private static Result recursion(
-            Scope scope, String name, SetOperation union, Result start, Optional<Plan.Recursion.Best> best) {
+            Scope scope, CommonTable item, SetOperation union, Result start, Optional<Plan.Recursion.Best> best) {
+String name = item.name();
         Binding binding = scope.binding();
 
         int id = binding.freshNumber();
@@ -165,7 +163,7 @@ final class CommonTables {
                     .toList();
             if (needed.equals(columns)) {
                 boolean distinct = !union.all() || best.isPresent();
-                SetOperations.refuseIntervals(columns, distinct);
+                SetOperations.requireOwnKeys(columns, distinct);
                 if (best.isPresent()) {
                     // Its LIMITs are settled below, but are known only as they were written.
                     binding.naturalOrders().needBeneathLimits(sides.getLast());
@@ -179,6 +177,9 @@ final class CommonTables {
                             "With USING KEY a better value must pass the same conditions, reach the same keys and give a value"
                                     + " that is no worse. No rule proves that of this recursive term.");
                 }
+                if (RecursionPaths.areAskedFor(item)) {
+ return RecursionPaths.addedTo(scope, item, recursion, converted(start, columns));
+ }
                 // After an error in the step, its inputs are read again to learn whether the error counts.
                 Result all = best.isPresent()
                         ? Result.of(binding, Repeatable.of(binding, recursion))

@@ -103,7 +103,7 @@ final class Depths {
     }
 
     /** The same rows, each followed by what the found row that it comes from carries. {@link Linearity} allows no other steps. */
-    private static Plan carrying(Plan step, int id, List<Column> carried) {
+    static Plan carrying(Plan step, int id, List<Column> carried) {
         UnaryOperator<Plan> input = rows -> carrying(rows, id, carried);
         if (Linearity.reads(step, id) == 0) {
             // A branch that adds rows of its own. Only a UNION has one, and that carries nothing but the depth.
@@ -119,6 +119,7 @@ final class Depths {
                         Expressions.references(rows.columns()).subList(Plans.width(project.input()), Plans.width(rows));
                 yield new Plan.Project(rows, with(project.expressions(), copies), with(project.columns(), carried));
             }
+            case Plan.Unnest unnest -> carriedLast(Plans.mapInputs(unnest, input), Plans.width(unnest.input()), carried.size());
             case Plan.Union union ->
                 new Plan.Union(union.inputs().stream().map(input).toList(), with(union.columns(), carried));
             case Plan.Join join
@@ -129,12 +130,16 @@ final class Depths {
                 Expression residual =
                         Expressions.remap(join.residual(), column -> column < from ? column : column + carried.size());
                 Plan joined = new Plan.Join(join.kind(), input.apply(join.left()), join.right(), join.keys(), residual);
-                List<Integer> carriedLast = Plans.positions(0, Plans.width(joined));
-                Collections.rotate(carriedLast.subList(from, carriedLast.size()), -carried.size());
-                yield Plans.select(joined, carriedLast);
+yield carriedLast(joined, from, carried.size());
             }
             default -> throw new IllegalArgumentException("Not a linear step: " + step);
         };
+    }
+
+    private static Plan carriedLast(Plan rows, int from, int count) {
+        List<Integer> order = Plans.positions(0, Plans.width(rows));
+        Collections.rotate(order.subList(from, order.size()), -count);
+        return Plans.select(rows, order);
     }
 
     private static <T> List<T> with(List<T> first, List<T> more) {

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.sql.typing.ArrayTerms;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -138,7 +139,7 @@ final class ExpressionBinder {
     private TypedExpression meaning(ExpressionNode node) {
         Binding binding = scope.binding();
         return switch (node) {
-            case ColumnName name -> scope.column(name.path());
+            case ColumnName name -> WholeRows.column(scope, name.path());
             case NumberLiteral number -> TypedExpression.of(Literals.number(number.value(), number.isInteger()));
             case StringLiteral text -> new TypedExpression.Untyped(text.value());
             case BooleanLiteral truth -> TypedExpression.of(truth.value() ? Expression.TRUE : Literals.FALSE);
@@ -164,14 +165,16 @@ final class ExpressionBinder {
             case SubqueryTest test -> subquery(test, subqueries -> subqueries.truth(test));
             case Over _ -> throw FrameBinder.invalid("window functions are not allowed here");
             case Star _ -> throw SqlException.notSupported("* as a value");
-            case Row _ -> throw SqlException.notSupported("A row as a value");
+            case Row row -> binding.library().call("row", all(row.members()));
             case FieldAccess _ -> throw SqlException.notSupported("A field of a value");
             case DefaultValue _ -> throw SqlException.notSupported("DEFAULT");
             case NamedArgument argument -> throw SqlException.notSupported("The named argument " + argument.name());
             case VariadicArgument _ -> throw SqlException.notSupported("VARIADIC");
-            case ArrayValue _, ArraySubquery _ -> throw SqlException.notSupported("ARRAY");
-            case QuantifiedArray test -> throw SqlException.notSupported((test.all() ? "ALL" : "ANY") + " of an array");
-            case Subscript _, Slice _ -> throw SqlException.notSupported("A subscript");
+            case ArrayValue array -> TypedExpression.of(ArrayTerms.of(all(array.elements())));
+            case ArraySubquery array -> subquery(array, subqueries -> subqueries.scalar(ArrayBinder.asAggregate(array)));
+            case QuantifiedArray test -> TypedExpression.of(ArrayBinder.quantified(binding, test, bind(test.value()), bind(test.array())));
+            case Subscript subscript -> ArrayBinder.subscript(subscript, bind(subscript.value()), bind(subscript.index()));
+            case Slice slice -> TypedExpression.of(ArrayBinder.slice(slice, this::bind));
             case JsonPathCall call -> throw SqlException.notSupported("The function " + call.function());
             case Collate _ -> throw SqlException.notSupported("COLLATE");
             case AtTimeZone at when at.zone() == null -> throw SqlException.notSupported("AT LOCAL");
@@ -183,7 +186,9 @@ final class ExpressionBinder {
         Library library = scope.binding().library();
         TypeNode type = cast.type();
         if (type.isPlain()) {
-            return library.cast(bind(cast.value()), type.name());
+            return cast.value() instanceof ArrayValue array && type.dimensions() > 0
+                    ? ArrayBinder.cast(library, all(array.elements()), type.plain())
+                    : library.cast(bind(cast.value()), type.plain());
         }
         if (type.dimensions() > 0 || !(cast.value() instanceof StringLiteral text)) {
             throw Syntax.unsupported(type.span(), "The type " + type);
@@ -203,6 +208,13 @@ final class ExpressionBinder {
         }
         if (call.name().equals("user")) {
             throw SqlException.notSupported("USER (write current_user, or \"user\" for a column)");
+        }
+        if (TableFunctions.returnsRows(call)) {
+            throw SqlException.notSupported("A set-returning function anywhere but in FROM, or in a select list outside CASE, COALESCE and aggregates,");
+        }
+        Optional<Expression> ofRow = WholeRows.jsonCall(call, scope, this::bind);
+        if (ofRow.isPresent()) {
+            return TypedExpression.of(ofRow.get());
         }
         if (call.distinct() || call.arguments().stream().anyMatch(Star.class::isInstance)) {
             throw SqlException.notSupported("The aggregate function " + call.name());

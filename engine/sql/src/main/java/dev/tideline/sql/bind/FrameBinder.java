@@ -81,8 +81,7 @@ final class FrameBinder {
         }
         WindowStep.Key key = order.getFirst();
         Type type = key.value().type();
-        if (type.kind() == Type.Kind.TEXT
-                || type.kind() == Type.Kind.BOOLEAN
+        if (!(type.isNumber() || type.isTime() || type.equals(Type.REAL))
                 || Intervals.is(new ExpressionBinder(scope)
                         .term(window.order().getFirst().value()))) {
             throw SqlException.notSupported("RANGE with an offset, over anything but numbers, dates and timestamps,");

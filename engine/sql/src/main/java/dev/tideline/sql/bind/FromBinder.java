@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import java.util.Collections;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Table;
@@ -25,6 +26,7 @@ import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +39,9 @@ final class FromBinder {
 
     private final Scope outer;
 
+    /** The items that are the right side of a comma or of an inner join. */
+    private final Set<FromNode> joinedInner = Collections.newSetFromMap(new IdentityHashMap<>());
+
     FromBinder(Scope outer) {
         this.outer = outer;
     }
@@ -48,6 +53,7 @@ final class FromBinder {
                 all = item(item, outer);
             } else {
                 Source left = all;
+ joinedInner.add(item);
                 all = beside(left, item, outer, (block, right) -> {
                     block.join(JoinKind.INNER, right.relation(), Expression.TRUE);
                     return new Source(block.relation(), left.names().plus(right.names()));
@@ -61,11 +67,15 @@ final class FromBinder {
     private Source item(FromNode node, Scope lateral) {
         return switch (node) {
             case TableName name -> named(table(name), name.path().getLast());
-            case TableFunction function -> named(Series.bind(lateral, function), Series.NAME);
+            case TableFunction function -> TableFunctions.bind(lateral, function, null, List.of(), joinedInner.contains(node));
+case Aliased aliased when aliased.item() instanceof TableFunction function -> TableFunctions.bind(lateral, function, aliased.alias(), aliased.columns(), joinedInner.contains(node));
             case DerivedTable table -> derived(table, lateral);
             case Aliased aliased -> aliased(aliased, lateral);
             case Join join -> {
                 Source left = item(join.left(), lateral);
+ if (join.kind() == Join.Kind.INNER) {
+ joinedInner.add(join.right());
+ }
                 yield beside(left, join.right(), lateral, (block, right) -> join(join, block, left.names(), right));
             }
             case Sampled _ -> throw Syntax.unsupported(node.span(), "TABLESAMPLE");
@@ -75,9 +85,7 @@ final class FromBinder {
     private Source aliased(Aliased node, Scope lateral) {
         Source source = item(node.item(), lateral);
         Result result = new Result(source.relation(), source.names().columns());
-        // A function's one column takes the alias too.
-        boolean namesColumn = node.columns().isEmpty() && node.item() instanceof TableFunction;
-        return named(result.renamed(namesColumn ? List.of(node.alias()) : node.columns()), node.alias());
+return named(result.renamed(node.columns()), node.alias());
     }
 
     private Source derived(DerivedTable table, Scope lateral) {

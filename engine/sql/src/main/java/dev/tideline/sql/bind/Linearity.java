@@ -31,7 +31,7 @@ final class Linearity {
             throw invalid(name, "must not appear more than once: the recursion would not be linear");
         }
         switch (step) {
-            case Plan.WorkTable _, Plan.Filter _, Plan.Project _ -> {}
+            case Plan.WorkTable _, Plan.Filter _, Plan.Project _, Plan.Unnest _ -> {}
             case Plan.Union _ -> {
                 // The other branches would add their rows again in every round, and there are no rounds here.
                 if (!distinct) {

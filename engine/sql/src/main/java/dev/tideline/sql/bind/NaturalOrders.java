@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import java.util.ArrayList;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
@@ -82,6 +83,20 @@ public final class NaturalOrders {
         }
         seedOrder.forEach(key -> beneath.addAll(key.sources()));
         return rows;
+    }
+
+    /** Rows that come from one row follow each other by their place, if a step depends on that. */
+    Relation withinEachRow(SyntaxNode text, Relation rows, Expression place) {
+        int source = sources.computeIfAbsent(text, _ -> sources.size());
+        if (!surveying && !needed.contains(source)) {
+            return rows;
+        }
+        List<WindowStep.Key> keys = new ArrayList<>(rows.order().keys());
+        keys.add(new WindowStep.Key(place, false, false, Set.of(source)));
+        // Unless the rows that they come from have an order, sorting by place alone would only shuffle them.
+        boolean fromOneRow = rows.plan().inputs().stream().allMatch(Plans::hasAtMostOneRow);
+        ImpliedOrder.Reach reach = fromOneRow ? ImpliedOrder.Reach.LIMITS : rows.order().reach();
+        return rows.withOrder(new ImpliedOrder(keys, reach));
     }
 
     private static Relation ordered(Relation rows, Expression value, boolean descending, int source) {

@@ -36,7 +36,12 @@ final class OperatorBinder {
             case "^" -> binding.library().call("power", List.of(left, right));
             case "+", "-", "||", "&", "|", "#", "~", "~*", "!~", "!~*" ->
                 binding.library().call(operator, List.of(left, right));
-            default -> throw SqlException.notSupported("The operator " + operator);
+            default -> {
+                if (!Library.has(operator)) {
+                    throw SqlException.notSupported("The operator " + operator);
+                }
+                yield binding.library().call(operator, List.of(left, right));
+            }
         };
     }
 
@@ -55,6 +60,9 @@ final class OperatorBinder {
 
     /** Leaves a parameter's type to its other uses. */
     private static Expression ofAnyType(TypedExpression term) {
+        if (term.is(Type.Kind.RECORD)) {
+            throw SqlException.notSupported("IS NULL of a row");
+        }
         return term instanceof TypedExpression.Untyped untyped ? new Literal(untyped.text(), Type.TEXT) : term.value();
     }
 

@@ -1,5 +1,7 @@
 package dev.tideline.sql.bind;
 
+import java.util.Collections;
+import dev.tideline.sql.tree.Span;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -43,6 +45,13 @@ record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit
                 keys.isEmpty() ? other.keys : keys,
                 offset == null ? other.offset : offset,
                 limit == null ? other.limit : limit);
+    }
+
+    /** With further ascending keys, whose values the caller has already. */
+    Ordering withMoreKeys(int count) {
+        List<SortItem> all = new ArrayList<>(keys);
+        all.addAll(Collections.nCopies(count, SortItem.ascending(new ExpressionNode.NullLiteral(Span.NONE))));
+        return new Ordering(all, offset, limit);
     }
 
     /** What each key sorts by: the output with that position or name, or else an expression. */

@@ -41,6 +41,10 @@ final class OutputNames {
             case Cast cast -> own(cast.value());
             case Case choice -> own(choice.otherwise());
             case Subquery subquery -> ofOutput(subquery.query());
+            case ExpressionNode.ArrayValue _, ExpressionNode.ArraySubquery _ -> Optional.of("array");
+            case ExpressionNode.Row _ -> Optional.of("row");
+            case ExpressionNode.Subscript subscript -> own(subscript.value());
+            case ExpressionNode.Slice slice -> own(slice.value());
             case Exists _ -> Optional.of("exists");
             case AtTimeZone _ -> Optional.of("timezone");
             case null, default -> Optional.empty();

@@ -38,6 +38,7 @@ record Relation(
         boolean oneRow,
         ImpliedOrder order) {
     private static final int LONGEST_NAME = 1000;
+    private static final Plan NOTHING_TO_JOIN = new Plan.Rows(List.of(), List.of(List.of()));
 
     Relation(Binding binding, Plan plan, List<Reference> variables, List<Expression> correlations, boolean oneRow) {
         this(binding, plan, variables, correlations, oneRow, ImpliedOrder.NONE);
@@ -57,6 +58,11 @@ record Relation(
     /** One row with no columns. */
     static Relation unit(Binding binding) {
         return of(binding, new Plan.Rows(List.of(), List.of(List.of())));
+    }
+
+    /** A unit that an inner join leaves out. */
+    static Relation nothingToJoin(Binding binding) {
+        return of(binding, NOTHING_TO_JOIN);
     }
 
     boolean has(Reference variable) {
@@ -187,6 +193,9 @@ record Relation(
     }
 
     Relation join(JoinKind kind, Relation right, Expression condition) {
+ if (kind == JoinKind.INNER && right.plan == NOTHING_TO_JOIN) {
+ return filter(condition);
+ }
         return Decorrelation.filled(this).joinAsItIs(kind, Decorrelation.filled(right), condition);
     }
 

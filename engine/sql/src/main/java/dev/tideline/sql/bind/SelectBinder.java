@@ -68,6 +68,7 @@ final class SelectBinder {
                 .flatMap(clause -> AggregateCalls.find(clause, scope.binding()).stream())
                 .toList();
         if (!select.groupBy().isEmpty() || select.having() != null || !aggregates.isEmpty()) {
+            new RowsInOutputs(scope).expandKeys(select.groupBy(), items);
             new GroupBy(scope, items).apply(select.groupBy(), aggregates);
         }
         if (select.having() != null) {
@@ -81,11 +82,16 @@ final class SelectBinder {
         return bindOutputs(scope, select, items, ordering);
     }
 
-    private static Result bindOutputs(Scope scope, Select select, List<Item> items, Ordering ordering) {
+    private static Result bindOutputs(Scope scope, Select select, List<Item> items, Ordering written) {
+        List<Expression> places = new RowsInOutputs(scope).expand(Stream.<SyntaxNode>concat(select.items().stream(), written.keys().stream()).toList());
         List<Field> fields = items.stream()
                 .map(item -> new Field(item.name(), item.bind(scope)))
                 .toList();
-        List<TypedExpression> sortValues = ordering.values(fields, key -> sortValue(key, scope, items, fields));
+        List<TypedExpression> sortValues = new ArrayList<>(written.values(fields, key -> sortValue(key, scope, items, fields)));
+        // PostgreSQL sorts before it calls such functions, so the rows that come from one row stay in their order.
+        int tieBreakers = written.keys().isEmpty() || select.distinct() ? 0 : places.size();
+        places.subList(0, tieBreakers).forEach(place -> sortValues.add(TypedExpression.of(place)));
+        Ordering ordering = written.withMoreKeys(tieBreakers);
         if (!select.distinctOn().isEmpty()) {
             Ordering on = new Ordering(
                     select.distinctOn().stream().map(SortItem::ascending).toList(), null, null);

@@ -40,8 +40,7 @@ final class Series {
 
     private Series() {}
 
-    static Result bind(Scope outer, TableFunction function) {
-        FunctionCall call = onlyCall(function);
+    static Result bind(Scope outer, FunctionCall call) {
         Binding binding = outer.binding();
         Block first = new Block(Relation.unit(binding));
         Result bounds = binding.draws().once(() -> arguments(outer, first, call));
@@ -71,27 +70,6 @@ final class Series {
         }
         boolean descends = Expressions.isTrue(binding.fold(compareWithZero(Function.LESS, step)));
         return binding.naturalOrders().of(call, plain, () -> plain, descends);
-    }
-
-    private static FunctionCall onlyCall(TableFunction function) {
-        TableFunction.Member first = function.members().getFirst();
-        if (!(first.call() instanceof FunctionCall call) || !Syntax.calls(call, NAME)) {
-            throw Syntax.unsupported(
-                    function.span(),
-                    (first.call() instanceof FunctionCall other ? "The function " + other.name() : "This expression")
-                            + " in FROM");
-        }
-        if (function.members().size() > 1) {
-            throw Syntax.unsupported(function.span(), "ROWS FROM with several functions");
-        }
-        if (function.withOrdinality()) {
-            throw Syntax.unsupported(function.span(), "WITH ORDINALITY");
-        }
-        if (!first.columns().isEmpty()) {
-            throw LocatedError.at(
-                    function.span(), Syntax.syntaxError("the column of " + NAME + " cannot be given a type"));
-        }
-        return call;
     }
 
     private static Result arguments(Scope outer, Block block, FunctionCall call) {

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.columns.OrderedKey;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
@@ -21,7 +22,12 @@ final class SetOperations {
         List<Plan> sides = aligned(left, right);
         Plan first = sides.getFirst();
         Plan second = sides.getLast();
-        refuseIntervals(first.columns(), !operator.all() || operator.kind() != SetOperation.Kind.UNION);
+        if (operator.kind() == SetOperation.Kind.UNION && !operator.all() && !first.types().stream().allMatch(Type::isItsOwnKey)) {
+            Result all = Result.of(left.relation().binding(), unionAll(sides));
+            Relation.With groups = Aggregation.byValue(all.relation(), all.values(), List.of());
+            return Result.of(groups.relation(), all.names(), groups.values());
+        }
+        requireOwnKeys(first.columns(), operator.kind() != SetOperation.Kind.UNION);
         boolean intersects = operator.kind() == SetOperation.Kind.INTERSECT;
         Plan plan;
         if (operator.kind() == SetOperation.Kind.UNION) {
@@ -61,10 +67,14 @@ final class SetOperations {
         return List.of(side);
     }
 
-    /** These steps compare bits, and equal intervals can differ in them. */
-    static void refuseIntervals(List<Column> columns, boolean comparesRows) {
-        if (comparesRows && columns.stream().anyMatch(column -> column.type().equals(Type.INTERVAL))) {
-            throw SqlException.notSupported("An interval in a set operation other than UNION ALL");
+    /** These steps compare bits, and equal values of some types can differ in them. */
+    static void requireOwnKeys(List<Column> columns, boolean comparesRows) {
+        for (Column column : columns) {
+            if (comparesRows && !column.type().isItsOwnKey()) {
+                throw column.type().key() instanceof OrderedKey.None
+                        ? column.type().noEquality()
+                        : SqlException.notSupported("A column of type %s in INTERSECT, EXCEPT or a recursive UNION".formatted(column.type()));
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.TypedExpression;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -24,39 +26,44 @@ final class StringAggregate {
 
     static List<Expression> arguments(FunctionCall call, Scope scope, List<WindowStep.Key> windowOrder) {
         List<ExpressionNode> operands = call.arguments();
-        boolean distinct = call.distinct();
         if (operands.size() != 2) {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "string_agg takes a text and a delimiter");
         }
         ExpressionBinder binder = new ExpressionBinder(scope);
         Expression text = binder.term(operands.get(0)).value();
-        Expression delimiter = binder.term(operands.get(1)).value();
+        TypedExpression between = binder.term(operands.get(1));
+        Expression delimiter = between instanceof TypedExpression.Untyped untyped && text.type().equals(Type.BYTEA) ? untyped.as(Type.BYTEA) : between.value();
+        if (!List.of(Type.TEXT, Type.BYTEA).contains(text.type()) || !delimiter.type().equals(text.type())) {
+            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "string_agg takes texts. An explicit cast may help.");
+        }
+        // Sorting by the delimiter also keeps a NULL one distinct from an empty one.
+        Expression order = order(call, scope, windowOrder, List.of(text, delimiter));
+        return List.of(text, new Call(Function.COALESCE, List.of(delimiter, new Literal("", text.type())), text.type()), order);
+    }
+
+    /** A text that sorts as the rows of a call must. As in PostgreSQL, DISTINCT sorts by its arguments. */
+    static Expression order(FunctionCall call, Scope scope, List<WindowStep.Key> windowOrder, List<Expression> arguments) {
+        List<Expression> distinct = call.distinct() ? arguments.stream().map(TypedExpression::of).map(Coercions::sortable).toList() : List.of();
         List<WindowStep.Key> keys = new ArrayList<>(windowOrder);
         for (SortItem item : call.order()) {
-            keys.add(Ordering.key(item, binder.term(item.value())));
-            Expression key = keys.getLast().value();
-            if (distinct && !key.equals(text) && !key.equals(delimiter)) {
+            keys.add(Ordering.key(item, new ExpressionBinder(scope).term(item.value())));
+            if (call.distinct() && !distinct.contains(keys.getLast().value())) {
                 throw new SqlException(
                         SqlState.INVALID_COLUMN_REFERENCE,
                         "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
             }
         }
-        if (distinct) {
-            // As in PostgreSQL. It also keeps a NULL delimiter distinct from an empty one.
-            keys.addAll(List.of(new WindowStep.Key(text, false, false), new WindowStep.Key(delimiter, false, false)));
+        if (call.distinct()) {
+            distinct.stream().map(WindowStep.Key::ascending).forEach(keys::add);
         } else {
             ImpliedOrder implied = scope.block().relation().order();
             keys = (keys.isEmpty() ? implied : implied.asWritten()).breakingTiesOf(keys);
             scope.binding().naturalOrders().need(keys);
         }
-        if (!text.type().equals(Type.TEXT) || !delimiter.type().equals(Type.TEXT)) {
-            throw new SqlException(SqlState.UNDEFINED_FUNCTION, "string_agg takes texts. An explicit cast may help.");
-        }
-        Expression order = keys.stream()
+        return keys.stream()
                 .map(StringAggregate::spelled)
                 .reduce((left, right) -> new Call(Function.CONCAT, List.of(left, right), Type.TEXT))
                 .orElse(UNORDERED);
-        return List.of(text, new Call(Function.COALESCE, List.of(delimiter, Literals.text("")), Type.TEXT), order);
     }
 
     /**

@@ -52,7 +52,9 @@ final class WindowBinder {
     private final List<Joining> joinings = new ArrayList<>();
 
     /** A call with {@link SharedTies}, which joins its step only once those beside it are known. */
-    private record Joining(ExpressionNode call, Measure measure, WindowStep step, Frame frame) {}
+    private record Joining(ExpressionNode call, Compound compound, WindowStep step, Frame frame) {
+ Measure measure() { return compound.parts().getFirst(); }
+}
 
     WindowBinder(Scope scope, List<Select.NamedWindow> namedWindows) {
         this.scope = scope;
@@ -78,7 +80,7 @@ final class WindowBinder {
                 .filter(other -> other.step() == joining.step())
                 .map(Joining::measure)
                 .toList();
-        return total(SharedTies.settle(joining.measure(), beside), joining.step(), joining.frame());
+        return joining.compound().value(measure -> total(SharedTies.settle(measure, beside), joining.step(), joining.frame()));
     }
 
     /** Empty for a {@link Joining}. */
@@ -104,7 +106,7 @@ final class WindowBinder {
         }
         Compound compound = AggregateCalls.read(call, scope, written);
         if (SharedTies.concern(compound.parts().getFirst())) {
-            joinings.add(new Joining(over, compound.parts().getFirst(), step, frame));
+            joinings.add(new Joining(over, compound, step, frame));
             return Optional.empty();
         }
         return Optional.of(compound.value(measure -> total(measure, step, frame)));

@@ -11,10 +11,18 @@ import java.util.stream.Collectors;
  *
  * @param modifiers a precision and scale, or a length
  */
-public record TypeName(String name, List<Integer> modifiers) {
+public record TypeName(String name, List<Integer> modifiers, boolean isArray) {
+    public TypeName(String name, List<Integer> modifiers) {
+        this(name, modifiers, false);
+    }
+
+    public TypeName element() {
+        return new TypeName(name, modifiers);
+    }
+
     /** Whether it is NUMERIC without a precision, which takes its scale from the value. */
     public boolean isOpenDecimal() {
-        return name.equals("numeric") && modifiers.isEmpty();
+        return name.equals("numeric") && modifiers.isEmpty() && !isArray;
     }
 
     /** The n of VARCHAR(n), or else zero. */
@@ -29,12 +37,18 @@ public record TypeName(String name, List<Integer> modifiers) {
     }
 
     public Type type() {
+        if (isArray) {
+            if (longest() > 0) {
+                throw SqlException.notSupported("An array of VARCHAR with a length (write text[])");
+            }
+            return Type.arrayOf(element().type());
+        }
         if (name.equals("numeric")) {
             return decimal();
         }
         if (!modifiers.isEmpty()
                 && !name.equals("varchar")
-                && !List.of("timestamp(6)", "timestamptz(6)").contains(toString())) {
+                && !List.of("timestamp(6)", "timestamptz(6)", "time(6)").contains(toString())) {
             throw SqlException.notSupported("The type " + this);
         }
         return switch (name) {
@@ -49,6 +63,11 @@ public record TypeName(String name, List<Integer> modifiers) {
             case "date" -> Type.DATE;
             case "timestamp" -> Type.TIMESTAMP;
             case "timestamptz" -> Type.TIMESTAMPTZ;
+            case "time" -> Type.TIME;
+ case "uuid" -> Type.UUID;
+ case "bytea" -> Type.BYTEA;
+ case "json" -> Type.JSON;
+ case "jsonb" -> Type.JSONB;
             default -> throw SqlException.notSupported("The type " + this);
         };
     }

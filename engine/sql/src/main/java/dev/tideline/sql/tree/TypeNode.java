@@ -10,9 +10,9 @@ import dev.tideline.sql.syntax.TypeName;
  * @param dimensions zero unless it is an array of the named type
  */
 public record TypeNode(TypeName name, String intervalFields, int dimensions, Span span) {
-    /** Whether the name is all of the type. */
+    /** Whether {@link #plain} gives all of the type. */
     public boolean isPlain() {
-        return dimensions == 0 && intervalFields.isEmpty();
+        return intervalFields.isEmpty();
     }
 
     /** The name of a plain type. Any other is refused. */
@@ -20,7 +20,8 @@ public record TypeNode(TypeName name, String intervalFields, int dimensions, Spa
         if (!isPlain()) {
             throw span.place(SqlException.notSupported("The type " + this));
         }
-        return name;
+        // As in PostgreSQL, how many dimensions are declared means nothing.
+        return new TypeName(name.name(), name.modifiers(), dimensions > 0);
     }
 
     @Override

@@ -18,6 +18,9 @@ public final class Arithmetic {
 
     public static TypedExpression apply(Function function, TypedExpression left, TypedExpression right) {
         boolean additive = function == Function.ADD || function == Function.SUBTRACT;
+        if (left.is(Kind.TIME) || right.is(Kind.TIME)) {
+            return apply(function, Intervals.insteadOfTime(left), Intervals.insteadOfTime(right));
+        }
         if (Intervals.is(left) || Intervals.is(right)) {
             return Intervals.apply(function, left, right);
         }

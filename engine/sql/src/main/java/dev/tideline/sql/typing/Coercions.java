@@ -1,5 +1,8 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.columns.OrderedKey;
+import dev.tideline.plan.Expression.Reference;
+import java.util.Set;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -28,9 +31,29 @@ public final class Coercions {
         if (isNull) {
             return new Literal(null, type);
         }
-        return type.equals(Type.TIMESTAMPTZ) || expression.type().equals(Type.TIMESTAMPTZ)
+        return byFunction(expression, type).orElseGet(() -> type.element().equals(Type.TIMESTAMPTZ) || expression.type().element().equals(Type.TIMESTAMPTZ)
                 ? Moments.inSession().cast(expression, type)
-                : new Call(Function.CAST, List.of(expression), type);
+                : new Call(Function.CAST, List.of(expression), type));
+    }
+
+    /** The conversions that CAST leaves to a function, so that nothing which knows about CAST takes them to keep order. */
+    private static Optional<Expression> byFunction(Expression value, Type type) {
+        Type from = value.type();
+        if (from.isArray() && type.isArray() && byFunction(new Reference(0, from.element()), type.element()).isPresent()) {
+            throw SqlException.notSupported("A cast of %s to %s".formatted(from, type));
+        }
+        if (from.equals(Type.JSONB) && (Types.isNumber(type) || type.equals(Type.BOOLEAN))) {
+            Literal kind = Literals.text(type.equals(Type.BOOLEAN) ? "boolean" : "number");
+            Expression text = new Call(Function.JSONB_SCALAR, List.of(value, kind), Type.TEXT);
+            return Optional.of(cast(type.isInteger() ? cast(text, Type.numeric(0)) : text, type));
+        }
+        if (type.equals(Type.TIME) && from.isTime()) {
+            return Optional.of(new Call(Function.TIME_OF_TIMESTAMP, List.of(cast(value, Type.TIMESTAMP)), type));
+        }
+        if (!from.equals(type) && Set.of(from, type).equals(Set.of(Type.TIME, Type.INTERVAL))) {
+            return Optional.of(new Call(type.equals(Type.TIME) ? Function.TIME_OF_INTERVAL : Function.INTERVAL_OF_TIME, List.of(value), type));
+        }
+        return Optional.empty();
     }
 
     /** The term as a value of a type that holds it without being asked, if that type is one. */
@@ -110,7 +133,13 @@ public final class Coercions {
 
     /** A value that sorts as the term does, and is the same for terms that SQL holds equal. */
     public static Expression sortable(TypedExpression term) {
-        return Intervals.is(term) ? Intervals.span(term.value()) : term.value();
+        Expression value = term.value();
+        return switch (value.type().key()) {
+            case OrderedKey.Itself _ -> value;
+            case OrderedKey.Derived _ when Intervals.is(term) -> Intervals.span(value);
+            case OrderedKey.Derived key -> new Call(Function.KEY_OF, List.of(value), key.type());
+            case OrderedKey.None _ -> throw value.type().noEquality();
+        };
     }
 
     /** Any other term is left as it is. */
@@ -145,19 +174,35 @@ public final class Coercions {
     }
 
     private static boolean assignable(Type from, Type to) {
-        return to.equals(Type.TEXT) || Types.common(from, to).isPresent();
+        if (from.isArray() && to.isArray()) {
+            return assignable(from.element(), to.element());
+        }
+        return to.equals(Type.TEXT)
+                || Types.common(from, to).isPresent()
+                || from.isJson() && to.isJson()
+                || to.equals(Type.TIME) && from.isTime() && !from.equals(Type.DATE);
+    }
+
+    private static boolean castable(Type from, Type to) {
+        if (from.isArray() && to.isArray()) {
+            return castable(from.element(), to.element());
+        }
+        return assignable(from, to)
+                || from.equals(Type.TEXT)
+                || from.equals(Type.BOOLEAN) && to.equals(Type.INTEGER)
+                || from.equals(Type.INTEGER) && to.equals(Type.BOOLEAN)
+                || from.equals(Type.JSONB) && (Types.isNumber(to) || to.equals(Type.BOOLEAN));
     }
 
     public static TypedExpression explicit(TypedExpression term, TypeName name) {
-        Type type = name.isOpenDecimal() ? openDecimal(term) : name.type();
+        boolean isOpen = name.element().isOpenDecimal();
+Type type = !isOpen ? name.type() : name.isArray() ? Type.arrayOf(Type.numeric(0)) : openDecimal(term);
         Expression value = typed(term, type);
-        if (name.isOpenDecimal() && value.type().isDecimal()) {
+        if (isOpen && value.type().element().isDecimal() && value.type().isArray() == name.isArray()) {
             return TypedExpression.of(value);
         }
         Type from = value.type();
-        boolean flagAndNumber = from.equals(Type.BOOLEAN) && type.equals(Type.INTEGER)
-                || from.equals(Type.INTEGER) && type.equals(Type.BOOLEAN);
-        if (!assignable(from, type) && !from.equals(Type.TEXT) && !flagAndNumber) {
+        if (!castable(from, type)) {
             throw new SqlException(SqlState.CANNOT_CAST, "cannot cast type %s to %s".formatted(from, type));
         }
         Expression converted = cast(value, type);

@@ -109,7 +109,7 @@ public final class DeclaredScales {
                         .mapToObj(column ->
                                 Scale.of(inputs.stream().allMatch(input -> input.get(column) == Scale.DECLARED)))
                         .toList();
-            case Plan.Unary _, Plan.Join _ ->
+            case Plan.Unary _, Plan.Join _, Plan.Unnest _ ->
                 inputs.stream().flatMap(List::stream).toList();
             case Plan.Leaf _, Plan.Recursion _ -> List.of();
         };

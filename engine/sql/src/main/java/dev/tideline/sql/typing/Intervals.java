@@ -16,6 +16,11 @@ public final class Intervals {
         return term.is(Type.Kind.INTERVAL);
     }
 
+    /** As in PostgreSQL, a TIME passes for the interval since midnight. Any other term is left as it is. */
+    public static TypedExpression insteadOfTime(TypedExpression term) {
+        return term.is(Type.Kind.TIME) ? TypedExpression.of(of(term)) : term;
+    }
+
     static Expression of(TypedExpression term) {
         return Coercions.implicit(term, Type.INTERVAL)
                 .orElseThrow(() -> Coercions.undefined("an operator on intervals", List.of(term)));

@@ -22,7 +22,7 @@ public final class Library {
     /** The functions written out in this class. The rest are in {@link Signatures}. */
     private static final Set<String> NAMES = Set.of("""
             nullif mod abs sign floor ceil round trunc ceiling radians degrees + - || & | # ~ ~* !~ !~* position \
-            btrim trim substring date coalesce greatest least concat concat_ws pi version current_schema \
+            quote_literal quote_nullable btrim trim substring date coalesce greatest least concat concat_ws pi version current_schema \
             current_database current_catalog current_user session_user""".split(" "));
 
     private final String user;
@@ -72,6 +72,11 @@ public final class Library {
     }
 
     public TypedExpression call(String name, List<TypedExpression> arguments) {
+        Optional<TypedExpression> declared =
+                arguments.stream().anyMatch(Library::hasOnlyDeclaredFunctions) ? Signatures.find(name, arguments) : Optional.empty();
+        if (declared.isPresent()) {
+            return declared.get();
+        }
         if (Times.has(name)) {
             return times.call(name, arguments);
         }
@@ -108,6 +113,8 @@ public final class Library {
                         Signatures.call("regexp_like", first, last, text(name.endsWith("*") ? "i" : ""));
                 yield TypedExpression.of(Conditions.notIf(name.startsWith("!"), matches.value()));
             }
+            case "quote_literal/1" -> TypedExpression.of(new Call(Function.QUOTE_LITERAL, List.of(asText(first)), Type.TEXT));
+            case "quote_nullable/1" -> variadic("coalesce", List.of(call("quote_literal", arguments), text("NULL")));
             case "position/2" -> Signatures.call("strpos", first, last);
             case "btrim/1", "btrim/2", "trim/1", "trim/2" -> {
                 TypedExpression characters = arguments.size() == 2 ? last : text(" ");
@@ -120,11 +127,20 @@ public final class Library {
         };
     }
 
+    /** No function that is written out here is meant for these types, unless it takes any type. */
+    private static boolean hasOnlyDeclaredFunctions(TypedExpression term) {
+        return Stream.of(Type.Kind.TIME, Type.Kind.BYTEA, Type.Kind.JSON, Type.Kind.JSONB, Type.Kind.ARRAY).anyMatch(term::is);
+    }
+
     private TypedExpression variadic(String name, List<TypedExpression> arguments) {
         return switch (name) {
             case "coalesce", "greatest", "least" -> {
                 String function = name.toUpperCase(Locale.ROOT);
                 List<Expression> values = Coercions.unify(arguments, function);
+                Type type = values.getFirst().type();
+                if (!name.equals("coalesce") && !type.isItsOwnKey() && !type.equals(Type.INTERVAL)) {
+                    throw SqlException.notSupported(function + " of " + type);
+                }
                 yield TypedExpression.of(new Call(
                         Function.valueOf(function), values, values.getFirst().type()));
             }
@@ -226,7 +242,7 @@ public final class Library {
     }
 
     private static TypedExpression concatenate(TypedExpression left, TypedExpression right) {
-        if (!left.value().type().equals(Type.TEXT) && !right.value().type().equals(Type.TEXT)) {
+        if (!left.value().type().equals(Type.TEXT) && !right.value().type().equals(Type.TEXT) || left.is(Type.Kind.ARRAY) || right.is(Type.Kind.ARRAY)) {
             throw Coercions.undefined("operator ||", List.of(left, right));
         }
         return TypedExpression.of(concatenate(asText(left), asText(right)));

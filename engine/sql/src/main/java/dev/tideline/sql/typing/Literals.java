@@ -1,5 +1,9 @@
 package dev.tideline.sql.typing;
 
+import dev.tideline.columns.ArrayText;
+import java.util.Objects;
+import dev.tideline.columns.Utf8Span;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.columns.NumberText;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
@@ -39,6 +43,17 @@ public final class Literals {
 
     static Literal decimal(String text) {
         return decimal(NumberText.parseNumber(Type.numeric(0), NumberText.withoutSpaces(text)));
+    }
+
+    /** An array of them, printed with the zeros that they all have. */
+    static Literal decimals(String text) {
+        Object array = ValueText.parse(Type.arrayOf(Type.numeric(0)), text);
+        int scale = ArrayText.split(Utf8Span.of(text)).stream()
+                .filter(Objects::nonNull)
+                .mapToInt(element -> decimal(element.toString()).type().scale())
+                .min()
+                .orElse(0);
+        return new Literal(array, Type.arrayOf(Type.numeric(scale)));
     }
 
     /** A double with the digits that PostgreSQL's cast keeps, or a text with all of its own. */

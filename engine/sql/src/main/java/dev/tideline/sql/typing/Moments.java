@@ -21,11 +21,19 @@ record Moments(Expression zone) {
         return new Moments(Literals.text(SessionZone.get().id()));
     }
 
-    /** Converts a TIMESTAMPTZ to a date, a timestamp or a text, or one of those to a TIMESTAMPTZ. */
+    /** The last argument of a function that prints these values. */
+    static Expression zoneFor(List<Expression> values) {
+        return (values.stream().anyMatch(value -> value.type().element().equals(Type.TIMESTAMPTZ)) ? inSession() : IN_UTC).zone();
+    }
+
+    /** Converts a TIMESTAMPTZ to a date, a timestamp or a text, or one of those to a TIMESTAMPTZ. Likewise for arrays. */
     Expression cast(Expression value, Type type) {
         if (isUtc()) {
             return new Call(Function.CAST, List.of(value), type);
         }
+        if (type.isArray() && value.type().isArray()) {
+ return Coercions.cast(Coercions.cast(value, Type.TEXT), type);
+ }
         if (!type.isTime() || !value.type().isTime()) {
             return new Call(Function.CAST_IN_ZONE, List.of(value, zone), type);
         }

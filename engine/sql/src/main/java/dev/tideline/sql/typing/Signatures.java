@@ -1,26 +1,42 @@
 package dev.tideline.sql.typing;
 
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.Type;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.Expression.Call;
-import dev.tideline.plan.Expression.Literal;
-import dev.tideline.plan.Function;
-import dev.tideline.plan.function.SqlSignature;
 import java.util.ArrayList;
+import dev.tideline.plan.Expression.Call;
+import java.util.Collections;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Function;
 import java.util.HashMap;
+import java.util.stream.IntStream;
 import java.util.List;
+import dev.tideline.plan.Expression.Literal;
 import java.util.Map;
+import java.util.Optional;
+import dev.tideline.columns.SqlException;
+import dev.tideline.plan.function.SqlSignature;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.function.TypeRule;
+import dev.tideline.plan.function.SqlSignature.Trait;
+import dev.tideline.plan.function.TypeRule.Exactly;
+import dev.tideline.plan.function.TypeRule.Generic;
 
-/** Binds calls of the functions that declare their SQL names and types. */
+/** Binds calls of the functions and operators that declare their SQL names and types. */
 final class Signatures {
-    private static final Map<String, Function> BY_NAME = new HashMap<>();
+    private record Overload(Function function, SqlSignature signature) {
+        TypeRule parameter(int index) {
+            return signature.parameters().get(Math.min(index, signature.parameters().size() - 1));
+        }
+
+        boolean has(Trait trait) {
+            return signature.traits().contains(trait);
+        }
+    }
+
+    private static final Map<String, List<Overload>> BY_NAME = new HashMap<>();
 
     static {
         for (Function function : Function.values()) {
-            for (String name :
-                    function.declaration().signature().map(SqlSignature::names).orElse(List.of())) {
-                BY_NAME.put(name, function);
+            for (SqlSignature signature : function.declaration().signatures()) {
+                signature.names().forEach(name -> BY_NAME.computeIfAbsent(name, _ -> new ArrayList<>()).add(new Overload(function, signature)));
             }
         }
     }
@@ -36,8 +52,7 @@ final class Signatures {
     }
 
     static TypedExpression call(String name, List<TypedExpression> arguments) {
-        Function function = BY_NAME.get(name);
-        if (function == null) {
+        if (!has(name)) {
             throw SqlException.notSupported("The function " + name);
         }
         if (name.equals("regexp_replace")
@@ -46,21 +61,100 @@ final class Signatures {
                 && start.type().isInteger()) {
             throw SqlException.notSupported("regexp_replace with a start position");
         }
-        SqlSignature signature = function.declaration().signature().orElseThrow();
-        int required = signature.parameters().size() - signature.defaults().size();
-        if (arguments.size() < required
-                || arguments.size() > signature.parameters().size()) {
-            throw Coercions.undefined(name, arguments);
+        return find(name, arguments).orElseThrow(() -> Coercions.undefined(name, arguments));
+    }
+
+    /**
+     * The call of the overload that the most arguments suit exactly. After that, as in PostgreSQL, a quoted literal would
+     * rather be a text. After that the one that is declared first wins.
+     */
+    static Optional<TypedExpression> find(String name, List<TypedExpression> arguments) {
+        Overload best = null;
+        int bestFit = -1;
+        for (Overload overload : BY_NAME.getOrDefault(name, List.of())) {
+            int fit = fit(overload, arguments);
+            if (fit > bestFit) {
+                best = overload;
+                bestFit = fit;
+            }
         }
+        return Optional.ofNullable(best).map(chosen -> bind(chosen, arguments));
+    }
+
+    /** Negative if the arguments do not suit it. It gives no argument a type. */
+    private static int fit(Overload overload, List<TypedExpression> arguments) {
+        int declared = overload.signature().parameters().size();
+        boolean variadic = overload.has(Trait.VARIADIC);
+        if (arguments.size() < declared - (variadic ? 1 : overload.signature().defaults().size())
+                || (!variadic && arguments.size() > declared)
+                || elementType(overload, arguments).isEmpty()) {
+            return -1;
+        }
+        int fit = 0;
+        for (int index = 0; index < arguments.size(); index++) {
+            if (overload.parameter(index) instanceof Exactly(Type wanted)) {
+                if (!(arguments.get(index) instanceof TypedExpression.Typed(Expression value))) {
+                    fit += wanted.equals(Type.TEXT) ? 1 : 0;
+                } else if (Types.common(value.type(), wanted).equals(Optional.of(wanted))) {
+                    fit += value.type().equals(wanted) ? arguments.size() : 0;
+                } else {
+                    return -1;
+                }
+            }
+        }
+        return fit;
+    }
+
+    /** What its elements and arrays have in common, which is TEXT if none has a type. Empty if they have nothing in common. */
+    private static Optional<Type> elementType(Overload overload, List<TypedExpression> arguments) {
+        Optional<Type> common = Optional.of(Type.TEXT);
+        boolean isFirst = true;
+        for (int index = 0; index < arguments.size(); index++) {
+            TypeRule rule = overload.parameter(index);
+            if ((rule == Generic.ARRAY || rule == Generic.ELEMENT) && arguments.get(index) instanceof TypedExpression.Typed(Expression value)) {
+                if (value.type().isArray() != (rule == Generic.ARRAY)) {
+                    return Optional.empty();
+                }
+                Type own = value.type().element();
+                common = isFirst ? Optional.of(own) : common.flatMap(known -> Types.commonElement(known, own));
+                isFirst = false;
+            }
+        }
+        return common;
+    }
+
+    private static TypedExpression bind(Overload overload, List<TypedExpression> arguments) {
+        SqlSignature signature = overload.signature();
+        Type guess = elementType(overload, arguments).orElseThrow();
+        List<TypedExpression> typed = IntStream.range(0, arguments.size())
+                .mapToObj(index -> TypedExpression.of(Coercions.typed(arguments.get(index), resolve(overload.parameter(index), guess))))
+                .toList();
+        // A quoted decimal may have more digits than the others.
+        Type element = elementType(overload, typed).orElseThrow();
         List<Expression> values = new ArrayList<>();
-        for (Type type : signature.parameters()) {
-            int index = values.size();
-            values.add(
-                    index < arguments.size()
-                            ? Coercions.implicit(arguments.get(index), type)
-                                    .orElseThrow(() -> Coercions.undefined(name, arguments))
-                            : new Literal(signature.defaults().get(index - required), type));
+        for (TypedExpression term : typed) {
+            TypeRule rule = overload.parameter(values.size());
+            values.add(rule == Generic.ANY ? term.value() : Coercions.cast(term.value(), resolve(rule, element)));
         }
-        return TypedExpression.of(new Call(function, values, signature.result()));
+        int required = signature.parameters().size() - signature.defaults().size();
+        while (!overload.has(Trait.VARIADIC) && values.size() < signature.parameters().size()) {
+            values.add(new Literal(signature.defaults().get(values.size() - required), resolve(overload.parameter(values.size()), element)));
+        }
+        if (overload.has(Trait.SWAPPED)) {
+            Collections.reverse(values);
+        }
+        if (overload.has(Trait.IN_ZONE)) {
+            values.add(Moments.zoneFor(values));
+        }
+        return TypedExpression.of(new Call(overload.function(), values, resolve(signature.result(), element)));
+    }
+
+    private static Type resolve(TypeRule rule, Type element) {
+        return switch (rule) {
+            case Exactly exactly -> exactly.type();
+            case Generic.ELEMENT -> element;
+            case Generic.ARRAY -> Type.arrayOf(element);
+            case Generic.ANY -> Type.TEXT;
+        };
     }
 }

@@ -26,6 +26,7 @@ public final class Times {
             "now",
             "current_timestamp",
             "localtimestamp",
+            "localtime",
             "statement_timestamp",
             "transaction_timestamp",
             "clock_timestamp");
@@ -69,8 +70,8 @@ public final class Times {
         TypedExpression last = arguments.isEmpty() ? null : arguments.getLast();
 
         if (CLOCKS.contains(name) && first == null) {
-            if (name.equals("localtimestamp")) {
-                return TypedExpression.of(Coercions.cast(now, Type.TIMESTAMP));
+            if (name.startsWith("local")) {
+                return TypedExpression.of(Coercions.cast(now, name.equals("localtime") ? Type.TIME : Type.TIMESTAMP));
             }
             boolean ofStatement = name.equals("statement_timestamp") || name.equals("clock_timestamp");
             return TypedExpression.of(ofStatement ? statementStart : now);
@@ -83,7 +84,7 @@ public final class Times {
             case "age/1" -> age(today(), first);
             case "age/2" -> age(first, last);
             case "timezone/2" -> TypedExpression.of(atTimeZone(last, zone(first)));
-            case "date_trunc/2" -> truncate(first, last, Moments.inSession());
+            case "date_trunc/2" -> truncate(first, Intervals.insteadOfTime(last), Moments.inSession());
             case "date_trunc/3" ->
                 truncate(first, TypedExpression.of(as(Type.TIMESTAMPTZ, name, arguments.get(1))), zone(last));
             case "extract/2" -> extract(first, last);
@@ -243,8 +244,11 @@ public final class Times {
             case "millisecond" -> Type.decimal(8, 3);
             default -> Type.decimal(8, 0);
         };
-        if (Intervals.is(source)) {
-            return unit == null ? TypedExpression.of(new Literal(null, type)) : Intervals.extract(unit, source.value());
+        if (source.is(Type.Kind.TIME) && unit != null && !unit.matches(".*second|minute|hour|epoch")) {
+            throw SqlException.notSupported("The unit \"" + unit + "\" of a TIME");
+        }
+        if (Intervals.is(source) || source.is(Type.Kind.TIME)) {
+            return unit == null ? TypedExpression.of(new Literal(null, type)) : Intervals.extract(unit, Intervals.of(source));
         }
         Expression time = source.is(Type.Kind.DATE) ? source.value() : time("extract", source);
         boolean isMoment = time.type().equals(Type.TIMESTAMPTZ);

@@ -27,7 +27,10 @@ public sealed interface TypedExpression {
             if (text != null && type.isDecimal()) {
                 return Literals.decimal(text);
             }
-            if (text != null && type.equals(Type.TIMESTAMPTZ)) {
+            if (text != null && type.element().isDecimal()) {
+                return Literals.decimals(text);
+            }
+            if (text != null && type.element().equals(Type.TIMESTAMPTZ)) {
                 return new Literal(ValueText.parse(type, text, SessionZone.ofConstants()), type);
             }
             return new Literal(text == null ? null : ValueText.parse(type, text), type);

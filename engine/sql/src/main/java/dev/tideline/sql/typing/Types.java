@@ -1,5 +1,6 @@
 package dev.tideline.sql.typing;
 
+import java.util.Set;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Type.Kind;
@@ -35,6 +36,12 @@ public final class Types {
         if (left.equals(right)) {
             return Optional.of(left);
         }
+        if (left.isArray() && right.isArray()) {
+            return commonElement(left.element(), right.element()).map(Type::arrayOf);
+        }
+        if (Set.of(left, right).equals(Set.of(Type.TIME, Type.INTERVAL))) {
+            return Optional.of(Type.INTERVAL);
+        }
         if (left.isTime() && right.isTime()) {
             return Optional.of(
                     left.kind() == Kind.TIMESTAMPTZ || right.kind() == Kind.TIMESTAMPTZ
@@ -52,5 +59,12 @@ public final class Types {
         }
         return Optional.of(
                 exact(Math.max(left.wholeDigits(), right.wholeDigits()), Math.max(left.scale(), right.scale())));
+    }
+
+    /** The same for the elements of an array, which is printed as one value. So a decimal is not given another's zeros. */
+    static Optional<Type> commonElement(Type left, Type right) {
+        return isExact(left) && isExact(right) && left.scale() != right.scale()
+                ? Optional.of(Type.numeric(Math.min(left.scale(), right.scale())))
+                : common(left, right);
     }
 }

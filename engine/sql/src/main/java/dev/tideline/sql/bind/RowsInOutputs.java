@@ -1,0 +1,74 @@
+package dev.tideline.sql.bind;
+
+import java.util.ArrayList;
+import dev.tideline.plan.Expression;
+import dev.tideline.sql.tree.ExpressionNode;
+import dev.tideline.sql.tree.GroupingNode;
+import java.util.List;
+import java.util.stream.Stream;
+import dev.tideline.sql.tree.SyntaxNode;
+import dev.tideline.sql.tree.ExpressionNode.Case;
+import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
+import dev.tideline.sql.tree.ExpressionNode.Over;
+
+/**
+ * Set-returning functions in a select list. As in PostgreSQL, those side by side advance together, those inside others go
+ * first, and all come after the grouping and the windows, unless they are its keys.
+ */
+final class RowsInOutputs {
+    private final Scope scope;
+
+    RowsInOutputs(Scope scope) {
+        this.scope = scope;
+    }
+
+    void expandKeys(List<GroupingNode> groupBy, List<SelectBinder.Item> items) {
+        List<SyntaxNode> keys = new ArrayList<>(groupBy);
+        for (GroupingNode element : groupBy) {
+            for (SyntaxNode key : Syntax.find(element, ExpressionNode.class::isInstance)) {
+                Syntax.outputPosition((ExpressionNode) key, items.size()).ifPresent(position -> keys.add(items.get(position).node()));
+                Syntax.bareName((ExpressionNode) key)
+                        .filter(name -> Names.find(scope.names().columns(), name).isEmpty())
+                        .ifPresent(name -> items.stream().filter(item -> item.name().equals(name)).forEach(item -> keys.add(item.node())));
+            }
+        }
+        expand(keys);
+    }
+
+    /** Gives each row's place among those that come from one row, for each level of nesting. */
+    List<Expression> expand(List<? extends SyntaxNode> clauses) {
+        List<FunctionCall> calls = clauses.stream().flatMap(this::outermost).distinct().toList();
+        if (calls.isEmpty()) {
+            return List.of();
+        }
+        List<Expression> places = new ArrayList<>(expand(calls.stream().flatMap(call -> call.arguments().stream()).toList()));
+        List<Expression> arrays = calls.stream().map(this::arrayOf).toList();
+        Relation.With rows = TableFunctions.unnest(calls.getFirst(), scope.block().relation(), arrays);
+        scope.block().replace(rows.relation());
+        for (int index = 0; index < calls.size(); index++) {
+            scope.block().rememberByText(calls.get(index), rows.values().get(index));
+        }
+        places.add(rows.values().getLast());
+        return places;
+    }
+
+    private Expression arrayOf(FunctionCall call) {
+        List<Field> columns = TableFunctions.arrays(call, scope);
+        if (columns.size() > 1) {
+            throw Syntax.unsupported(call.span(), "In a select list, a function that returns several columns (put it in FROM)");
+        }
+        return columns.getFirst().term().value();
+    }
+
+    private Stream<FunctionCall> outermost(SyntaxNode clause) {
+        return Syntax.find(clause, node -> TableFunctions.returnsRows(node) || hidesThem(node)).stream()
+                .filter(TableFunctions::returnsRows)
+                .map(FunctionCall.class::cast)
+                .filter(call -> scope.block().alreadyBound(call).isEmpty());
+    }
+
+    /** One that is inside these is refused when it is bound. */
+    private boolean hidesThem(SyntaxNode node) {
+        return node instanceof Case || node instanceof Over || Syntax.calls(node, "coalesce") || AggregateCalls.isAggregate(node, scope.binding());
+    }
+}

@@ -1,0 +1,108 @@
+package dev.tideline.sql.typing;
+
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.columns.Column;
+import dev.tideline.sql.tree.ComparisonOperator;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Function;
+import java.util.stream.IntStream;
+import java.util.List;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.columns.Numerics;
+import java.util.Optional;
+import dev.tideline.columns.OrderedKey;
+import dev.tideline.columns.PackedArray;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.Utf8Span;
+import dev.tideline.columns.Vector;
+/** The syntax that only arrays have: ARRAY[...], subscripts, and ANY. A JSONB takes subscripts too. */
+public final class ArrayTerms {
+    private ArrayTerms() {}
+
+    public static Expression of(List<TypedExpression> elements) {
+        if (elements.isEmpty()) {
+            throw new SqlException(SqlState.INDETERMINATE_TYPE, "cannot determine type of empty array. Cast it, as in ARRAY[]::integer[].");
+        }
+        List<Expression> unified = Coercions.unify(elements, "ARRAY");
+        Type common = unified.getFirst().type();
+        if (!common.isDecimal()) {
+            return new Call(Function.ARRAY_OF, unified, Type.arrayOf(common));
+        }
+        List<Expression> own = elements.stream().map(element -> Coercions.typed(element, common)).toList();
+        Type type = own.stream().map(Expression::type).reduce((left, right) -> Types.commonElement(left, right).orElseThrow()).orElseThrow();
+        return new Call(Function.ARRAY_OF, own.stream().map(element -> Coercions.cast(element, type)).toList(), Type.arrayOf(type));
+    }
+
+    public static TypedExpression subscript(TypedExpression value, TypedExpression index) {
+        if (value.is(Type.Kind.JSONB)) {
+            return Signatures.call("jsonb_extract_path", value, step(index));
+        }
+        Expression array = array(value);
+        return TypedExpression.of(new Call(Function.ARRAY_ELEMENT, List.of(array, place(index)), array.type().element()));
+    }
+
+    public static Expression slice(TypedExpression value, Optional<TypedExpression> low, Optional<TypedExpression> high) {
+        Expression array = array(value);
+        return new Call(
+                Function.ARRAY_SLICE,
+                List.of(array, low.map(ArrayTerms::place).orElse(Literals.bigint(1)), high.map(ArrayTerms::place).orElse(Literals.bigint(Long.MAX_VALUE))),
+                array.type());
+    }
+
+    /** The right side of ANY or ALL. Without a type of its own, it is an array of the left side's. */
+    public static Expression toSearch(TypedExpression value, TypedExpression array) {
+        Expression typed = Coercions.typed(array, Type.arrayOf(value instanceof TypedExpression.Typed(Expression left) ? left.type().element() : Type.TEXT));
+        if (!typed.type().isArray()) {
+            throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
+        }
+        return typed;
+    }
+
+    /** The elements of a constant that is not NULL, each as the literal that would spell it. */
+    public static List<TypedExpression> elements(Literal array) {
+        Type type = array.type().element();
+        Vector elements = PackedArray.elements(Utf8Span.of((String) array.value()), type);
+        return IntStream.range(0, elements.size())
+                .mapToObj(elements::get)
+                .map(value -> value != null && type.isNumeric() ? Literals.number(Numerics.number(value, type), false) : new Literal(value, type))
+                .map(TypedExpression::of)
+                .toList();
+    }
+
+    public static Expression any(TypedExpression value, ComparisonOperator comparison, Expression array) {
+        Expression left = Coercions.typed(value, array.type().element());
+        // As in any comparison, a REAL meets another kind of number as a double.
+        Type type = Types.commonElement(left.type(), array.type().element())
+                .map(common -> common.equals(Type.REAL) ? Type.DOUBLE : common)
+                .filter(common -> !(common.key() instanceof OrderedKey.None))
+                .orElseThrow(() -> Coercions.undefined("comparison", List.of(value, TypedExpression.of(array))));
+        long outcomes = switch (comparison) {
+            case LESS -> 0b001;
+            case EQUAL, NOT_DISTINCT -> 0b010;
+            case GREATER -> 0b100;
+            case LESS_OR_EQUAL -> 0b011;
+            case GREATER_OR_EQUAL -> 0b110;
+            case NOT_EQUAL, DISTINCT -> 0b101;
+        };
+        return new Call(Function.ANY_ELEMENT, List.of(Coercions.cast(left, type), Coercions.cast(array, Type.arrayOf(type)), Literals.bigint(outcomes)), Type.BOOLEAN);
+    }
+
+    private static Expression array(TypedExpression value) {
+        if (!value.is(Type.Kind.ARRAY)) {
+            throw new SqlException(SqlState.TYPE_MISMATCH, "cannot subscript type " + value.typeName());
+        }
+        return value.value();
+    }
+
+    private static Expression place(TypedExpression index) {
+        return Coercions.cast(Coercions.assign(index, new Column("array subscript", Type.INTEGER, true)), Type.BIGINT);
+    }
+
+    private static TypedExpression step(TypedExpression index) {
+        return index instanceof TypedExpression.Typed(Expression value) && value.type().isInteger()
+                ? TypedExpression.of(Coercions.cast(value, Type.TEXT))
+                : index;
+    }
+}
