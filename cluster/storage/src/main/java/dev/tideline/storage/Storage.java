@@ -14,6 +14,9 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
 import dev.tideline.storage.cluster.Uploads;
+import dev.tideline.storage.deletes.FingerprintCalls;
+import dev.tideline.storage.deletes.PendingDeletes;
+import dev.tideline.storage.deletes.Rewrites;
 import dev.tideline.storage.disk.Intake;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.LoadMemory;
@@ -32,6 +35,7 @@ import dev.tideline.storage.upkeep.Maintenance;
 import dev.tideline.storage.upkeep.Mover;
 import dev.tideline.storage.upkeep.Preloader;
 import dev.tideline.storage.upkeep.Reconciler;
+import dev.tideline.storage.upkeep.Rewriter;
 import dev.tideline.storage.upkeep.Rollbacks;
 import dev.tideline.storage.upkeep.Salvage;
 import dev.tideline.storage.upkeep.Scrubber;
@@ -57,6 +61,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private static final String SEGMENTS = "segments";
     private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
+    private static final int FINGERPRINT_THREADS = 2;
     private static final int BORROWING_THREADS = 8;
     private static final int SHIPPING_THREADS = 8 + 2 * Runtime.getRuntime().availableProcessors();
 
@@ -70,6 +75,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final Uploads uploads;
     private final Replicas replicas;
     private final Replicator replicator;
+    private final FingerprintCalls fingerprints;
     private final BorrowedSegments borrowed;
     private final WorkerUploads workerUploads;
     private final TilingPolicy tiling;
@@ -90,6 +96,9 @@ public final class Storage implements SegmentSource, AutoCloseable {
         replicas = new Replicas(
                 transport, store, intake, () -> catalog.isUp(catalog.self()), background.pool("disk", DISK_THREADS));
         replicator = new Replicator(catalog, replicas, peers);
+        fingerprints = new FingerprintCalls(
+                catalog::self, transport, peers, store, background.pool("fingerprint", FINGERPRINT_THREADS));
+        Rewrites rewrites = new Rewrites(catalog, fingerprints);
         workerUploads =
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
         borrowed = new BorrowedSegments(
@@ -97,7 +106,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         SpareCapacity spare = SpareCapacity.ofThisNode();
         scrubber = new Scrubber(store, spare, peers);
         tiling = new TilingPolicy(options.fewestStretches(), options.segmentBytes());
-        Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch);
+        Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch, rewrites);
         reconciler = new Reconciler(catalog, peers, uploads, store);
         Withdrawals withdrawals = new Withdrawals(catalog, peers, store);
         Sweeper sweeper = new Sweeper(
@@ -106,17 +115,18 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 catalog,
                 peers,
                 new Mover(catalog, peers, uploads, store, replicator, spare),
-                new Compactor(catalog, peers, uploads, store, replicator, memory),
+                new Compactor(catalog, peers, uploads, store, replicator, memory, rewrites),
                 options.segmentBytes());
 
-        FreshRewrites rewrites = new FreshRewrites(
+        FreshRewrites fresh = new FreshRewrites(
+                rewrites,
                 catalog,
                 peers,
                 store,
                 replicas,
                 memory,
                 () -> new Staging(catalog, uploads, replicator, replicas, memory));
-        background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, rewrites, memory)::tend));
+        background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
         background.everyBeat("watch", peers::beat, spare::sample);
         background.everyBeat("scrub", scrubber::scrub);
         background.everyBeat("preload", new Preloader(store, cache)::preload);
@@ -130,6 +140,9 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat(
                 "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory, scratch)::search));
         background.everyBeat("tiler", whenServing(tiler::tend));
+        background.everyBeat(
+                "rewriter",
+                whenServing(new Rewriter(catalog, peers, uploads, store, replicator, memory, scratch)::tend));
     }
 
     /** Whether there are segment files in a folder, before a storage is started on it. */
@@ -181,7 +194,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
     /** Begins a transaction's changes. That costs nothing until it makes one. */
     public WriteSet begin() {
         Staging staging = new Staging(catalog, uploads, replicator, replicas, memory);
-        return new WriteSet(catalog, staging, memory, scratch);
+        return new WriteSet(
+                catalog, staging, memory, scratch, new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict));
     }
 
     /** For the segments that this node makes as a worker of any node's statement. */
@@ -224,6 +238,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                                 .mapToInt(merge -> merge.segments().size())
                                 .sum()
                         + toTile
+                        + (int) Rewriter.due(table, peers::isUp).count()
                         + table.pages(Segment.FRESH).stream()
                                 .mapToInt(SegmentPage::size)
                                 .sum(),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Zone;
 import dev.tideline.plan.Plan;
+import dev.tideline.sql.bind.Namespace;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -57,8 +58,8 @@ class StoredViewsTest {
 
     private static Plan plan(String query, String view) {
         Planner.Context context = new Planner.Context(
-                _ -> Optional.empty(),
-                _ -> Optional.of(new Planner.View(view, List.of("a"), true, Optional.empty())),
+                _ -> Optional.of(new Namespace.View(
+                        "public.saved", view, List.of("a"), true, Optional.empty(), _ -> Optional.empty())),
                 _ -> Optional.empty(),
                 List.of(),
                 "tideline",

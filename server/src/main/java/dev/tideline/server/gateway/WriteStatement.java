@@ -2,6 +2,7 @@ package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.TransactionStep;
@@ -10,6 +11,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Transaction;
@@ -44,6 +46,32 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
             submitView(create);
         } else {
             submit(command);
+        }
+    }
+
+    /** Takes all or none. */
+    void define(List<Command> commands) {
+        if (commands.size() == 1) {
+            define(commands.getFirst());
+        } else {
+            commands.forEach(this::step);
+            endSteps();
+        }
+    }
+
+    /** One of several definitions of a statement, each of which sees those before it. */
+    void step(Command command) {
+        view.changes().define(command, view.committed());
+    }
+
+    void step(ObjectChange change) {
+        step(new Command.ChangeObjects(change));
+    }
+
+    void endSteps() {
+        if (alone.getAsBoolean()) {
+            caller.interruption().check();
+            caller.commit(view.changes()).orThrow();
         }
     }
 
@@ -82,20 +110,29 @@ record WriteStatement(Catalog catalog, StatementSnapshot view, BooleanSupplier a
         if (added > 0) {
             caller.wroteRows();
         }
+        return end(table.table()) ? 0 : added;
+    }
+
+    /** Commits, if the statement is the whole transaction. Returns whether it then proved to be a repeat. */
+    boolean end(Table table) {
+        WriteSet changes = view.changes();
         if (!alone.getAsBoolean()) {
             changes.spillIfMemoryIsFull();
-            return added;
+            return false;
         }
         // From here on it stops only while it waits, and only until the commit may be in the log.
         caller.interruption().check();
         Outcome outcome = caller.commit(changes);
-        String name = table.table().name();
+        String name = table.name();
         if (outcome instanceof Outcome.Refused(SqlState state, String _)
                 && state == SqlState.UNDEFINED_TABLE
                 && catalog.local().table(name).isPresent()) {
             // Had it run later, it would have found the new table.
             throw WriteSet.conflict("\"" + name + "\" was dropped and made again");
         }
-        return outcome.orThrow().repeat() ? 0 : added;
+        if (outcome instanceof Outcome.Refused(SqlState state, String why) && state == SqlState.CONCURRENT_CHANGE) {
+            throw WriteSet.conflict(why);
+        }
+        return outcome.orThrow().repeat();
     }
 }

@@ -86,7 +86,8 @@ public final class Session implements AutoCloseable {
     public Signature describe(Request request) {
         beginStatement(request.statement());
         return switch (request.statement()) {
-            case Statement.Query _, Statement.Explain _, Statement.Insert _ -> block.describe(request);
+            case Statement.Query _, Statement.Explain _, Statement.Insert _, Statement.Correct _ ->
+                block.describe(request);
             case Statement.Declare declare ->
                 describe(request.part(declare.query())).returning(Optional.empty());
             case Statement.CreateTableAs create ->
@@ -95,6 +96,7 @@ public final class Session implements AutoCloseable {
                 new Signature(List.of(), open(request).map(Rows::columns));
             case Statement.CopyFrom _,
                     Statement.CopyBatches _,
+                    Statement.Truncate _,
                     Statement.Defines _,
                     Statement.Administers _,
                     Statement.SessionCommand _ -> new Signature(List.of(), Optional.empty());
@@ -152,6 +154,10 @@ public final class Session implements AutoCloseable {
             }
             case Statement.Deallocate(Optional<String> name) -> name.isPresent() ? "DEALLOCATE" : "DEALLOCATE ALL";
             case Statement.DiscardAll _ -> discardAll();
+            case Statement.DiscardTemporary _ -> {
+                discardTemporary("DISCARD TEMP");
+                yield "DISCARD TEMP";
+            }
             case Statement.CopyTo(Statement.Query query, Statement.CopyFormat format) -> {
                 try (Rows rows = block.read(request.part(query))) {
                     yield "COPY " + caller.client().copyOut(rows, format);
@@ -201,6 +207,7 @@ public final class Session implements AutoCloseable {
     /** Rolls back, and cancels the queries of all cursors. */
     @Override
     public void close() {
+        settings().temporarySchema().discard();
         if (block != null) {
             end(TransactionBlock::rollBack);
         }
@@ -285,10 +292,15 @@ public final class Session implements AutoCloseable {
         }
     }
 
-    private String discardAll() {
+    private void discardTemporary(String statement) {
         if (block.isExplicit() || block.hasUnsavedChanges()) {
-            throw new SqlException(SqlState.ACTIVE_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
+            throw new SqlException(SqlState.ACTIVE_TRANSACTION, statement + " cannot run inside a transaction block");
         }
+        settings().temporarySchema().discard();
+    }
+
+    private String discardAll() {
+        discardTemporary("DISCARD ALL");
         settings().resetAll();
         endImplicitBlock();
         return "DISCARD ALL";

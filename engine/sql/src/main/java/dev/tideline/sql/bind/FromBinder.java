@@ -3,15 +3,11 @@ package dev.tideline.sql.bind;
 import java.util.Collections;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.Plans;
-import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.FromNode;
 import dev.tideline.sql.tree.FromNode.Aliased;
@@ -42,7 +38,15 @@ final class FromBinder {
     /** The items that are the right side of a comma or of an inner join. */
     private final Set<FromNode> joinedInner = Collections.newSetFromMap(new IdentityHashMap<>());
 
+    /** Items that the caller has bound already, by identity. */
+    private final Map<FromNode, Source> bound;
+
     FromBinder(Scope outer) {
+        this(outer, new IdentityHashMap<>(0));
+    }
+
+    FromBinder(Scope outer, Map<FromNode, Source> bound) {
+        this.bound = bound;
         this.outer = outer;
     }
 
@@ -65,8 +69,11 @@ final class FromBinder {
 
     /** @param lateral the scope for LATERAL subqueries, which also see the items to their left */
     private Source item(FromNode node, Scope lateral) {
+        if (bound.get(node) instanceof Source source) {
+            return source;
+        }
         return switch (node) {
-            case TableName name -> named(table(name), name.path().getLast());
+            case TableName name -> table(name);
             case TableFunction function -> TableFunctions.bind(lateral, function, null, List.of(), joinedInner.contains(node));
 case Aliased aliased when aliased.item() instanceof TableFunction function -> TableFunctions.bind(lateral, function, aliased.alias(), aliased.columns(), joinedInner.contains(node));
             case DerivedTable table -> derived(table, lateral);
@@ -103,30 +110,18 @@ return named(result.renamed(node.columns()), node.alias());
                 .within(block, () -> combine.apply(block, item(right, lateral.inside(block, left.names()))));
     }
 
-    private Result table(TableName place) {
+    private Source table(TableName place) {
         List<String> path = place.path();
         if (path.size() == 1 && outer.commonTables().containsKey(path.getFirst())) {
-            return outer.commonTables().get(path.getFirst()).get();
+            return named(outer.commonTables().get(path.getFirst()).get(), path.getFirst());
         }
-        String name = TableNames.of(path);
         try {
-            return outer.binding()
-                    .lookups()
-                    .view(place, name, outer.binding())
-                    .orElseGet(() -> scan(outer.binding().lookups().table(name)));
+            return outer.binding().lookups().rowsOf(place, outer);
         } catch (SqlException error) {
             throw LocatedError.at(place.span(), error);
         } catch (LocatedError insideView) {
             throw LocatedError.at(place.span(), insideView.error());
         }
-    }
-
-    private Result scan(Table table) {
-        int width = table.columns().size();
-        Result all = Result.of(
-                outer.binding(),
-                new Plan.Scan(table, Plans.positions(0, outer.binding().draws().areExpected() ? width + 1 : width)));
-        return new Result(all.relation(), all.fields().subList(0, width));
     }
 
     private static Source named(Result result, String name) {
@@ -202,9 +197,8 @@ return named(result.renamed(node.columns()), node.alias());
         List<Expression> merged = new ArrayList<>();
         for (String name : shared) {
             List<TypedExpression> terms = Stream.of(leftNames, right.names())
-                    .map(side -> Names.find(side.columns(), name)
-                            .orElseThrow(() -> Scope.undefinedColumn(name))
-                            .term())
+                    .map(side -> Names.find(side.columns(), name).orElseThrow(() -> Scope.undefinedColumn(name)))
+                    .map(outer::read)
                     .toList();
             List<Expression> pair = Coercions.unify(terms, "JOIN/USING");
             equalities.add(Conditions.compare(Function.EQUAL, terms.getFirst(), terms.getLast()));
