@@ -8,6 +8,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
+import dev.tideline.storage.cluster.Leases;
 import dev.tideline.storage.cluster.Uploads;
 import dev.tideline.storage.disk.FileBytes;
 import dev.tideline.storage.placement.Placement;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -75,6 +77,23 @@ public final class Staging implements AutoCloseable {
     /** Begins the upload, if nothing has yet. */
     public long openUpload() {
         return ticket().upload();
+    }
+
+    /** For a transaction that is committing. Unless it has an upload already, it takes a share in the node's lease. */
+    public void useLeaseIfAny(Leases leases) {
+        if (ticket == null) {
+            ticket = leases.share().orElse(null);
+        }
+    }
+
+    /** What makes another staging under the same upload, on any thread, for as long as that is in use. */
+    Supplier<Optional<Staging>> siblings() {
+        Uploads.Ticket shared = ticket();
+        return () -> {
+            Staging sibling = new Staging(catalog, uploads, replicator, replicas, memory);
+            sibling.ticket = shared;
+            return Optional.of(sibling).filter(_ -> shared.share());
+        };
     }
 
     /** For a new table or user. */
