@@ -27,7 +27,7 @@ SELECT legs::smallint[] FROM route
 SELECT stops::integer[] FROM route
 SELECT legs::date[] FROM route
 SELECT ARRAY[1, 2.5], ARRAY[1.50, 2.25], ARRAY['a'], ARRAY[NULL], ARRAY[]::integer[], ARRAY['1', 2]::text[], ARRAY[true, false], ARRAY[interval '1 day', '24 hours'], ARRAY[date '2026-01-01', timestamp '2026-01-01 10:00'], '{1.50,2.25}'::numeric[], CAST('{1}' AS int ARRAY)
-SELECT ARRAY[time '10:00'], ARRAY['\x00'::bytea], ARRAY['a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid], ARRAY['{"a": 1}'::jsonb], ARRAY[1e20::numeric(30,4), -1], ARRAY[1.5::real], ARRAY[interval '1 day'] = ARRAY[interval '24 hours']
+SELECT ARRAY[time '10:00'], ARRAY['\x00'::bytea], ARRAY['a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'::uuid], ARRAY['{"a": 1}'::jsonb], ARRAY[1e20, -1]::numeric(30,4)[], ARRAY[1.5::real], ARRAY[interval '1 day'] = ARRAY[interval '24 hours']
 SELECT ARRAY[]
 SELECT ARRAY[1, 'a'::text]
 SELECT ' { 1 , "2" ,null } '::integer[], '{a b , \"c\ ,"",NULL,"NULL",N\ULL}'::text[], '[1:2]={1,2}'::integer[]
@@ -91,6 +91,9 @@ WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) CYCLE n SET o U
 WITH r (n) AS (SELECT 1) CYCLE n SET o USING p SELECT * FROM r
 SELECT id, ROW(i, t, d, p), (k, ts) FROM a
 SELECT count(DISTINCT (k, i)), count(DISTINCT (t, f)), array_agg((k, t) ORDER BY id) FROM a
+SELECT k FROM c ORDER BY (k, id)
+SELECT x FROM (VALUES (ROW(1, 2)), (ROW(3, 4))) v (x)
+SELECT count(*) FROM (SELECT ts - dt FROM a UNION SELECT interval '24 hours') u
 CREATE TABLE pairs AS SELECT (k, i) FROM a
 CREATE TABLE gathered AS SELECT k, array_agg(d ORDER BY id) AS fees, array_agg(d / 4 ORDER BY id) FILTER (WHERE false) AS shares FROM a GROUP BY k
 CREATE VIEW first_fees AS SELECT k, fees[1], fees, shares FROM gathered

@@ -8,9 +8,6 @@ SELECT @ -1
 SELECT 'a' ~~ 'a'
 SELECT 'a' !~~ 'a', 'a' ~~* 'A'
 SELECT 'ab' ^@ 'a'
-SELECT '{1}'::int[] && '{1}'
-SELECT '{1}'::int[]
-SELECT CAST('{1}' AS int[])
 SELECT B'101'
 SELECT X'1F'
 SELECT N'a'
@@ -21,8 +18,6 @@ SELECT c FROM c
 SELECT count(c) FROM c
 SELECT count(c.*) FROM c
 SELECT (c).id FROM c
-SELECT ROW(1, 2)
-SELECT (1, 2)
 SELECT (i, s) IS NULL, (i, s) IS NOT NULL FROM c
 SELECT ROW(i) IS NULL FROM c
 SELECT (i, s) BETWEEN (0, 0) AND (2, 2) FROM c
@@ -30,7 +25,6 @@ SELECT ctid FROM c
 SELECT * FROM abs(1)
 SELECT * FROM current_date
 SELECT current_time
-SELECT localtime
 SELECT user, current_role
 SELECT current_timestamp(0) IS NULL
 SELECT localtimestamp(0) IS NULL
@@ -72,13 +66,10 @@ SELECT ts + interval '-1 2:03:04' FROM c
 SELECT date 'infinity'
 SELECT date 'epoch'
 SELECT date 'today' IS NULL
-SELECT id FROM c WHERE i = ANY ('{1,2}')
-SELECT id FROM c WHERE t LIKE ANY ('{a}')
 SELECT id FROM c WHERE t LIKE ANY (SELECT 'a')
 SELECT id FROM c WHERE t ~ ANY (SELECT 'a')
 SELECT 'a' ILIKE 'Za' ESCAPE 'Z', 'za' ILIKE 'za' ESCAPE 'Z'
 SELECT k FROM c GROUP BY DISTINCT ROLLUP (k), ROLLUP (k)
-SELECT k FROM c ORDER BY (k, id)
 SELECT sum(i) OVER (ORDER BY id GROUPS 1 PRECEDING) FROM c
 SELECT sum(i) OVER (ORDER BY id GROUPS CURRENT ROW) FROM c
 WITH q AS (DELETE FROM nothing) SELECT 1
@@ -95,7 +86,6 @@ CREATE TABLE z3 (a int) WITH (fillfactor = 70)
 CREATE TABLE z5 ()
 CREATE TABLE z6 (x) AS SELECT 1
 CREATE TABLE z7 AS SELECT 1 WITH NO DATA
-CREATE TABLE z8 (a int[])
 CREATE TABLE z9 (a text COLLATE "C")
 CREATE TABLE z10 (a serial)
 CREATE TABLE z11 (a int) INHERITS (nothing)
@@ -114,7 +104,6 @@ SELECT 'é' ~ '[\W]'
 SELECT 'é' ~ '[[:print:]]'
 SELECT 'ab' ~ 'a(?=b)'
 SELECT * FROM c, generate_series(1, 9, id)
-SELECT ts - dt FROM a UNION SELECT interval '24 hours'
 SELECT sum(DISTINCT ts - dt) FROM a
 SELECT (SELECT random() + id) FROM c
 SELECT id FROM c WHERE EXISTS (SELECT 1 FROM a WHERE random() < 0.5 AND a.k = c.k)
@@ -125,8 +114,6 @@ CREATE VIEW v3 AS SELECT * FROM c WITH CHECK OPTION
 SELECT a.id FROM a FULL JOIN b ON a.k = b.k AND EXISTS (SELECT 1 FROM c WHERE c.k = a.k AND c.i = b.i)
 SELECT id FROM a ORDER BY id FETCH FIRST ROW WITH TIES
 INSERT INTO a (id) OVERRIDING SYSTEM VALUE SELECT 1 WHERE false
-SELECT x FROM (VALUES (ROW(1, 2))) v (x)
-VALUES (ROW(1, 2)), (ROW(3, 4))
 SELECT (SELECT sum(a.id + (SELECT 1))) FROM a
 SELECT (SELECT max((SELECT a.id))) FROM a
 SELECT (SELECT id FROM (SELECT id, k, random() AS r FROM b) q WHERE q.k = a.k ORDER BY r LIMIT 1) FROM a

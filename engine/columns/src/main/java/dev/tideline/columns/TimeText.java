@@ -18,7 +18,7 @@ public final class TimeText {
     private static final long LAST_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
     private static final Pattern SUFFIX = Pattern.compile(
             "(?i)\\s*+(?<zone>[+-]\\d{1,2}(?::?\\d\\d){0,2}|(?:utc|gmt)[+-][\\d:]++|[a-z]++/[\\w/+-]++|(?!(?:ad|bc)\\b)[a-z]++)?\\s*+(?:ad|(?<bc>bc))?\\s*+(?<late>[+-]\\d\\d(?::\\d\\d){0,2})?");
-    private static final Pattern OTHER_CLOCK = Pattern.compile("(?i)allballs|t?\\d{4}(\\d\\d(\\.\\d+)?)?([-+ ].*)?|t\\d\\d?:.*");
+    private static final Pattern OTHER_CLOCK = Pattern.compile("(?i)allballs|t?\\d{4}(\\d\\d(\\.\\d+)?)?( .*|[-+][\\d:]+)?|t\\d\\d?:.*");
 
     private static final int NO_OFFSET = Integer.MIN_VALUE;
     private static final Pattern WORD = Pattern.compile("(?i)[+-]?infinity|epoch|now|today|tomorrow|yesterday");

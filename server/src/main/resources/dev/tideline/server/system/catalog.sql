@@ -17,6 +17,7 @@ WITH plain (kind, oid, short_name, long_name, bytes, category, bits, array_oid) 
     ('timestamptz', 1184, 'timestamptz', 'timestamp with time zone', 8, 'D', NULL, 1185),
     ('interval', 1186, 'interval', 'interval', 16, 'T', NULL, 1187),
     ('time', 1083, 'time', 'time without time zone', 8, 'D', NULL, 1183),
+    ('record', 2249, 'record', 'record', -1, 'P', NULL, 2287),
     ('uuid', 2950, 'uuid', 'uuid', 16, 'U', NULL, 2951),
     ('bytea', 17, 'bytea', 'bytea', -1, 'U', NULL, 1001),
     ('json', 114, 'json', 'json', -1, 'U', NULL, 199),
@@ -94,7 +95,7 @@ FROM system.attributes JOIN system.types USING (kind);
 
 CREATE VIEW pg_catalog.pg_type AS
 SELECT oid, short_name AS typname, 11 AS typnamespace, bytes AS typlen, 'b' AS typtype, category AS typcategory, ',' AS typdelim,
-    0 AS typrelid, element_oid AS typelem, array_oid AS typarray, ',' AS typdelim,
+    0 AS typrelid, element_oid AS typelem, array_oid AS typarray,
     CASE WHEN category = 'A' THEN 'array_in' ELSE short_name || 'in' END AS typinput, false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod
 FROM system.types;
 

@@ -1,5 +1,7 @@
 package dev.tideline.operators.expression;
 
+import java.util.EnumSet;
+import java.util.Set;
 import dev.tideline.plan.function.Implementation;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
@@ -19,6 +21,9 @@ import java.util.List;
 
 /** Chooses an evaluator for each part of an expression. */
 final class Compiler {
+    /** A dictionary may have an empty entry for its NULLs, which is a value of only these. */
+    private static final Set<Type.Kind> TABULATED = EnumSet.of(Type.Kind.TEXT, Type.Kind.BYTEA, Type.Kind.ARRAY);
+
     private final boolean byDictionary;
 
     /** @param byDictionary whether parts that read just one text column may work on its dictionary */
@@ -32,7 +37,7 @@ final class Compiler {
             case Literal literal -> new Constant(literal);
             case Call call -> {
                 List<Reference> read = byDictionary ? references(call) : List.of();
-                yield read.size() == 1 && read.getFirst().type().layout() == Type.Layout.TEXT && !read.getFirst().type().isNumeric()
+                yield read.size() == 1 && TABULATED.contains(read.getFirst().type().kind())
                         ? new ByDictionary(read.getFirst().column(), new Compiler(false).compileCall(call))
                         : compileCall(call);
             }

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
@@ -67,6 +68,9 @@ final class OperatorBinder {
     }
 
     static Expression between(Between test, TypedExpression value, TypedExpression first, TypedExpression second) {
+        if (test.value() instanceof ExpressionNode.Row) {
+ throw SqlException.notSupported("BETWEEN of rows");
+ }
         Expression within = within(value, first, second);
         if (test.symmetric()) {
             within = Conditions.or(List.of(within, within(value, second, first)));

@@ -1,5 +1,6 @@
 package dev.tideline.sql.bind;
 
+import dev.tideline.columns.Cancellation;
 import java.util.ArrayList;
 import dev.tideline.plan.Expression;
 import dev.tideline.sql.tree.ExpressionNode;
@@ -37,19 +38,17 @@ final class RowsInOutputs {
 
     /** Gives each row's place among those that come from one row, for each level of nesting. */
     List<Expression> expand(List<? extends SyntaxNode> clauses) {
-        List<FunctionCall> calls = clauses.stream().flatMap(this::outermost).distinct().toList();
+        List<FunctionCall> calls = clauses.stream().flatMap(this::innermost).distinct().toList();
         if (calls.isEmpty()) {
             return List.of();
         }
-        List<Expression> places = new ArrayList<>(expand(calls.stream().flatMap(call -> call.arguments().stream()).toList()));
         List<Expression> arrays = calls.stream().map(this::arrayOf).toList();
         Relation.With rows = TableFunctions.unnest(calls.getFirst(), scope.block().relation(), arrays);
         scope.block().replace(rows.relation());
         for (int index = 0; index < calls.size(); index++) {
             scope.block().rememberByText(calls.get(index), rows.values().get(index));
         }
-        places.add(rows.values().getLast());
-        return places;
+        return Stream.concat(Stream.of(rows.values().getLast()), expand(clauses).stream()).toList();
     }
 
     private Expression arrayOf(FunctionCall call) {
@@ -60,11 +59,17 @@ final class RowsInOutputs {
         return columns.getFirst().term().value();
     }
 
-    private Stream<FunctionCall> outermost(SyntaxNode clause) {
+    /** The calls that are not bound yet, and have no such call inside them. */
+    private Stream<FunctionCall> innermost(SyntaxNode clause) {
         return Syntax.find(clause, node -> TableFunctions.returnsRows(node) || hidesThem(node)).stream()
                 .filter(TableFunctions::returnsRows)
                 .map(FunctionCall.class::cast)
-                .filter(call -> scope.block().alreadyBound(call).isEmpty());
+                .filter(call -> scope.block().alreadyBound(call).isEmpty())
+.flatMap(call -> {
+ Cancellation.check();
+ List<FunctionCall> inside = call.arguments().stream().flatMap(this::innermost).toList();
+ return inside.isEmpty() ? Stream.of(call) : inside.stream();
+});
     }
 
     /** One that is inside these is refused when it is bound. */
