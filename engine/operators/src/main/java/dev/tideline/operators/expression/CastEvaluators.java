@@ -5,6 +5,7 @@ import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.NumberText;
 import dev.tideline.columns.Type;
@@ -41,6 +42,9 @@ final class CastEvaluators extends Evaluator {
         if (from.isArray() && to.isArray()) {
             return from.equals(to) || (from.element().isInteger() && to.element().equals(Type.BIGINT)) ? operand : new ArrayCast(from, to, operand);
         }
+        if (from.isInteger() && to.equals(Type.TEXT)) {
+            return new TextRows(to, List.of(operand), call -> call.out().appendInteger(call.integer(0)));
+        }
         boolean widens = from.isInteger() && to.isInteger() && Exact.greatest(from) <= Exact.greatest(to);
         return from.equals(to)
                         || from.isNumeric() && to.isNumeric()
@@ -72,6 +76,9 @@ final class CastEvaluators extends Evaluator {
             return parsed(source, input.size());
         }
         Vector result = inLongs(source, input);
+        if (result == null && !saturates && isExact(from) && isExact(to)) {
+            result = Exact.vector(FixedPoints.of(source, from), source.nulls(), to);
+        }
         return result != null ? result : RowByRow.apply(to, values -> convert(values[0]), source);
     }
 
@@ -90,6 +97,10 @@ final class CastEvaluators extends Evaluator {
             }
         }
         return result.build();
+    }
+
+    private static boolean isExact(Type type) {
+        return type.isInteger() || type.isDecimal();
     }
 
     /** The common conversions, without boxing. Null if this is not one, or a value is too large. */

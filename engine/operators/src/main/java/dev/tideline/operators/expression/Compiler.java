@@ -4,6 +4,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import dev.tideline.plan.function.Implementation;
 import dev.tideline.columns.Type;
+import dev.tideline.operators.pattern.RegularExpressions;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
@@ -11,6 +12,7 @@ import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.function.Implementation.IntervalKernel;
 import dev.tideline.plan.function.Implementation.Kernel;
 import dev.tideline.plan.function.Implementation.OfDouble;
+import dev.tideline.plan.function.Implementation.OfTexts;
 import dev.tideline.plan.function.Implementation.OfValues;
 import dev.tideline.plan.function.Implementation.PowerKernel;
 import dev.tideline.plan.function.Implementation.RoundingKernel;
@@ -51,9 +53,9 @@ final class Compiler {
             arguments.add(compile(argument));
         }
         return switch (call.function().declaration().implementation()) {
-            case OfValues plain ->
-                FixedSlice.of(call, arguments.getFirst()).orElseGet(() -> RowByRow.of(call, arguments, plain, false));
+            case OfValues plain -> RowByRow.of(call, arguments, plain, false);
 case Implementation.SeeingNulls(OfValues body) -> RowByRow.of(call, arguments, body, true);
+            case OfTexts body -> new TextRows(call.type(), arguments, body);
             case OfDouble plain -> NumberFunctions.onDoubles(arguments.getFirst(), plain.body());
             case RoundingKernel kernel -> NumberFunctions.rounding(kernel, call, arguments);
             case PowerKernel kernel ->
@@ -96,12 +98,12 @@ case Implementation.SeeingNulls(OfValues body) -> RowByRow.of(call, arguments, b
             case RANDOM -> new Chance(arguments);
             case PARTITION_OF -> new PartitionOf(call, arguments);
             case SORT_KEY -> new SortKeyText(call, arguments.getFirst());
-            case REGEXP_EXTRACT -> new RowByRow(Type.TEXT, arguments, new RegularExpressions()::extract);
-            case REGEXP_MATCH -> new RowByRow(call.type(), arguments, new RegularExpressions()::match);
-            case REGEXP_SPLIT -> new RowByRow(call.type(), arguments, new RegularExpressions()::split);
+            case REGEXP_EXTRACT -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::extract);
+            case REGEXP_MATCH -> RowByRow.of(call, arguments, new RegularExpressions()::match, false);
+            case REGEXP_SPLIT -> RowByRow.of(call, arguments, new RegularExpressions()::split, false);
             case LIKE -> new Like(arguments);
-            case REGEXP_LIKE -> new RowByRow(Type.BOOLEAN, arguments, new RegularExpressions()::like);
-            case REGEXP_REPLACE -> new RowByRow(Type.TEXT, arguments, new RegularExpressions()::replace);
+            case REGEXP_LIKE -> new TextRows(Type.BOOLEAN, arguments, new RegularExpressions()::like);
+            case REGEXP_REPLACE -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::replace);
         };
     }
 

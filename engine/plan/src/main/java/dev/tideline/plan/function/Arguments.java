@@ -1,5 +1,7 @@
 package dev.tideline.plan.function;
 
+import dev.tideline.columns.TextVector;
+import dev.tideline.columns.TextView;
 import dev.tideline.columns.DoubleVector;
 import java.util.stream.IntStream;
 import java.util.List;
@@ -71,6 +73,14 @@ public final class Arguments {
     /** The same, without a copy. */
     public Utf8Span bytes(int index) {
         return Utf8Span.of(vectors[index], row);
+    }
+
+    /** The same, for searching. */
+    public TextView view(int index) {
+        TextVector text = (TextVector) vectors[index];
+        TextView view = new TextView();
+        view.moveTo(text.dictionary(), text.codes()[row]);
+        return view;
     }
 
     /** The array of just this argument, which may be NULL. */

@@ -1,5 +1,6 @@
 package dev.tideline.plan.function;
 
+import dev.tideline.columns.TextView;
 import dev.tideline.columns.ByteBuilder;
 import java.util.Collection;
 import java.util.HashSet;
@@ -158,14 +159,14 @@ public final class ArrayFunctions {
         if (in.isNull(0)) {
             return null;
         }
-        String text = in.text(0);
-        String delimiter = (String) in.orNull(1);
-        Object ofNull = in.size() > 2 ? in.orNull(2) : null;
+        TextView text = in.view(0);
+        TextView delimiter = in.isNull(1) ? null : in.view(1);
+        Utf8Span ofNull = in.size() > 2 && !in.isNull(2) ? in.bytes(2) : null;
         ByteBuilder out = new ByteBuilder();
-        int step = delimiter == null ? 0 : Math.max(1, delimiter.length());
-        for (int from = 0, end; from < text.length() + Math.min(step, text.length()) && from <= text.length(); from = end + step) {
-            end = delimiter == null ? text.offsetByCodePoints(from, 1) : TextFunctions.endOfPart(text, delimiter, from);
-            String part = text.substring(from, end);
+        for (int from = text.from(), end = from; end < text.to(); from = end + (delimiter == null ? 0 : delimiter.byteLength())) {
+            end = delimiter == null ? text.next(from) : delimiter.byteLength() == 0 ? -1 : text.indexOf(delimiter, from);
+            end = end < 0 ? text.to() : end;
+            Utf8Span part = new Utf8Span(text.bytes(), from, end);
             PackedArray.add(out, part.equals(ofNull) ? null : part);
         }
         return out.span();

@@ -39,6 +39,14 @@ public record Declaration(
         return evaluatedBy(new Implementation.SeeingNulls(body)).givesNull(NullRule.ANY_TIME);
     }
 
+    public static Declaration onBytes(SqlSignature signature, Implementation.OfTexts body) {
+        return evaluatedBy(body, signature);
+    }
+
+    public static Declaration onBytes(Implementation.OfTexts body) {
+        return evaluatedBy(body);
+    }
+
     public static Declaration onDouble(String name, DoubleUnaryOperator body) {
         return evaluatedBy(new Implementation.OfDouble(body), SqlSignature.sql(Type.DOUBLE, name, Type.DOUBLE));
     }

@@ -22,6 +22,11 @@ public sealed interface Implementation {
     /** A body that is called for NULLs too. */
     record SeeingNulls(OfValues body) implements Implementation {}
 
+    /** A body that reads texts where they lie, and longs, and gives a text or a long. It makes no object for a row. */
+    non-sealed interface OfTexts extends Implementation {
+        void apply(TextCall call);
+    }
+
     /** From one double to another, without boxing. */
     record OfDouble(DoubleUnaryOperator body) implements Implementation {}
 
