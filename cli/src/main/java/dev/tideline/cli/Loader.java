@@ -81,16 +81,19 @@ public final class Loader {
     }
 
     private static List<Column> columns(String url, String table) throws SQLException {
-        String query = "SELECT column_name, kind, digits, decimals, nullable, refuses_rounding, element_kind FROM " + COLUMNS_OF_TABLE
-                + " ORDER BY ordinal_position";
+        String query = "SELECT column_name, kind, digits, decimals, nullable, refuses_rounding, element_kind FROM "
+                + COLUMNS_OF_TABLE + " ORDER BY ordinal_position";
         try (Connection connection = Connections.open(url);
                 PreparedStatement statement = connection.prepareStatement(query)) {
             statement.setString(1, table);
             List<Column> columns = new ArrayList<>();
             for (ResultSet rows = statement.executeQuery(); rows.next(); ) {
                 String elementKind = rows.getString("element_kind");
-Type named = Type.of(Type.Kind.valueOf(elementKind == null ? rows.getString(2) : elementKind), rows.getInt(3), rows.getInt(4));
-Type type = elementKind == null ? named : Type.arrayOf(named);
+                Type named = Type.of(
+                        Type.Kind.valueOf(elementKind == null ? rows.getString(2) : elementKind),
+                        rows.getInt(3),
+                        rows.getInt(4));
+                Type type = elementKind == null ? named : Type.arrayOf(named);
                 Column column = new Column(rows.getString(1), type, rows.getBoolean(5));
                 columns.add(rows.getBoolean(6) ? column.withoutRounding() : column);
             }

@@ -1,15 +1,15 @@
 package dev.tideline.cli.output;
 
-import dev.tideline.columns.ArrayText;
-import org.jspecify.annotations.Nullable;
-import dev.tideline.columns.Utf8Span;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tideline.columns.ArrayText;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Utf8Span;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Numbers keep all their digits. Those that JSON lacks, such as NaN, become strings. */
 record JsonWriter(List<Column> columns, List<String> names, OutputStream out) implements RowWriter {
@@ -36,7 +36,10 @@ record JsonWriter(List<Column> columns, List<String> names, OutputStream out) im
             String separator = "";
             line.append('[');
             for (Utf8Span element : ArrayText.split(Utf8Span.of(value))) {
-                add(element == null ? null : element.toString(), new Column(column.name(), type.element(), true), line.append(separator));
+                add(
+                        element == null ? null : element.toString(),
+                        new Column(column.name(), type.element(), true),
+                        line.append(separator));
                 separator = ",";
             }
             line.append(']');

@@ -1,21 +1,19 @@
 package dev.tideline.cli.output;
 
-import dev.tideline.columns.ArrayText;
-import dev.tideline.columns.ByteStrings;
-import org.jspecify.annotations.Nullable;
-import java.util.UUID;
-import dev.tideline.columns.Utf8Span;
 import static dev.hardwood.metadata.RepetitionType.OPTIONAL;
 
 import dev.hardwood.OutputFile;
 import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.schema.FileSchema;
-import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.ListBuilder;
+import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.StructBuilder;
+import dev.tideline.columns.ArrayText;
+import dev.tideline.columns.ByteStrings;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.text.ValueText;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -23,11 +21,9 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Every value is kept exactly. Parquet's own intervals have no sign and no microseconds, so ours are text. So is a NUMERIC that {@link MeasuredParquetWriter} finds no other type for. */
 final class ParquetWriter implements RowWriter {
@@ -92,10 +88,16 @@ final class ParquetWriter implements RowWriter {
             case BIGINT -> new Form(PhysicalType.INT64, null);
             case REAL -> new Form(PhysicalType.FLOAT, null);
             case DOUBLE -> new Form(PhysicalType.DOUBLE, null);
-            case DECIMAL -> new Form(type.layout() == Type.Layout.LONG ? PhysicalType.INT64 : PhysicalType.FIXED_LEN_BYTE_ARRAY, LogicalType.decimal(type.precision(), type.scale()));
+            case DECIMAL ->
+                new Form(
+                        type.layout() == Type.Layout.LONG ? PhysicalType.INT64 : PhysicalType.FIXED_LEN_BYTE_ARRAY,
+                        LogicalType.decimal(type.precision(), type.scale()));
             case DATE -> new Form(PhysicalType.INT32, LogicalType.date());
             case TIME -> new Form(PhysicalType.INT64, LogicalType.time(false, LogicalType.TimeUnit.MICROS));
-            case TIMESTAMP, TIMESTAMPTZ -> new Form(PhysicalType.INT64, LogicalType.timestamp(type.equals(Type.TIMESTAMPTZ), LogicalType.TimeUnit.MICROS));
+            case TIMESTAMP, TIMESTAMPTZ ->
+                new Form(
+                        PhysicalType.INT64,
+                        LogicalType.timestamp(type.equals(Type.TIMESTAMPTZ), LogicalType.TimeUnit.MICROS));
             case UUID -> new Form(PhysicalType.FIXED_LEN_BYTE_ARRAY, LogicalType.uuid());
             case BYTEA -> new Form(PhysicalType.BYTE_ARRAY, null);
             case JSON, JSONB -> new Form(PhysicalType.BYTE_ARRAY, LogicalType.json());
@@ -121,7 +123,10 @@ final class ParquetWriter implements RowWriter {
 
     private static StructBuilder set(StructBuilder row, int index, Type type, String text) {
         if (text != null && type.isArray()) {
-            return row.setList(index, list -> ArrayText.split(Utf8Span.of(text)).forEach(element -> append(list, type.element(), element)));
+            return row.setList(
+                    index,
+                    list -> ArrayText.split(Utf8Span.of(text))
+                            .forEach(element -> append(list, type.element(), element)));
         }
         return switch (text == null ? null : stored(type, text)) {
             case null -> row.setNull(index);

@@ -62,8 +62,12 @@ final class BuiltIns {
         return switch (function) {
             case COUNT -> true;
             // Arrays, and bytes, are joined by joining what they are packed into.
-case STRING_AGG -> types.size() == 3 && types.getLast().equals(Type.TEXT) && types.get(1).equals(types.getFirst())
- && (types.getFirst().isArray() || List.of(Type.TEXT, Type.BYTEA).contains(types.getFirst()));
+            case STRING_AGG ->
+                types.size() == 3
+                        && types.getLast().equals(Type.TEXT)
+                        && types.get(1).equals(types.getFirst())
+                        && (types.getFirst().isArray()
+                                || List.of(Type.TEXT, Type.BYTEA).contains(types.getFirst()));
             case MIN, MAX, SINGLE_VALUE -> types.size() == 1;
             case ARG_MIN, ARG_MAX -> types.size() >= 2;
             case BOOL_AND, BOOL_OR -> types.equals(List.of(Type.BOOLEAN));
@@ -137,7 +141,8 @@ case STRING_AGG -> types.size() == 3 && types.getLast().equals(Type.TEXT) && typ
     }
 
     private static ProvedAggregate extreme(boolean greatest, List<Type> types) {
-        if (types.size() > 2 || types.stream().anyMatch(type -> type.layout() == Type.Layout.TEXT || type.equals(Type.UUID))) {
+        if (types.size() > 2
+                || types.stream().anyMatch(type -> type.layout() == Type.Layout.TEXT || type.equals(Type.UUID))) {
             Set<Law> laws = ProvedLaws.ofModel(TextExtreme.model(greatest, types.size()));
             return new ProvedAggregate(types.getFirst(), types, laws, () -> new TextExtreme(greatest, types));
         }

@@ -1,14 +1,16 @@
 package dev.tideline.columns;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
 import java.util.regex.Pattern;
-import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
 /** PostgreSQL's text form of an array, such as <code>{1,NULL,"a b"}</code>. */
 public final class ArrayText {
-    private static final Pattern BOUNDS = Pattern.compile("\\[\\s*(?:([+-]?\\d{1,9})\\s*:\\s*)?([+-]?\\d{1,9})\\s*]\\s*(=)?\\s*");
+    private static final Pattern BOUNDS =
+            Pattern.compile("\\[\\s*(?:([+-]?\\d{1,9})\\s*:\\s*)?([+-]?\\d{1,9})\\s*]\\s*(=)?\\s*");
 
     private final byte[] bytes;
     private final int from;
@@ -36,7 +38,9 @@ public final class ArrayText {
             if (element == null) {
                 text.append("NULL");
             } else if (element.equalsIgnoreCase("NULL") || needsQuotes(element, "{},\"\\")) {
-                text.append('"').append(element.replace("\\", "\\\\").replace("\"", "\\\"")).append('"');
+                text.append('"')
+                        .append(element.replace("\\", "\\\\").replace("\"", "\\\""))
+                        .append('"');
             } else {
                 text.append(element);
             }
@@ -146,6 +150,7 @@ public final class ArrayText {
     }
 
     private SqlException malformed() {
-        return new SqlException(SqlState.INVALID_TEXT, "malformed array literal: \"" + Utf8.excerpt(bytes, from, to) + "\"");
+        return new SqlException(
+                SqlState.INVALID_TEXT, "malformed array literal: \"" + Utf8.excerpt(bytes, from, to) + "\"");
     }
 }

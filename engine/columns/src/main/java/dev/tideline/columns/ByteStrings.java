@@ -1,6 +1,7 @@
 package dev.tideline.columns;
 
 import java.util.HexFormat;
+
 /**
  * The values of a BYTEA. Each byte is held as the character that is one greater, so a value is UTF-8 with no zero in it,
  * sorts as its bytes do, and is as long in characters as it is in bytes.
@@ -36,7 +37,9 @@ public final class ByteStrings {
         for (int at = from; at < to; at++) {
             if (text[at] != ' ' && text[at] != '\n' && text[at] != '\t' && text[at] != '\r') {
                 if (at + 1 == to || !HexFormat.isHexDigit(text[at]) || !HexFormat.isHexDigit(text[at + 1])) {
-                    throw new SqlException(SqlState.INVALID_PARAMETER, "invalid hexadecimal data: it must be pairs of the digits 0 to f");
+                    throw new SqlException(
+                            SqlState.INVALID_PARAMETER,
+                            "invalid hexadecimal data: it must be pairs of the digits 0 to f");
                 }
                 packed.append((char) (HexFormat.fromHexDigit(text[at]) * 16 + HexFormat.fromHexDigit(text[++at]) + 1));
             }
@@ -52,7 +55,10 @@ public final class ByteStrings {
             if (value == '\\' && at + 1 < to && text[at + 1] == '\\') {
                 at++;
             } else if (value == '\\') {
-                if (at + 3 >= to || !isDigit(text[at + 1], '3') || !isDigit(text[at + 2], '7') || !isDigit(text[at + 3], '7')) {
+                if (at + 3 >= to
+                        || !isDigit(text[at + 1], '3')
+                        || !isDigit(text[at + 2], '7')
+                        || !isDigit(text[at + 3], '7')) {
                     throw Utf8.invalid(SqlState.INVALID_TEXT, "bytea", Utf8.excerpt(text, from, to));
                 }
                 value = (text[at + 1] - '0') * 64 + (text[at + 2] - '0') * 8 + text[at + 3] - '0';

@@ -1,12 +1,13 @@
 package dev.tideline.columns;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.nio.ByteOrder;
 import java.util.List;
-import java.lang.invoke.MethodHandles;
 import org.jspecify.annotations.Nullable;
-import java.lang.invoke.VarHandle;
+
 /**
  * Goes through the members of a JSON object, or the elements of an array. The text was checked when it became a value, so
  * this only looks for where things end, and builds nothing.

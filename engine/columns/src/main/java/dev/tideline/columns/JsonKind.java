@@ -1,6 +1,7 @@
 package dev.tideline.columns;
 
 import java.util.Locale;
+
 /** What a JSON value is, in the order in which JSONB sorts them. */
 public enum JsonKind {
     NULL,

@@ -1,12 +1,13 @@
 package dev.tideline.columns;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Checks JSON, and writes it as PostgreSQL prints a JSONB: with one space after each comma and colon, numbers without
  * exponents, the fewest escapes, and each key once, the shortest first.
@@ -20,7 +21,8 @@ public final class JsonNormalizer {
     /** @param from where its text is in the output, as is {@code to} */
     private record Member(Utf8Span key, int from, int to) {}
 
-    private static final Comparator<Member> KEY_ORDER = Comparator.<Member>comparingInt(member -> member.key().length()).thenComparing(Member::key);
+    private static final Comparator<Member> KEY_ORDER =
+            Comparator.<Member>comparingInt(member -> member.key().length()).thenComparing(Member::key);
 
     private final Utf8Span text;
     private final byte[] bytes;
@@ -117,7 +119,8 @@ public final class JsonNormalizer {
         out.truncate(start);
         for (int index = 0; index < members.size(); index++) {
             Member member = members.get(index);
-            if (index + 1 == members.size() || !member.key().equals(members.get(index + 1).key())) {
+            if (index + 1 == members.size()
+                    || !member.key().equals(members.get(index + 1).key())) {
                 if (out.size() > start) {
                     out.int8(',').int8(' ');
                 }
@@ -201,7 +204,8 @@ public final class JsonNormalizer {
         Numerics.packExactly(number);
         out.add(number.toPlainString());
         if (out.size() - 2L * text.length() > MAX_ADDED_BYTES) {
-            throw new ValueTooLargeException("Writing out the exponents of a JSONB may add at most %d MB.".formatted(MAX_ADDED_BYTES >> 20));
+            throw new ValueTooLargeException(
+                    "Writing out the exponents of a JSONB may add at most %d MB.".formatted(MAX_ADDED_BYTES >> 20));
         }
     }
 
@@ -267,6 +271,11 @@ public final class JsonNormalizer {
         return new SqlException(
                 SqlState.INVALID_TEXT,
                 "invalid input syntax for type json: "
-                        + (at >= text.to() ? "it ends too soon" : "\"%s\" is not expected at byte %d".formatted(Utf8.string(bytes, at, Math.min(at + 20, text.to())), at - text.from() + 1)));
+                        + (at >= text.to()
+                                ? "it ends too soon"
+                                : "\"%s\" is not expected at byte %d"
+                                        .formatted(
+                                                Utf8.string(bytes, at, Math.min(at + 20, text.to())),
+                                                at - text.from() + 1)));
     }
 }

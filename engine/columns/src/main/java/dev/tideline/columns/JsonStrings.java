@@ -1,6 +1,7 @@
 package dev.tideline.columns;
 
 import java.util.HexFormat;
+
 /** JSON's quotes and escapes. */
 public final class JsonStrings {
     private static final String ESCAPED = "\"\\\b\f\n\r\t/";
@@ -18,7 +19,10 @@ public final class JsonStrings {
             if (next == '"' || next == '\\' || (next >= 0 && next < ' ')) {
                 out.add(bytes, copied, at).int8('\\');
                 int known = ESCAPED.indexOf(next);
-                out.add(known >= 0 ? LETTERS.substring(known, known + 1) : "u00" + HexFormat.of().toHexDigits(next));
+                out.add(
+                        known >= 0
+                                ? LETTERS.substring(known, known + 1)
+                                : "u00" + HexFormat.of().toHexDigits(next));
                 copied = at + 1;
             }
         }
@@ -37,17 +41,21 @@ public final class JsonStrings {
         }
         String text = unescaped(inside.toString());
         if (text.indexOf(0) >= 0) {
-            throw new SqlException(SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence: \\u0000 cannot be converted to text");
+            throw new SqlException(
+                    SqlState.UNTRANSLATABLE_CHARACTER,
+                    "unsupported Unicode escape sequence: \\u0000 cannot be converted to text");
         }
         if (text.codePoints().anyMatch(point -> Character.getType(point) == Character.SURROGATE)) {
-            throw new SqlException(SqlState.INVALID_TEXT, "invalid input syntax for type json: Unicode surrogates must come in pairs");
+            throw new SqlException(
+                    SqlState.INVALID_TEXT, "invalid input syntax for type json: Unicode surrogates must come in pairs");
         }
         return Utf8Span.of(text);
     }
 
     /** Whether a sound string stands for this text. It never fails. */
     static boolean spells(Utf8Span string, Utf8Span text) {
-        return unescaped(string.part(string.from() + 1, string.to() - 1).toString()).equals(text.toString());
+        return unescaped(string.part(string.from() + 1, string.to() - 1).toString())
+                .equals(text.toString());
     }
 
     static boolean isEscape(int letter) {

@@ -1,6 +1,7 @@
 package dev.tideline.columns;
 
 import java.math.BigDecimal;
+
 /** Keys that sort as PostgreSQL sorts JSONB: by kind, then containers by their size, and then by what they hold. */
 final class JsonbOrder {
     private JsonbOrder() {}
@@ -17,14 +18,15 @@ final class JsonbOrder {
 
     private static void add(Utf8Span value, ByteBuilder key) {
         JsonKind kind = JsonKind.of(value);
-        key.int8(switch (kind) {
-            case NULL -> 'a';
-            case STRING -> 'b';
-            case NUMBER -> 'c';
-            case BOOLEAN -> value.first();
-            case ARRAY -> 'x';
-            case OBJECT -> 'y';
-        });
+        key.int8(
+                switch (kind) {
+                    case NULL -> 'a';
+                    case STRING -> 'b';
+                    case NUMBER -> 'c';
+                    case BOOLEAN -> value.first();
+                    case ARRAY -> 'x';
+                    case OBJECT -> 'y';
+                });
         if (kind == JsonKind.STRING) {
             PackedArray.add(key, JsonStrings.unquoted(value));
         } else if (kind == JsonKind.NUMBER) {

@@ -1,9 +1,10 @@
 package dev.tideline.columns;
 
-import java.util.ArrayList;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The values of arrays. An array is its elements laid end to end, each in a form that shows where it ends and that sorts as
  * the element does, with NULL last. So arrays sort as their bytes do, and joining two is joining their bytes.
@@ -137,7 +138,8 @@ public final class PackedArray {
         return switch (layout) {
             case LONG -> readLong(bytes, at);
             case DOUBLE -> Double.longBitsToDouble(ordered(readLong(bytes, at)));
-            case WIDE -> WideVector.join(readLong(bytes, at + 1), readLong(bytes, afterLong(bytes, at + 1)) ^ Long.MIN_VALUE);
+            case WIDE ->
+                WideVector.join(readLong(bytes, at + 1), readLong(bytes, afterLong(bytes, at + 1)) ^ Long.MIN_VALUE);
             case TEXT -> readText(bytes, at + 1);
         };
     }
@@ -161,11 +163,16 @@ public final class PackedArray {
         ByteBuilder out = new ByteBuilder();
         for (int index = 0; index < elements.size(); index++) {
             Object value = elements.get(index);
-            add(out, value == null ? null : switch (element.key()) {
-                case OrderedKey.Itself _ -> (double) value + 0.0;
-                case OrderedKey.Derived derived -> derived.function().apply(value);
-                case OrderedKey.None _ -> throw element.noEquality();
-            });
+            add(
+                    out,
+                    value == null
+                            ? null
+                            : switch (element.key()) {
+                                case OrderedKey.Itself _ -> (double) value + 0.0;
+                                case OrderedKey.Derived derived ->
+                                    derived.function().apply(value);
+                                case OrderedKey.None _ -> throw element.noEquality();
+                            });
         }
         return out.span();
     }

@@ -1,8 +1,9 @@
 package dev.tideline.columns;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
 /** The values of a RECORD: a {@link PackedArray} of two texts. The first has the keys of its fields, and the second is its text. */
 public final class PackedRecord {
     private PackedRecord() {}
@@ -15,7 +16,9 @@ public final class PackedRecord {
             Object field = fields.get(index);
             Type type = types.get(index);
             // Records with decimals of two scales may meet.
-            Object comparable = field != null && type.kind() == Type.Kind.DECIMAL ? Numerics.pack(Numerics.number(field, type)) : field;
+            Object comparable = field != null && type.kind() == Type.Kind.DECIMAL
+                    ? Numerics.pack(Numerics.number(field, type))
+                    : field;
             keys.add(PackedArray.keys(PackedArray.just(comparable), type.isDecimal() ? Type.TEXT : type));
             text.add(field == null ? "" : quoted(type.format(field, zone)));
         }
@@ -31,10 +34,13 @@ public final class PackedRecord {
     }
 
     private static String part(Object record, int index) {
-        return (String) PackedArray.elements(Utf8Span.of((String) record), Type.TEXT).get(index);
+        return (String)
+                PackedArray.elements(Utf8Span.of((String) record), Type.TEXT).get(index);
     }
 
     private static String quoted(String field) {
-        return ArrayText.needsQuotes(field, "(),\"\\") ? '"' + field.replace("\\", "\\\\").replace("\"", "\"\"") + '"' : field;
+        return ArrayText.needsQuotes(field, "(),\"\\")
+                ? '"' + field.replace("\\", "\\\\").replace("\"", "\"\"") + '"'
+                : field;
     }
 }

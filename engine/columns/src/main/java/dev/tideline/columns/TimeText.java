@@ -18,7 +18,8 @@ public final class TimeText {
     private static final long LAST_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
     private static final Pattern SUFFIX = Pattern.compile(
             "(?i)\\s*+(?<zone>[+-]\\d{1,2}(?::?\\d\\d){0,2}|(?:utc|gmt)[+-][\\d:]++|[a-z]++/[\\w/+-]++|(?!(?:ad|bc)\\b)[a-z]++)?\\s*+(?:ad|(?<bc>bc))?\\s*+(?<late>[+-]\\d\\d(?::\\d\\d){0,2})?");
-    private static final Pattern OTHER_CLOCK = Pattern.compile("(?i)allballs|t?\\d{4}(\\d\\d(\\.\\d+)?)?( .*|[-+][\\d:]+)?|t\\d\\d?:.*");
+    private static final Pattern OTHER_CLOCK =
+            Pattern.compile("(?i)allballs|t?\\d{4}(\\d\\d(\\.\\d+)?)?( .*|[-+][\\d:]+)?|t\\d\\d?:.*");
 
     private static final int NO_OFFSET = Integer.MIN_VALUE;
     private static final Pattern WORD = Pattern.compile("(?i)[+-]?infinity|epoch|now|today|tomorrow|yesterday");
@@ -75,11 +76,17 @@ public final class TimeText {
         while (from + digits < to && Utf8.isDigit(bytes[from + digits])) {
             digits++;
         }
-        if (from + digits < to && bytes[from + digits] == '-' && digits > 2 && Utf8.string(bytes, from, to).contains(":")) {
+        if (from + digits < to
+                && bytes[from + digits] == '-'
+                && digits > 2
+                && Utf8.string(bytes, from, to).contains(":")) {
             return text.read().microsOfDay;
         }
-        if (OTHER_CLOCK.matcher(digits == 1 || digits == 2 ? "" : Utf8.string(bytes, from, to)).matches()) {
-            throw SqlException.notSupported("A time in another form than HH:MI:SS, as '" + Utf8.string(bytes, from, to) + "' is,");
+        if (OTHER_CLOCK
+                .matcher(digits == 1 || digits == 2 ? "" : Utf8.string(bytes, from, to))
+                .matches()) {
+            throw SqlException.notSupported(
+                    "A time in another form than HH:MI:SS, as '" + Utf8.string(bytes, from, to) + "' is,");
         }
         text.readTime();
         if (text.at < to) {

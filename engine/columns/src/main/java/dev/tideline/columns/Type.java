@@ -1,9 +1,9 @@
 package dev.tideline.columns;
 
-import java.util.stream.Stream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,13 @@ public abstract sealed class Type
                 TextType,
                 DateType,
                 TimestampType,
-                IntervalType, TimeOfDayType, UuidType, ByteaType, JsonType, ArrayType, RecordType {
+                IntervalType,
+                TimeOfDayType,
+                UuidType,
+                ByteaType,
+                JsonType,
+                ArrayType,
+                RecordType {
     public enum Kind {
         BOOLEAN,
         SMALLINT,
@@ -287,7 +293,8 @@ public abstract sealed class Type
     }
 
     public final SqlException noEquality() {
-        return new SqlException(SqlState.UNDEFINED_FUNCTION, "could not identify an equality operator for type " + postgres.longName());
+        return new SqlException(
+                SqlState.UNDEFINED_FUNCTION, "could not identify an equality operator for type " + postgres.longName());
     }
 
     final SqlException badBinary() {

@@ -1,8 +1,9 @@
 package dev.tideline.columns;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import java.nio.charset.StandardCharsets;
+
 /** Some bytes of an array that never changes, and which are a value that is held as text. It spares making a string. */
 public final class Utf8Span implements Comparable<Utf8Span> {
     private final byte[] bytes;

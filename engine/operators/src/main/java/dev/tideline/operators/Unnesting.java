@@ -1,17 +1,18 @@
 package dev.tideline.operators;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
-import java.util.List;
 import dev.tideline.columns.PackedArray;
-import dev.tideline.plan.Plan;
 import dev.tideline.columns.Sink;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
+import dev.tideline.plan.Plan;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /** Gives each row once for each element of its arrays, a batch at a time, however long they are. */
 final class Unnesting implements Sink {
     private final List<Integer> arrays;
@@ -20,7 +21,10 @@ final class Unnesting implements Sink {
 
     Unnesting(Plan.Unnest step, Sink out) {
         this.arrays = step.arrays();
-        this.elementTypes = arrays.stream().map(step.input().types()::get).map(Type::element).toList();
+        this.elementTypes = arrays.stream()
+                .map(step.input().types()::get)
+                .map(Type::element)
+                .toList();
         this.out = out;
     }
 
@@ -43,7 +47,11 @@ final class Unnesting implements Sink {
                     if (next[array] == spans[array].to()) {
                         output.elements[array].addNull();
                     } else {
-                        next[array] = PackedArray.read(spans[array].bytes(), next[array], elementTypes.get(array).layout(), output.elements[array]);
+                        next[array] = PackedArray.read(
+                                spans[array].bytes(),
+                                next[array],
+                                elementTypes.get(array).layout(),
+                                output.elements[array]);
                         more |= next[array] < spans[array].to();
                     }
                 }
@@ -64,7 +72,8 @@ final class Unnesting implements Sink {
     /** The rows that have not gone on yet. */
     private final class Output {
         private final Batch input;
-        private final VectorBuilder[] elements = elementTypes.stream().map(VectorBuilder::new).toArray(VectorBuilder[]::new);
+        private final VectorBuilder[] elements =
+                elementTypes.stream().map(VectorBuilder::new).toArray(VectorBuilder[]::new);
         private final VectorBuilder places = new VectorBuilder(Type.BIGINT);
         private final int[] rows = new int[Batch.USUAL_ROWS];
 
@@ -81,7 +90,8 @@ final class Unnesting implements Sink {
         void send() {
             Cancellation.check();
             if (places.size() > 0) {
-                List<Vector> columns = new ArrayList<>(input.gather(rows, places.size()).columns());
+                List<Vector> columns =
+                        new ArrayList<>(input.gather(rows, places.size()).columns());
                 Arrays.stream(elements).map(VectorBuilder::build).forEach(columns::add);
                 columns.add(places.build());
                 out.accept(new Batch(places.size(), columns));

@@ -1,48 +1,43 @@
 package dev.tideline.plan;
 
-import dev.tideline.plan.function.ArrayFunctions;
-import dev.tideline.columns.ByteBuilder;
-import dev.tideline.plan.function.ByteFunctions;
-import dev.tideline.plan.function.ClockFunctions;
-import dev.tideline.columns.Interval;
-import dev.tideline.plan.function.JsonBuilding;
-import dev.tideline.columns.JsonCursor;
-import dev.tideline.plan.function.JsonEditing;
-import dev.tideline.plan.function.JsonFunctions;
-import dev.tideline.columns.JsonKind;
-import java.util.List;
-import dev.tideline.columns.OrderedKey;
-import dev.tideline.columns.PackedArray;
-import dev.tideline.columns.PackedRecord;
-import dev.tideline.plan.function.QuotingFunctions;
-import dev.tideline.columns.Type;
 import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
+import static dev.tideline.columns.Type.BYTEA;
 import static dev.tideline.columns.Type.DATE;
 import static dev.tideline.columns.Type.DOUBLE;
 import static dev.tideline.columns.Type.INTEGER;
-import static dev.tideline.columns.Type.TEXT;
-import static dev.tideline.columns.Type.TEXT_ARRAY;
-import static dev.tideline.columns.Type.BYTEA;
+import static dev.tideline.columns.Type.INTERVAL;
 import static dev.tideline.columns.Type.JSON;
 import static dev.tideline.columns.Type.JSONB;
+import static dev.tideline.columns.Type.TEXT;
+import static dev.tideline.columns.Type.TEXT_ARRAY;
 import static dev.tideline.columns.Type.TIME;
 import static dev.tideline.columns.Type.TIMESTAMP;
-import static dev.tideline.columns.Type.INTERVAL;
-import static dev.tideline.plan.function.Declaration.partial;
-import static dev.tideline.plan.function.Declaration.seeingNulls;
-import static dev.tideline.plan.function.SqlSignature.generic;
-import static dev.tideline.plan.function.TypeRule.the;
-import static dev.tideline.plan.function.TypeRule.Generic.ANY;
-import static dev.tideline.plan.function.TypeRule.Generic.ARRAY;
-import static dev.tideline.plan.function.TypeRule.Generic.ELEMENT;
 import static dev.tideline.plan.function.Arguments.truth;
 import static dev.tideline.plan.function.Declaration.evaluatedBy;
 import static dev.tideline.plan.function.Declaration.onBytes;
 import static dev.tideline.plan.function.Declaration.onDouble;
+import static dev.tideline.plan.function.Declaration.partial;
 import static dev.tideline.plan.function.Declaration.plain;
+import static dev.tideline.plan.function.Declaration.seeingNulls;
+import static dev.tideline.plan.function.SqlSignature.generic;
 import static dev.tideline.plan.function.SqlSignature.sql;
+import static dev.tideline.plan.function.TypeRule.Generic.ANY;
+import static dev.tideline.plan.function.TypeRule.Generic.ARRAY;
+import static dev.tideline.plan.function.TypeRule.Generic.ELEMENT;
+import static dev.tideline.plan.function.TypeRule.the;
 
+import dev.tideline.columns.ByteBuilder;
+import dev.tideline.columns.Interval;
+import dev.tideline.columns.JsonCursor;
+import dev.tideline.columns.JsonKind;
+import dev.tideline.columns.OrderedKey;
+import dev.tideline.columns.PackedArray;
+import dev.tideline.columns.PackedRecord;
+import dev.tideline.columns.Type;
+import dev.tideline.plan.function.ArrayFunctions;
+import dev.tideline.plan.function.ByteFunctions;
+import dev.tideline.plan.function.ClockFunctions;
 import dev.tideline.plan.function.Declaration;
 import dev.tideline.plan.function.FailureRule;
 import dev.tideline.plan.function.Implementation.IntervalKernel;
@@ -51,12 +46,17 @@ import dev.tideline.plan.function.Implementation.PowerKernel;
 import dev.tideline.plan.function.Implementation.RoundingKernel;
 import dev.tideline.plan.function.Implementation.TimeKernel;
 import dev.tideline.plan.function.Implementation.ZoneKernel;
+import dev.tideline.plan.function.JsonBuilding;
+import dev.tideline.plan.function.JsonEditing;
+import dev.tideline.plan.function.JsonFunctions;
 import dev.tideline.plan.function.MathFunctions;
 import dev.tideline.plan.function.NullRule;
 import dev.tideline.plan.function.OrderRule;
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.plan.function.Stability;
 import dev.tideline.plan.function.TextBytes;
 import dev.tideline.plan.function.TextFunctions;
+import java.util.List;
 
 /**
  * The scalar functions, with PostgreSQL's meanings, by the names under which plans carry them. All arithmetic is checked.
@@ -187,7 +187,8 @@ public enum Function {
     CONCAT(onBytes(TextBytes::concat).also(sql(BYTEA, "||", BYTEA, BYTEA)).neverFails()),
     LENGTH(onBytes(
                     sql(INTEGER, "length", TEXT).alias("char_length").alias("character_length"),
-                    call -> call.give(call.text(0).characters())).also(sql(INTEGER, "length", BYTEA).alias("octet_length"))
+                    call -> call.give(call.text(0).characters()))
+            .also(sql(INTEGER, "length", BYTEA).alias("octet_length"))
             .neverFails()),
     OCTET_LENGTH(onBytes(
                     sql(INTEGER, "octet_length", TEXT),
@@ -205,11 +206,14 @@ public enum Function {
             .neverFails()),
     SUBSTRING(onBytes(
                     sql(TEXT, "substring", TEXT, BIGINT, BIGINT).alias("substr").withDefaults(Long.MAX_VALUE),
-                    TextBytes::substring).also(sql(BYTEA, "substring", BYTEA, BIGINT, BIGINT).alias("substr").withDefaults(Long.MAX_VALUE))
+                    TextBytes::substring)
+            .also(sql(BYTEA, "substring", BYTEA, BIGINT, BIGINT).alias("substr").withDefaults(Long.MAX_VALUE))
             .fails(FailureRule.IF_LAST_IS_NEGATIVE)),
     LEFT(onBytes(sql(TEXT, "left", TEXT, BIGINT), TextBytes::left).neverFails()),
     RIGHT(onBytes(sql(TEXT, "right", TEXT, BIGINT), TextBytes::right).neverFails()),
-    STRPOS(onBytes(sql(INTEGER, "strpos", TEXT, TEXT), TextBytes::position).also(sql(INTEGER, "position", BYTEA, BYTEA)).neverFails()),
+    STRPOS(onBytes(sql(INTEGER, "strpos", TEXT, TEXT), TextBytes::position)
+            .also(sql(INTEGER, "position", BYTEA, BYTEA))
+            .neverFails()),
     STARTS_WITH(onBytes(
                     sql(BOOLEAN, "starts_with", TEXT, TEXT),
                     call -> call.give(call.text(0).startsWith(call.text(1)) ? 1 : 0))
@@ -266,91 +270,235 @@ public enum Function {
     CAST_IN_ZONE(evaluatedBy(ZoneKernel.CAST)),
 
     /** What is compared and sorted in the place of a value that is not its own key. */
-    KEY_OF(plain(in -> ((OrderedKey.Derived) in.type(0).key()).function().apply(in.value(0))).neverFails()),
+    KEY_OF(plain(in -> ((OrderedKey.Derived) in.type(0).key()).function().apply(in.value(0)))
+            .neverFails()),
     /** Fields, then a zone. */
-    ROW(seeingNulls(generic(the(Type.RECORD), "row", ANY).variadic().inZone(), in -> PackedRecord.of(in.values(in.size() - 1), in.types(), in.zone())).neverFails().givesNull(NullRule.NEVER)),
+    ROW(seeingNulls(
+                    generic(the(Type.RECORD), "row", ANY).variadic().inZone(),
+                    in -> PackedRecord.of(in.values(in.size() - 1), in.types(), in.zone()))
+            .neverFails()
+            .givesNull(NullRule.NEVER)),
 
     FORMAT(seeingNulls(generic(the(TEXT), "format", the(TEXT), ANY).variadic().inZone(), QuotingFunctions::format)),
-    QUOTE_IDENT(plain(sql(TEXT, "quote_ident", TEXT), in -> QuotingFunctions.name(in.text(0))).neverFails()),
+    QUOTE_IDENT(plain(sql(TEXT, "quote_ident", TEXT), in -> QuotingFunctions.name(in.text(0)))
+            .neverFails()),
     QUOTE_LITERAL(plain(in -> QuotingFunctions.literal(in.text(0))).neverFails()),
 
-    MAKE_TIME(plain(sql(TIME, "make_time", BIGINT, BIGINT, DOUBLE), in -> ClockFunctions.make(in.integer(0), in.integer(1), in.real(2)))),
+    MAKE_TIME(plain(
+            sql(TIME, "make_time", BIGINT, BIGINT, DOUBLE),
+            in -> ClockFunctions.make(in.integer(0), in.integer(1), in.real(2)))),
     TIME_OF_TIMESTAMP(plain(in -> Math.floorMod(in.integer(0), Interval.DAY)).neverFails()),
     TIME_OF_INTERVAL(plain(in -> ClockFunctions.shift(0, in.value(0), 1)).neverFails()),
     INTERVAL_OF_TIME(plain(in -> new Interval(0, 0, in.integer(0)).pack()).neverFails()),
-    TIME_DIFFERENCE(plain(sql(INTERVAL, "-", TIME, TIME), in -> new Interval(0, 0, in.integer(0) - in.integer(1)).pack()).neverFails()),
-    TIME_PLUS(plain(sql(TIME, "+", TIME, INTERVAL), in -> ClockFunctions.shift(in.integer(0), in.value(1), 1)).also(sql(TIME, "+", INTERVAL, TIME).swapped()).neverFails()),
-    TIME_MINUS(plain(sql(TIME, "-", TIME, INTERVAL), in -> ClockFunctions.shift(in.integer(0), in.value(1), -1)).neverFails()),
-    DATE_AT_TIME(plain(sql(TIMESTAMP, "+", DATE, TIME), in -> ClockFunctions.onDate(in.integer(0), in.integer(1))).also(sql(TIMESTAMP, "+", TIME, DATE).swapped())),
+    TIME_DIFFERENCE(plain(
+                    sql(INTERVAL, "-", TIME, TIME), in -> new Interval(0, 0, in.integer(0) - in.integer(1)).pack())
+            .neverFails()),
+    TIME_PLUS(plain(sql(TIME, "+", TIME, INTERVAL), in -> ClockFunctions.shift(in.integer(0), in.value(1), 1))
+            .also(sql(TIME, "+", INTERVAL, TIME).swapped())
+            .neverFails()),
+    TIME_MINUS(plain(sql(TIME, "-", TIME, INTERVAL), in -> ClockFunctions.shift(in.integer(0), in.value(1), -1))
+            .neverFails()),
+    DATE_AT_TIME(plain(sql(TIMESTAMP, "+", DATE, TIME), in -> ClockFunctions.onDate(in.integer(0), in.integer(1)))
+            .also(sql(TIMESTAMP, "+", TIME, DATE).swapped())),
 
     ENCODE(plain(sql(TEXT, "encode", BYTEA, TEXT), in -> ByteFunctions.encode(in.text(0), in.text(1)))),
     DECODE(plain(sql(BYTEA, "decode", TEXT, TEXT), in -> ByteFunctions.decode(in.bytes(0), in.text(1)))),
     CONVERT_TO(plain(sql(BYTEA, "convert_to", TEXT, TEXT), in -> ByteFunctions.ofText(in.text(0), in.text(1)))),
     CONVERT_FROM(plain(sql(TEXT, "convert_from", BYTEA, TEXT), in -> ByteFunctions.toText(in.text(0), in.text(1)))),
     GET_BYTE(plain(sql(INTEGER, "get_byte", BYTEA, BIGINT), in -> ByteFunctions.byteAt(in.text(0), in.integer(1)))),
-    MD5_OF_BYTES(plain(sql(TEXT, "md5", BYTEA), in -> ByteFunctions.encode(ByteFunctions.hash("MD5", in.text(0)), "hex")).neverFails()),
-    SHA256(plain(sql(BYTEA, "sha256", BYTEA), in -> ByteFunctions.hash("SHA-256", in.text(0))).neverFails()),
-    SHA512(plain(sql(BYTEA, "sha512", BYTEA), in -> ByteFunctions.hash("SHA-512", in.text(0))).neverFails()),
+    MD5_OF_BYTES(plain(
+                    sql(TEXT, "md5", BYTEA), in -> ByteFunctions.encode(ByteFunctions.hash("MD5", in.text(0)), "hex"))
+            .neverFails()),
+    SHA256(plain(sql(BYTEA, "sha256", BYTEA), in -> ByteFunctions.hash("SHA-256", in.text(0)))
+            .neverFails()),
+    SHA512(plain(sql(BYTEA, "sha512", BYTEA), in -> ByteFunctions.hash("SHA-512", in.text(0)))
+            .neverFails()),
 
     /** Its arguments are the elements, all of one type. */
     ARRAY_OF(seeingNulls(ArrayFunctions::of).neverFails().givesNull(NullRule.NEVER)),
     ARRAY_ELEMENT(plain(ArrayFunctions::element).neverFails().givesNull(NullRule.ANY_TIME)),
-    ARRAY_SLICE(plain(in -> ArrayFunctions.slice(in.bytes(0), in.integer(1), in.integer(2))).neverFails()),
+    ARRAY_SLICE(plain(in -> ArrayFunctions.slice(in.bytes(0), in.integer(1), in.integer(2)))
+            .neverFails()),
     /** A value, an array of its type, and which outcomes of comparing them count. */
     ANY_ELEMENT(seeingNulls(ArrayFunctions::any).neverFails()),
-    CARDINALITY(plain(generic(the(INTEGER), "cardinality", ARRAY), in -> (long) PackedArray.count(in.bytes(0))).neverFails()),
-    ARRAY_LENGTH(partial(generic(the(INTEGER), "array_length", ARRAY, the(BIGINT)).alias("array_upper"), in -> ArrayFunctions.ifItHas(in.integer(1), in.bytes(0), length -> length)).neverFails()),
-    ARRAY_LOWER(partial(generic(the(INTEGER), "array_lower", ARRAY, the(BIGINT)), in -> ArrayFunctions.ifItHas(in.integer(1), in.bytes(0), _ -> 1L)).neverFails()),
-    ARRAY_NDIMS(partial(generic(the(INTEGER), "array_ndims", ARRAY), in -> ArrayFunctions.ifItHas(1, in.bytes(0), _ -> 1L)).neverFails()),
-    ARRAY_DIMS(partial(generic(the(TEXT), "array_dims", ARRAY), in -> ArrayFunctions.ifItHas(1, in.bytes(0), length -> "[1:" + length + "]")).neverFails()),
+    CARDINALITY(plain(generic(the(INTEGER), "cardinality", ARRAY), in -> (long) PackedArray.count(in.bytes(0)))
+            .neverFails()),
+    ARRAY_LENGTH(partial(
+                    generic(the(INTEGER), "array_length", ARRAY, the(BIGINT)).alias("array_upper"),
+                    in -> ArrayFunctions.ifItHas(in.integer(1), in.bytes(0), length -> length))
+            .neverFails()),
+    ARRAY_LOWER(partial(
+                    generic(the(INTEGER), "array_lower", ARRAY, the(BIGINT)),
+                    in -> ArrayFunctions.ifItHas(in.integer(1), in.bytes(0), _ -> 1L))
+            .neverFails()),
+    ARRAY_NDIMS(
+            partial(generic(the(INTEGER), "array_ndims", ARRAY), in -> ArrayFunctions.ifItHas(1, in.bytes(0), _ -> 1L))
+                    .neverFails()),
+    ARRAY_DIMS(partial(
+                    generic(the(TEXT), "array_dims", ARRAY),
+                    in -> ArrayFunctions.ifItHas(1, in.bytes(0), length -> "[1:" + length + "]"))
+            .neverFails()),
     ARRAY_CAT(seeingNulls(generic(ARRAY, "array_cat", ARRAY, ARRAY).alias("||"), ArrayFunctions::join)
             .also(generic(ARRAY, "array_append", ARRAY, ELEMENT).alias("||"))
-            .also(generic(ARRAY, "array_prepend", ELEMENT, ARRAY).alias("||")).neverFails()),
-    ARRAY_POSITION(seeingNulls(generic(the(INTEGER), "array_position", ARRAY, ELEMENT, the(BIGINT)).withDefaults(1L), ArrayFunctions::position)),
-    ARRAY_POSITIONS(seeingNulls(generic(the(Type.arrayOf(INTEGER)), "array_positions", ARRAY, ELEMENT), in -> in.isNull(0) ? null : PackedArray.of(ArrayFunctions.positions(in, 1)))),
-    ARRAY_REPLACE(seeingNulls(generic(ARRAY, "array_replace", ARRAY, ELEMENT, ELEMENT), ArrayFunctions::replace).also(generic(ARRAY, "array_remove", ARRAY, ELEMENT))),
-    ARRAY_CONTAINS(plain(generic(the(BOOLEAN), "@>", ARRAY, ARRAY), ArrayFunctions::contains).also(generic(the(BOOLEAN), "<@", ARRAY, ARRAY).swapped()).fails(FailureRule.IF_FIRST_IS_JSON)),
-    ARRAY_OVERLAPS(plain(generic(the(BOOLEAN), "&&", ARRAY, ARRAY), ArrayFunctions::overlaps).fails(FailureRule.IF_FIRST_IS_JSON)),
-    TRIM_ARRAY(plain(generic(ARRAY, "trim_array", ARRAY, the(BIGINT)), in -> ArrayFunctions.trim(in.bytes(0), in.integer(1)))),
-    ARRAY_TO_STRING(seeingNulls(generic(the(TEXT), "array_to_string", ARRAY, the(TEXT)).inZone(), ArrayFunctions::toText).also(generic(the(TEXT), "array_to_string", ARRAY, the(TEXT), the(TEXT)).inZone()).neverFails()),
-    STRING_TO_ARRAY(seeingNulls(sql(TEXT_ARRAY, "string_to_array", TEXT, TEXT).alias("string_to_table"), ArrayFunctions::ofText).also(sql(TEXT_ARRAY, "string_to_array", TEXT, TEXT, TEXT).alias("string_to_table")).neverFails()),
+            .also(generic(ARRAY, "array_prepend", ELEMENT, ARRAY).alias("||"))
+            .neverFails()),
+    ARRAY_POSITION(seeingNulls(
+            generic(the(INTEGER), "array_position", ARRAY, ELEMENT, the(BIGINT)).withDefaults(1L),
+            ArrayFunctions::position)),
+    ARRAY_POSITIONS(seeingNulls(
+            generic(the(Type.arrayOf(INTEGER)), "array_positions", ARRAY, ELEMENT),
+            in -> in.isNull(0) ? null : PackedArray.of(ArrayFunctions.positions(in, 1)))),
+    ARRAY_REPLACE(seeingNulls(generic(ARRAY, "array_replace", ARRAY, ELEMENT, ELEMENT), ArrayFunctions::replace)
+            .also(generic(ARRAY, "array_remove", ARRAY, ELEMENT))),
+    ARRAY_CONTAINS(plain(generic(the(BOOLEAN), "@>", ARRAY, ARRAY), ArrayFunctions::contains)
+            .also(generic(the(BOOLEAN), "<@", ARRAY, ARRAY).swapped())
+            .fails(FailureRule.IF_FIRST_IS_JSON)),
+    ARRAY_OVERLAPS(plain(generic(the(BOOLEAN), "&&", ARRAY, ARRAY), ArrayFunctions::overlaps)
+            .fails(FailureRule.IF_FIRST_IS_JSON)),
+    TRIM_ARRAY(plain(
+            generic(ARRAY, "trim_array", ARRAY, the(BIGINT)), in -> ArrayFunctions.trim(in.bytes(0), in.integer(1)))),
+    ARRAY_TO_STRING(
+            seeingNulls(generic(the(TEXT), "array_to_string", ARRAY, the(TEXT)).inZone(), ArrayFunctions::toText)
+                    .also(generic(the(TEXT), "array_to_string", ARRAY, the(TEXT), the(TEXT))
+                            .inZone())
+                    .neverFails()),
+    STRING_TO_ARRAY(
+            seeingNulls(sql(TEXT_ARRAY, "string_to_array", TEXT, TEXT).alias("string_to_table"), ArrayFunctions::ofText)
+                    .also(sql(TEXT_ARRAY, "string_to_array", TEXT, TEXT, TEXT).alias("string_to_table"))
+                    .neverFails()),
     /** A text, a pattern and flags. */
-    REGEXP_MATCH(evaluatedBy(Kernel.REGEXP_MATCH, sql(TEXT_ARRAY, "regexp_match", TEXT, TEXT, TEXT).withDefaults("")).givesNull(NullRule.ANY_TIME)),
-    REGEXP_SPLIT(evaluatedBy(Kernel.REGEXP_SPLIT, sql(TEXT_ARRAY, "regexp_split_to_array", TEXT, TEXT, TEXT).alias("regexp_split_to_table").withDefaults(""))),
+    REGEXP_MATCH(evaluatedBy(
+                    Kernel.REGEXP_MATCH,
+                    sql(TEXT_ARRAY, "regexp_match", TEXT, TEXT, TEXT).withDefaults(""))
+            .givesNull(NullRule.ANY_TIME)),
+    REGEXP_SPLIT(evaluatedBy(
+            Kernel.REGEXP_SPLIT,
+            sql(TEXT_ARRAY, "regexp_split_to_array", TEXT, TEXT, TEXT)
+                    .alias("regexp_split_to_table")
+                    .withDefaults(""))),
     /** A function that returns rows is declared as one that returns their array, which the binder then unnests. */
-    GENERATE_SUBSCRIPTS(plain(generic(the(Type.arrayOf(INTEGER)), "generate_subscripts", ARRAY, the(BIGINT), the(BOOLEAN)).withDefaults(0L), in -> ArrayFunctions.subscripts(in.bytes(0), in.integer(1), in.isTrue(2))).neverFails()),
-    GENERATE_SERIES(plain(sql(Type.arrayOf(INTEGER), "generate_series", INTEGER, INTEGER, INTEGER).withDefaults(1L), in -> ArrayFunctions.series(in.integer(0), in.integer(1), in.integer(2))).also(sql(Type.arrayOf(BIGINT), "generate_series", BIGINT, BIGINT, BIGINT).withDefaults(1L)).fails(FailureRule.IF_LAST_IS_ZERO)),
+    GENERATE_SUBSCRIPTS(plain(
+                    generic(the(Type.arrayOf(INTEGER)), "generate_subscripts", ARRAY, the(BIGINT), the(BOOLEAN))
+                            .withDefaults(0L),
+                    in -> ArrayFunctions.subscripts(in.bytes(0), in.integer(1), in.isTrue(2)))
+            .neverFails()),
+    GENERATE_SERIES(plain(
+                    sql(Type.arrayOf(INTEGER), "generate_series", INTEGER, INTEGER, INTEGER)
+                            .withDefaults(1L),
+                    in -> ArrayFunctions.series(in.integer(0), in.integer(1), in.integer(2)))
+            .also(sql(Type.arrayOf(BIGINT), "generate_series", BIGINT, BIGINT, BIGINT)
+                    .withDefaults(1L))
+            .fails(FailureRule.IF_LAST_IS_ZERO)),
 
-    JSON_PART(partial(sql(JSON, "->", JSON, TEXT), JsonFunctions::part).also(sql(JSON, "->", JSON, BIGINT)).alsoForJsonb().neverFails()),
-    JSON_PART_TEXT(partial(sql(TEXT, "->>", JSON, TEXT), in -> JsonFunctions.asText(JsonFunctions.part(in))).also(sql(TEXT, "->>", JSON, BIGINT)).alsoForJsonb().fails(FailureRule.IF_FIRST_IS_JSON)),
-    JSON_PATH(partial(sql(JSON, "#>", JSON, TEXT_ARRAY), JsonFunctions::atPath).also(sql(JSON, "json_extract_path", JSON, TEXT, TEXT).variadic()).alsoForJsonb().neverFails()),
-    JSON_PATH_TEXT(partial(sql(TEXT, "#>>", JSON, TEXT_ARRAY), in -> JsonFunctions.asText(JsonFunctions.atPath(in))).also(sql(TEXT, "json_extract_path_text", JSON, TEXT, TEXT).variadic()).alsoForJsonb().fails(FailureRule.IF_FIRST_IS_JSON)),
-    JSON_TYPEOF(plain(sql(TEXT, "json_typeof", JSON), in -> JsonKind.of(JsonCursor.trimmed(in.bytes(0))).toString()).alsoForJsonb().neverFails()),
-    JSON_ARRAY_LENGTH(plain(sql(INTEGER, "json_array_length", JSON), in -> JsonFunctions.length(in.bytes(0))).alsoForJsonb()),
-    JSON_ELEMENTS(plain(sql(Type.arrayOf(JSON), "json_array_elements", JSON), in -> JsonFunctions.values(JsonKind.ARRAY, in.bytes(0), value -> value)).alsoForJsonb()),
-    JSON_ELEMENTS_TEXT(plain(sql(TEXT_ARRAY, "json_array_elements_text", JSON), in -> JsonFunctions.values(JsonKind.ARRAY, in.bytes(0), JsonFunctions::asText)).alsoForJsonb()),
-    JSON_KEYS(plain(sql(TEXT_ARRAY, "json_object_keys", JSON), in -> JsonFunctions.keys(in.bytes(0))).alsoForJsonb()),
+    JSON_PART(partial(sql(JSON, "->", JSON, TEXT), JsonFunctions::part)
+            .also(sql(JSON, "->", JSON, BIGINT))
+            .alsoForJsonb()
+            .neverFails()),
+    JSON_PART_TEXT(partial(sql(TEXT, "->>", JSON, TEXT), in -> JsonFunctions.asText(JsonFunctions.part(in)))
+            .also(sql(TEXT, "->>", JSON, BIGINT))
+            .alsoForJsonb()
+            .fails(FailureRule.IF_FIRST_IS_JSON)),
+    JSON_PATH(partial(sql(JSON, "#>", JSON, TEXT_ARRAY), JsonFunctions::atPath)
+            .also(sql(JSON, "json_extract_path", JSON, TEXT, TEXT).variadic())
+            .alsoForJsonb()
+            .neverFails()),
+    JSON_PATH_TEXT(partial(sql(TEXT, "#>>", JSON, TEXT_ARRAY), in -> JsonFunctions.asText(JsonFunctions.atPath(in)))
+            .also(sql(TEXT, "json_extract_path_text", JSON, TEXT, TEXT).variadic())
+            .alsoForJsonb()
+            .fails(FailureRule.IF_FIRST_IS_JSON)),
+    JSON_TYPEOF(plain(
+                    sql(TEXT, "json_typeof", JSON),
+                    in -> JsonKind.of(JsonCursor.trimmed(in.bytes(0))).toString())
+            .alsoForJsonb()
+            .neverFails()),
+    JSON_ARRAY_LENGTH(plain(sql(INTEGER, "json_array_length", JSON), in -> JsonFunctions.length(in.bytes(0)))
+            .alsoForJsonb()),
+    JSON_ELEMENTS(plain(
+                    sql(Type.arrayOf(JSON), "json_array_elements", JSON),
+                    in -> JsonFunctions.values(JsonKind.ARRAY, in.bytes(0), value -> value))
+            .alsoForJsonb()),
+    JSON_ELEMENTS_TEXT(plain(
+                    sql(TEXT_ARRAY, "json_array_elements_text", JSON),
+                    in -> JsonFunctions.values(JsonKind.ARRAY, in.bytes(0), JsonFunctions::asText))
+            .alsoForJsonb()),
+    JSON_KEYS(plain(sql(TEXT_ARRAY, "json_object_keys", JSON), in -> JsonFunctions.keys(in.bytes(0)))
+            .alsoForJsonb()),
     /** These two give the values. The binder pairs them with the keys. */
-    JSON_EACH(plain(sql(Type.arrayOf(JSON), "json_each", JSON), in -> JsonFunctions.values(JsonKind.OBJECT, in.bytes(0), value -> value)).alsoForJsonb()),
-    JSON_EACH_TEXT(plain(sql(TEXT_ARRAY, "json_each_text", JSON), in -> JsonFunctions.values(JsonKind.OBJECT, in.bytes(0), JsonFunctions::asText)).alsoForJsonb()),
+    JSON_EACH(plain(
+                    sql(Type.arrayOf(JSON), "json_each", JSON),
+                    in -> JsonFunctions.values(JsonKind.OBJECT, in.bytes(0), value -> value))
+            .alsoForJsonb()),
+    JSON_EACH_TEXT(plain(
+                    sql(TEXT_ARRAY, "json_each_text", JSON),
+                    in -> JsonFunctions.values(JsonKind.OBJECT, in.bytes(0), JsonFunctions::asText))
+            .alsoForJsonb()),
     /** A JSONB, and the kind that it must be. Gives its text. */
     JSONB_SCALAR(plain(in -> JsonFunctions.scalar(in.bytes(0), in.text(1)))),
-    JSONB_CONTAINS(plain(sql(BOOLEAN, "@>", JSONB, JSONB).alias("jsonb_contains"), in -> truth(JsonFunctions.contains(in.bytes(0), in.bytes(1)))).also(sql(BOOLEAN, "<@", JSONB, JSONB).alias("jsonb_contained").swapped()).neverFails()),
-    JSONB_EXISTS(plain(sql(BOOLEAN, "?", JSONB, TEXT).alias("jsonb_exists"), in -> truth(JsonFunctions.has(in.bytes(0), in.bytes(1)))).neverFails()),
-    JSONB_EXISTS_ANY(plain(sql(BOOLEAN, "?|", JSONB, TEXT_ARRAY).alias("jsonb_exists_any"), in -> truth(JsonFunctions.count(in, true) > 0)).neverFails()),
-    JSONB_EXISTS_ALL(plain(sql(BOOLEAN, "?&", JSONB, TEXT_ARRAY).alias("jsonb_exists_all"), in -> truth(JsonFunctions.count(in, false) == 0)).neverFails()),
-    JSONB_CONCAT(plain(sql(JSONB, "||", JSONB, JSONB).alias("jsonb_concat"), in -> JsonEditing.join(in.bytes(0), in.bytes(1))).neverFails()),
+    JSONB_CONTAINS(plain(
+                    sql(BOOLEAN, "@>", JSONB, JSONB).alias("jsonb_contains"),
+                    in -> truth(JsonFunctions.contains(in.bytes(0), in.bytes(1))))
+            .also(sql(BOOLEAN, "<@", JSONB, JSONB).alias("jsonb_contained").swapped())
+            .neverFails()),
+    JSONB_EXISTS(plain(
+                    sql(BOOLEAN, "?", JSONB, TEXT).alias("jsonb_exists"),
+                    in -> truth(JsonFunctions.has(in.bytes(0), in.bytes(1))))
+            .neverFails()),
+    JSONB_EXISTS_ANY(plain(
+                    sql(BOOLEAN, "?|", JSONB, TEXT_ARRAY).alias("jsonb_exists_any"),
+                    in -> truth(JsonFunctions.count(in, true) > 0))
+            .neverFails()),
+    JSONB_EXISTS_ALL(plain(
+                    sql(BOOLEAN, "?&", JSONB, TEXT_ARRAY).alias("jsonb_exists_all"),
+                    in -> truth(JsonFunctions.count(in, false) == 0))
+            .neverFails()),
+    JSONB_CONCAT(plain(
+                    sql(JSONB, "||", JSONB, JSONB).alias("jsonb_concat"),
+                    in -> JsonEditing.join(in.bytes(0), in.bytes(1)))
+            .neverFails()),
     JSONB_DELETE(plain(sql(JSONB, "-", JSONB, TEXT), in -> JsonEditing.without(in.bytes(0), List.of(in.bytes(1))))),
-    JSONB_DELETE_ALL(plain(sql(JSONB, "-", JSONB, TEXT_ARRAY), in -> JsonEditing.without(in.bytes(0), JsonFunctions.texts(in.bytes(1))))),
-    JSONB_DELETE_ELEMENT(plain(sql(JSONB, "-", JSONB, BIGINT), in -> JsonEditing.withoutElement(in.bytes(0), in.integer(1)))),
-    JSONB_DELETE_PATH(plain(sql(JSONB, "#-", JSONB, TEXT_ARRAY), in -> JsonEditing.atPath(in.bytes(0), in.bytes(1), JsonEditing.Edit.DELETE, PackedArray.EMPTY))),
-    JSONB_SET(plain(sql(JSONB, "jsonb_set", JSONB, TEXT_ARRAY, JSONB, BOOLEAN).withDefaults(1L), in -> JsonEditing.atPath(in.bytes(0), in.bytes(1), in.isTrue(3) ? JsonEditing.Edit.REPLACE_OR_ADD : JsonEditing.Edit.REPLACE, in.bytes(2)))),
-    JSONB_INSERT(plain(sql(JSONB, "jsonb_insert", JSONB, TEXT_ARRAY, JSONB, BOOLEAN).withDefaults(0L), in -> JsonEditing.atPath(in.bytes(0), in.bytes(1), in.isTrue(3) ? JsonEditing.Edit.INSERT_AFTER : JsonEditing.Edit.INSERT_BEFORE, in.bytes(2)))),
-    JSON_STRIP_NULLS(plain(sql(JSON, "json_strip_nulls", JSON), in -> JsonBuilding.finished(JsonEditing.withoutNulls(JsonCursor.trimmed(in.bytes(0))), in)).alsoForJsonb().fails(FailureRule.IF_FIRST_IS_JSON)),
-    JSONB_PRETTY(plain(sql(TEXT, "jsonb_pretty", JSONB), in -> JsonEditing.pretty(in.bytes(0), 0, new ByteBuilder()).span()).neverFails()),
-    TO_JSON(plain(generic(the(JSON), "to_json", ANY).inZone(), JsonBuilding::ofValue).alsoForJsonb().also(generic(the(JSON), "array_to_json", ARRAY).inZone())),
-    JSON_BUILD_ARRAY(seeingNulls(generic(the(JSON), "json_build_array", ANY).variadic().inZone(), JsonBuilding::array).alsoForJsonb().givesNull(NullRule.NEVER)),
-    JSON_BUILD_OBJECT(seeingNulls(generic(the(JSON), "json_build_object", ANY).variadic().inZone(), in -> JsonBuilding.object(in, " : ", ", ")).alsoForJsonb().givesNull(NullRule.NEVER)),
+    JSONB_DELETE_ALL(plain(
+            sql(JSONB, "-", JSONB, TEXT_ARRAY),
+            in -> JsonEditing.without(in.bytes(0), JsonFunctions.texts(in.bytes(1))))),
+    JSONB_DELETE_ELEMENT(
+            plain(sql(JSONB, "-", JSONB, BIGINT), in -> JsonEditing.withoutElement(in.bytes(0), in.integer(1)))),
+    JSONB_DELETE_PATH(plain(
+            sql(JSONB, "#-", JSONB, TEXT_ARRAY),
+            in -> JsonEditing.atPath(in.bytes(0), in.bytes(1), JsonEditing.Edit.DELETE, PackedArray.EMPTY))),
+    JSONB_SET(plain(
+            sql(JSONB, "jsonb_set", JSONB, TEXT_ARRAY, JSONB, BOOLEAN).withDefaults(1L),
+            in -> JsonEditing.atPath(
+                    in.bytes(0),
+                    in.bytes(1),
+                    in.isTrue(3) ? JsonEditing.Edit.REPLACE_OR_ADD : JsonEditing.Edit.REPLACE,
+                    in.bytes(2)))),
+    JSONB_INSERT(plain(
+            sql(JSONB, "jsonb_insert", JSONB, TEXT_ARRAY, JSONB, BOOLEAN).withDefaults(0L),
+            in -> JsonEditing.atPath(
+                    in.bytes(0),
+                    in.bytes(1),
+                    in.isTrue(3) ? JsonEditing.Edit.INSERT_AFTER : JsonEditing.Edit.INSERT_BEFORE,
+                    in.bytes(2)))),
+    JSON_STRIP_NULLS(plain(
+                    sql(JSON, "json_strip_nulls", JSON),
+                    in -> JsonBuilding.finished(JsonEditing.withoutNulls(JsonCursor.trimmed(in.bytes(0))), in))
+            .alsoForJsonb()
+            .fails(FailureRule.IF_FIRST_IS_JSON)),
+    JSONB_PRETTY(plain(
+                    sql(TEXT, "jsonb_pretty", JSONB),
+                    in -> JsonEditing.pretty(in.bytes(0), 0, new ByteBuilder()).span())
+            .neverFails()),
+    TO_JSON(plain(generic(the(JSON), "to_json", ANY).inZone(), JsonBuilding::ofValue)
+            .alsoForJsonb()
+            .also(generic(the(JSON), "array_to_json", ARRAY).inZone())),
+    JSON_BUILD_ARRAY(
+            seeingNulls(generic(the(JSON), "json_build_array", ANY).variadic().inZone(), JsonBuilding::array)
+                    .alsoForJsonb()
+                    .givesNull(NullRule.NEVER)),
+    JSON_BUILD_OBJECT(seeingNulls(
+                    generic(the(JSON), "json_build_object", ANY).variadic().inZone(),
+                    in -> JsonBuilding.object(in, " : ", ", "))
+            .alsoForJsonb()
+            .givesNull(NullRule.NEVER)),
     /** The same without spaces, as a row is written. */
     JSON_OF_ROW(seeingNulls(in -> JsonBuilding.object(in, ":", ",")).givesNull(NullRule.NEVER)),
     /** These finish the aggregates. They take an array of JSON, and what goes between its elements. */

@@ -216,7 +216,8 @@ public sealed interface Plan {
         @Override
         public List<Column> columns() {
             List<Column> columns = new ArrayList<>(input.columns());
-            arrays.forEach(array -> columns.add(new Column("element", columns.get(array).type().element(), true)));
+            arrays.forEach(array ->
+                    columns.add(new Column("element", columns.get(array).type().element(), true)));
             columns.add(new Column("ordinality", Type.BIGINT, false));
             return columns;
         }

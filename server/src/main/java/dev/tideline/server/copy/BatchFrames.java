@@ -106,7 +106,10 @@ public final class BatchFrames {
         for (Column column : columns) {
             Type type = column.type();
             text.append(column.name()).append('\0');
-            text.append(type.isArray() ? type.toString() : List.of(type.kind(), type.precision(), type.scale(), column.refusesRounding()));
+            text.append(
+                    type.isArray()
+                            ? type.toString()
+                            : List.of(type.kind(), type.precision(), type.scale(), column.refusesRounding()));
         }
         return UUID.nameUUIDFromBytes(text.toString().getBytes(StandardCharsets.UTF_8))
                 .toString();

@@ -174,7 +174,12 @@ final class ObjectTables {
                                 BOOLEAN,
                                 entry -> entry.column().refusesRounding())
                         .column("column_default", TEXT, Attribute::defaultText)
-.column("element_kind", TEXT, entry -> entry.column().type().isArray() ? entry.column().type().element().kind().name() : null),
+                        .column(
+                                "element_kind",
+                                TEXT,
+                                entry -> entry.column().type().isArray()
+                                        ? entry.column().type().element().kind().name()
+                                        : null),
                 new SystemTable<Granted>("system.grants", (_, viewer) -> grants(viewer))
                         .column("schema_name", TEXT, grant -> grant.object().schema())
                         .column(
@@ -295,7 +300,9 @@ final class ObjectTables {
 
     private static String kind(Column column) {
         Type element = column.type().element();
-        String name = (element.isNumeric() ? Type.Kind.DECIMAL : element.kind()).name().toLowerCase(Locale.ROOT);
+        String name = (element.isNumeric() ? Type.Kind.DECIMAL : element.kind())
+                .name()
+                .toLowerCase(Locale.ROOT);
         return column.longest() > 0 ? "varchar" : column.type().isArray() ? name + "[]" : name;
     }
 }

@@ -1,9 +1,9 @@
 package dev.tideline.server.wire;
 
-import java.util.List;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A type as clients name it, by its OID. There is one instance for each OID. */
@@ -24,8 +24,8 @@ public final class WireType {
     static {
         int name = 19;
         register(name, Type.TEXT);
- // The arrays of VARCHAR and of NAME.
- List.of(1015, 1003).forEach(oid -> register(oid, Type.TEXT_ARRAY));
+        // The arrays of VARCHAR and of NAME.
+        List.of(1015, 1003).forEach(oid -> register(oid, Type.TEXT_ARRAY));
     }
 
     final int oid;

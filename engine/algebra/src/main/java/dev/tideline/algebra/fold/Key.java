@@ -24,7 +24,8 @@ public enum Key {
             case DECIMAL -> type.layout() == Type.Layout.LONG ? NARROW : WIDE;
             case DOUBLE, REAL -> DOUBLE;
             case INTERVAL -> WIDE;
-            case TEXT, NUMERIC, UUID, BYTEA, JSON, JSONB, ARRAY, RECORD -> throw new IllegalArgumentException(type + " does not fit in words that leave one free");
+            case TEXT, NUMERIC, UUID, BYTEA, JSON, JSONB, ARRAY, RECORD ->
+                throw new IllegalArgumentException(type + " does not fit in words that leave one free");
         };
     }
 

@@ -1,12 +1,13 @@
 package dev.tideline.columns.wire;
 
-import org.jspecify.annotations.Nullable;
 import dev.tideline.columns.Since;
 import dev.tideline.columns.Type;
+import org.jspecify.annotations.Nullable;
 
 /** What is sent and stored for a {@link Type}. An array has the precision and scale of its elements. */
 @WireName("Type")
-record StoredType(Type.Kind kind, int precision, int scale, @Since(6) Type.@Nullable Kind element) {
+record StoredType(
+        Type.Kind kind, int precision, int scale, @Since(6) Type.@Nullable Kind element) {
     /** The record that stands for a class in all formats: itself, unless it is {@link Type}. */
     static Class<?> standIn(Class<?> declared) {
         return declared == Type.class ? StoredType.class : declared;
@@ -20,7 +21,8 @@ record StoredType(Type.Kind kind, int precision, int scale, @Since(6) Type.@Null
 
     private static StoredType of(Type type) {
         Type element = type.element();
-return new StoredType(type.kind(), element.precision(), element.scale(), type.isArray() ? element.kind() : null);
+        return new StoredType(
+                type.kind(), element.precision(), element.scale(), type.isArray() ? element.kind() : null);
     }
 
     private Type type() {

@@ -81,7 +81,8 @@ final class RecursionLoops {
         List<PhysicalNode> inputs = node.inputs();
         List<PhysicalNode> feeding = switch (node.operation()) {
             case Operation.Filter _,
-                    Operation.Project _, Operation.Unnest _,
+                    Operation.Project _,
+                    Operation.Unnest _,
                     Operation.Barrier _,
                     Operation.Exchange _,
                     Operation.Union _,

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.frontier;
 
-import dev.tideline.columns.Type;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.SegmentPage;

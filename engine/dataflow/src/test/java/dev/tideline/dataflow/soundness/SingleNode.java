@@ -1,11 +1,10 @@
 package dev.tideline.dataflow.soundness;
 
-import java.util.stream.IntStream;
+import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.PackedArray;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
-import dev.tideline.algebra.AggregateFunction.BuiltIn;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
@@ -31,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What a plan means, in the plainest code: nested loops over boxed BIGINTs, sharing nothing with the operators. */
@@ -76,7 +76,10 @@ final class SingleNode {
                                         : value(expression, row))
                                 .toList())
                         .toList();
-            case Plan.Unnest unnest -> rows(unnest.input()).stream().flatMap(row -> unnested(unnest, row)).toList();
+            case Plan.Unnest unnest ->
+                rows(unnest.input()).stream()
+                        .flatMap(row -> unnested(unnest, row))
+                        .toList();
             case Plan.Aggregate aggregate -> groups(aggregate);
             case Plan.Having having ->
                 groups(having).stream()
@@ -330,11 +333,12 @@ final class SingleNode {
                         row.get(column) instanceof String packed ? Utf8Span.of(packed) : PackedArray.EMPTY,
                         unnest.input().types().get(column).element()))
                 .toList();
-        return IntStream.range(0, arrays.stream().mapToInt(Vector::size).max().orElseThrow()).mapToObj(index -> {
-            List<Object> longer = new ArrayList<>(row);
-            arrays.forEach(array -> longer.add(index < array.size() ? array.get(index) : null));
-            longer.add(index + 1L);
-            return longer;
-        });
+        return IntStream.range(0, arrays.stream().mapToInt(Vector::size).max().orElseThrow())
+                .mapToObj(index -> {
+                    List<Object> longer = new ArrayList<>(row);
+                    arrays.forEach(array -> longer.add(index < array.size() ? array.get(index) : null));
+                    longer.add(index + 1L);
+                    return longer;
+                });
     }
 }

@@ -3,12 +3,13 @@ package dev.tideline.operators.expression;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.ByteBuilder;
-import java.util.List;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
+import java.util.List;
+
 /** Converts arrays element by element. */
 final class ArrayCast extends Evaluator {
     private final Type from;

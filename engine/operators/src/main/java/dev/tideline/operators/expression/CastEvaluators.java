@@ -1,15 +1,15 @@
 package dev.tideline.operators.expression;
 
 import dev.tideline.columns.Cancellation;
-import dev.tideline.columns.Utf8Span;
-import dev.tideline.columns.VectorBuilder;
-import dev.tideline.columns.Zone;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.NumberText;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
+import dev.tideline.columns.VectorBuilder;
+import dev.tideline.columns.Zone;
 import dev.tideline.columns.text.ValueText;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -40,7 +40,10 @@ final class CastEvaluators extends Evaluator {
 
     static Evaluator of(Type from, Type to, Evaluator operand) {
         if (from.isArray() && to.isArray()) {
-            return from.equals(to) || (from.element().isInteger() && to.element().equals(Type.BIGINT)) ? operand : new ArrayCast(from, to, operand);
+            return from.equals(to)
+                            || (from.element().isInteger() && to.element().equals(Type.BIGINT))
+                    ? operand
+                    : new ArrayCast(from, to, operand);
         }
         if (from.isInteger() && to.equals(Type.TEXT)) {
             return new TextRows(to, List.of(operand), call -> call.out().appendInteger(call.integer(0)));
@@ -49,8 +52,8 @@ final class CastEvaluators extends Evaluator {
         return from.equals(to)
                         || from.isNumeric() && to.isNumeric()
                         || widens
- || from.isHeldAsItsText() && to.equals(Type.TEXT)
- || from.equals(Type.JSONB) && to.equals(Type.JSON)
+                        || from.isHeldAsItsText() && to.equals(Type.TEXT)
+                        || from.equals(Type.JSONB) && to.equals(Type.JSON)
                         || from.isTime() && to.isTime() && !from.equals(Type.DATE) && !to.equals(Type.DATE)
                         || from.equals(Type.REAL) && to.equals(Type.DOUBLE)
                 ? operand

@@ -1,14 +1,12 @@
 package dev.tideline.operators.expression;
 
-import java.util.EnumSet;
-import java.util.Set;
-import dev.tideline.plan.function.Implementation;
 import dev.tideline.columns.Type;
 import dev.tideline.operators.pattern.RegularExpressions;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.function.Implementation;
 import dev.tideline.plan.function.Implementation.IntervalKernel;
 import dev.tideline.plan.function.Implementation.Kernel;
 import dev.tideline.plan.function.Implementation.OfDouble;
@@ -19,7 +17,9 @@ import dev.tideline.plan.function.Implementation.RoundingKernel;
 import dev.tideline.plan.function.Implementation.TimeKernel;
 import dev.tideline.plan.function.Implementation.ZoneKernel;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /** Chooses an evaluator for each part of an expression. */
 final class Compiler {
@@ -39,7 +39,8 @@ final class Compiler {
             case Literal literal -> new Constant(literal);
             case Call call -> {
                 List<Reference> read = byDictionary ? references(call) : List.of();
-                yield read.size() == 1 && TABULATED.contains(read.getFirst().type().kind())
+                yield read.size() == 1
+                                && TABULATED.contains(read.getFirst().type().kind())
                         ? new ByDictionary(read.getFirst().column(), new Compiler(false).compileCall(call))
                         : compileCall(call);
             }
@@ -54,7 +55,7 @@ final class Compiler {
         }
         return switch (call.function().declaration().implementation()) {
             case OfValues plain -> RowByRow.of(call, arguments, plain, false);
-case Implementation.SeeingNulls(OfValues body) -> RowByRow.of(call, arguments, body, true);
+            case Implementation.SeeingNulls(OfValues body) -> RowByRow.of(call, arguments, body, true);
             case OfTexts body -> new TextRows(call.type(), arguments, body);
             case OfDouble plain -> NumberFunctions.onDoubles(arguments.getFirst(), plain.body());
             case RoundingKernel kernel -> NumberFunctions.rounding(kernel, call, arguments);

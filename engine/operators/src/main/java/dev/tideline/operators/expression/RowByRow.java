@@ -1,19 +1,19 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.plan.function.Arguments;
-import dev.tideline.plan.Expression.Call;
-import dev.tideline.plan.function.CallLimits;
 import dev.tideline.columns.Cancellation;
-import dev.tideline.plan.Expression;
 import dev.tideline.columns.Headroom;
-import java.util.List;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.function.Arguments;
+import dev.tideline.plan.function.CallLimits;
 import dev.tideline.plan.function.Implementation.Body;
 import dev.tideline.plan.function.Implementation.OfValues;
+import java.util.List;
 
 /** A function that is worked out for one row at a time. For what is rare, or costly anyway. */
 final class RowByRow extends Evaluator {
@@ -40,7 +40,8 @@ final class RowByRow extends Evaluator {
     }
 
     static RowByRow of(Call call, List<Evaluator> arguments, OfValues body, boolean seesNulls) {
-        return new RowByRow(call.type(), call.arguments().stream().map(Expression::type).toList(), arguments, body, seesNulls);
+        return new RowByRow(
+                call.type(), call.arguments().stream().map(Expression::type).toList(), arguments, body, seesNulls);
     }
 
     @Override
@@ -77,7 +78,9 @@ final class RowByRow extends Evaluator {
                 continue;
             }
             in.moveTo(row);
-            Object value = copies * bytes < Headroom.LARGE_BYTES ? compute(in, longest) : computeLong(in, longest, copies * bytes);
+            Object value = copies * bytes < Headroom.LARGE_BYTES
+                    ? compute(in, longest)
+                    : computeLong(in, longest, copies * bytes);
             characters += length(value);
             BatchTooLargeException.check(characters, rows);
             result.add(value);

@@ -37,7 +37,9 @@ final class ZoneFunctions {
         return switch (kernel) {
             case SHIFT -> shift((long) values[0], Interval.unpack(values[1]), zone);
             case CAST ->
-call.type().equals(Type.TEXT) ? call.arguments().getFirst().type().format(values[0], zone) : ValueText.parse(call.type(), (String) values[0], zone);
+                call.type().equals(Type.TEXT)
+                        ? call.arguments().getFirst().type().format(values[0], zone)
+                        : ValueText.parse(call.type(), (String) values[0], zone);
             case TO_LOCAL, TO_MOMENT, SATURATING_TO_MOMENT, TRUNCATE ->
                 mapping(kernel, call, zone).applyAsLong((long) values[0]);
         };

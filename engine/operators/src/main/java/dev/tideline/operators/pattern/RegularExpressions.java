@@ -1,15 +1,15 @@
 package dev.tideline.operators.pattern;
 
-import dev.tideline.plan.function.Arguments;
-import dev.tideline.columns.ByteBuilder;
-import dev.tideline.columns.PackedArray;
-import dev.tideline.columns.Utf8Span;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.TextView;
+import dev.tideline.columns.Utf8Span;
+import dev.tideline.plan.function.Arguments;
 import dev.tideline.plan.function.CallLimits;
 import dev.tideline.plan.function.TextCall;
 import java.util.ArrayList;
@@ -70,7 +70,9 @@ public final class RegularExpressions {
         }
         ByteBuilder groups = new ByteBuilder();
         for (int at = bounds.length > 2 ? 2 : 0; at < bounds.length; at += 2) {
-            PackedArray.add(groups, bounds[at] == Automaton.NONE ? null : new Utf8Span(text.bytes(), bounds[at], bounds[at + 1]));
+            PackedArray.add(
+                    groups,
+                    bounds[at] == Automaton.NONE ? null : new Utf8Span(text.bytes(), bounds[at], bounds[at + 1]));
         }
         return groups.span();
     }

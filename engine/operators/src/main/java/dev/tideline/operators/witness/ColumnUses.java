@@ -124,7 +124,10 @@ final class ColumnUses {
                 note(join.residual(), all);
                 yield all.subList(0, step.columns().size());
             }
-            case Plan.Unnest unnest -> Stream.of(all.stream(), unnest.arrays().stream().map(all::get), Stream.of(Set.<Origin>of())).flatMap(columns -> columns).toList();
+            case Plan.Unnest unnest ->
+                Stream.of(all.stream(), unnest.arrays().stream().map(all::get), Stream.of(Set.<Origin>of()))
+                        .flatMap(columns -> columns)
+                        .toList();
             case Plan.Sort _, Plan.Limit _ -> all;
             case Plan.Union _, Plan.SetOperation _, Plan.Recursion _ -> aligned(inputs);
         };

@@ -1,15 +1,15 @@
 package dev.tideline.operators.witness;
 
-import java.math.BigInteger;
+import dev.tideline.columns.Interval;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.PackedRecord;
-import dev.tideline.columns.Zone;
-import dev.tideline.columns.Interval;
 import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Zone;
 import dev.tideline.columns.text.ValueText;
 import dev.tideline.plan.Expression.Literal;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.util.List;
@@ -31,8 +31,13 @@ final class LikelyValues {
             case TIME -> Stream.of(8L, 12L, 0L).map(hours -> hours * Interval.HOUR);
             case UUID -> Stream.of(1, 2, 3).map(BigInteger::valueOf);
             case BYTEA, JSON, JSONB -> Stream.of("1", "2", "{}").map(text -> ValueText.parse(type, text));
-            case ARRAY -> plain(type.element()).stream().map(value -> PackedArray.just(value).toString());
-            case RECORD -> Stream.of(1L, 2L).map(field -> PackedRecord.of(List.of(field), List.of(Type.INTEGER), Zone.UTC).toString());
+            case ARRAY ->
+                plain(type.element()).stream()
+                        .map(value -> PackedArray.just(value).toString());
+            case RECORD ->
+                Stream.of(1L, 2L)
+                        .map(field -> PackedRecord.of(List.of(field), List.of(Type.INTEGER), Zone.UTC)
+                                .toString());
             case INTERVAL ->
                 Stream.of(1, 2, -1).map(days -> Interval.of(0, days, 0).pack());
             case DATE, TIMESTAMP, TIMESTAMPTZ ->
@@ -48,7 +53,8 @@ final class LikelyValues {
             return Stream.empty();
         }
         return switch (type.kind()) {
-            case BOOLEAN, INTERVAL, TIME, UUID, BYTEA, JSON, JSONB, ARRAY, RECORD -> constant.type().equals(type) ? Stream.of(constant.value()) : Stream.empty();
+            case BOOLEAN, INTERVAL, TIME, UUID, BYTEA, JSON, JSONB, ARRAY, RECORD ->
+                constant.type().equals(type) ? Stream.of(constant.value()) : Stream.empty();
             // Without its wildcards, a pattern of LIKE is a text that matches it.
             case TEXT ->
                 constant.value() instanceof String text && constant.type().equals(type)

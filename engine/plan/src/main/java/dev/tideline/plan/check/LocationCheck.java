@@ -1,6 +1,5 @@
 package dev.tideline.plan.check;
 
-import java.util.Collections;
 import static dev.tideline.plan.check.Location.Plain.ANYWHERE;
 import static dev.tideline.plan.check.Location.Plain.EVERYWHERE;
 import static dev.tideline.plan.check.Location.Plain.GATEWAY;
@@ -21,6 +20,7 @@ import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -54,7 +54,8 @@ final class LocationCheck {
             case Operation.Scan read -> ofScan(read);
             case Operation.Exchange exchange -> ofExchange(node, exchange, first);
             case Operation.Filter _, Operation.Tile _, Operation.OfRanges _ -> first;
-            case Operation.Unnest(var step) -> copied(first, Collections.nCopies(step.columns().size(), -1));
+            case Operation.Unnest(var step) ->
+                copied(first, Collections.nCopies(step.columns().size(), -1));
             case Operation.Project(var step) -> copied(first, sources(step));
             case Operation.Union _ -> ofUnion(node, inputs);
             case Operation.CoLocatedUnion _ -> ofUnionInPlace(node, first, inputs.getLast());

@@ -53,7 +53,13 @@ public record Bounds(Snapshot snapshot) {
                 mayFail(
                         new Plan.Join(JoinKind.INNER, join.left(), join.right(), join.keys(), Expression.TRUE),
                         join.residual());
-            case Plan.Leaf _, Plan.Sort _, Plan.Limit _, Plan.Union _, Plan.SetOperation _, Plan.Recursion _, Plan.Unnest _ -> false;
+            case Plan.Leaf _,
+                    Plan.Sort _,
+                    Plan.Limit _,
+                    Plan.Union _,
+                    Plan.SetOperation _,
+                    Plan.Recursion _,
+                    Plan.Unnest _ -> false;
         };
     }
 
@@ -75,7 +81,10 @@ public record Bounds(Snapshot snapshot) {
             case Plan.Sort sort -> column(sort.input(), column, known);
             case Plan.Window window ->
                 column < Plans.width(window.input()) ? column(window.input(), column, known) : computed(window, column);
-            case Plan.Unnest unnest -> column < Plans.width(unnest.input()) ? column(unnest.input(), column, known) : column == Plans.width(unnest) - 1 ? ROW_POSITIONS : Range.ANY;
+            case Plan.Unnest unnest ->
+                column < Plans.width(unnest.input())
+                        ? column(unnest.input(), column, known)
+                        : column == Plans.width(unnest) - 1 ? ROW_POSITIONS : Range.ANY;
             case Plan.Limit limit -> column(limit.input(), column, known);
             case Plan.Join join -> joined(join, column, known);
             case Plan.Union union ->

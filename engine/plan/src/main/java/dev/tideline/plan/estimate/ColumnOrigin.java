@@ -62,7 +62,10 @@ record ColumnOrigin(Plan base, Plan.Scan scan, int ordinal) {
                 !(unary instanceof Plan.Window) || column < Plans.width(unary.input())
                         ? Optional.of(new Source(unary.input(), column))
                         : Optional.empty();
-            case Plan.Unnest unnest -> column < Plans.width(unnest.input()) ? Optional.of(new Source(unnest.input(), column)) : Optional.empty();
+            case Plan.Unnest unnest ->
+                column < Plans.width(unnest.input())
+                        ? Optional.of(new Source(unnest.input(), column))
+                        : Optional.empty();
             case Plan.Join join -> {
                 int leftWidth = Plans.width(join.left());
                 yield Optional.of(

@@ -148,7 +148,8 @@ public final class Estimates {
                         ? domain(grouped.input(), grouped.keys().get(column))
                         : rows(grouped);
             case Plan.Window window when column >= Plans.width(window.input()) -> rows(window);
-            case Plan.Unnest unnest -> column < Plans.width(unnest.input()) ? domain(unnest.input(), column) : rows(unnest);
+            case Plan.Unnest unnest ->
+                column < Plans.width(unnest.input()) ? domain(unnest.input(), column) : rows(unnest);
             case Plan.Unary unary -> domain(unary.input(), column);
             case Plan.Join join ->
                 column < Plans.width(join.left())

@@ -8,7 +8,6 @@ import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Function;
 import dev.tideline.plan.Monotonic;
-import dev.tideline.plan.function.NullRule;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.function.IntFunction;
@@ -96,7 +95,10 @@ public final class Ranges {
     private static Range unbounded(Call call, Range[] arguments, boolean nullable, boolean mayFail) {
         boolean safe = neverFails(call, arguments);
         return switch (call.function().declaration().nullRule()) {
-            case STRICT -> safe ? new Range(null, null, all(arguments, Range::hasValues), nullable, mayFail) : Range.ANY.withMayFail(true);
+            case STRICT ->
+                safe
+                        ? new Range(null, null, all(arguments, Range::hasValues), nullable, mayFail)
+                        : Range.ANY.withMayFail(true);
             case NEVER, ANY_TIME -> Range.ANY.withMayFail(mayFail || !safe);
             case ONLY_IF_ANY_IS, ONLY_IF_ALL_ARE -> Range.ANY.withMayFail(true);
         };
@@ -111,7 +113,8 @@ public final class Ranges {
             case UNLESS_SORTABLE_PATTERN -> Monotonic.formattedTime(call).isPresent();
             case UNLESS_ONE_DOUBLE ->
                 arguments.length == 1 && call.arguments().getFirst().type().equals(Type.DOUBLE);
-            case IF_FIRST_IS_JSON -> !call.arguments().getFirst().type().element().equals(Type.JSON);
+            case IF_FIRST_IS_JSON ->
+                !call.arguments().getFirst().type().element().equals(Type.JSON);
             case IF_BADLY_ESCAPED ->
                 call.arguments().get(1) instanceof Literal(String pattern, Type _)
                         && call.arguments().get(2) instanceof Literal(String escape, Type _)

@@ -32,7 +32,11 @@ public final class StepText {
             case Plan.Sort sort ->
                 (sort.limit() == Plan.Sort.ALL ? "Sort" : "Top " + sort.limit()) + " by "
                         + order(sort.keys(), sort.columns());
-            case Plan.Unnest unnest -> "Unnest " + names(unnest.arrays().stream().map(unnest.input().columns()::get).toList());
+            case Plan.Unnest unnest ->
+                "Unnest "
+                        + names(unnest.arrays().stream()
+                                .map(unnest.input().columns()::get)
+                                .toList());
             case Plan.Window window -> window(window);
             case Plan.Limit limit ->
                 "Limit " + (limit.count() == Long.MAX_VALUE ? "all" : limit.count())

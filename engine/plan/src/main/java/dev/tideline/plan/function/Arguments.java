@@ -1,18 +1,19 @@
 package dev.tideline.plan.function;
 
+import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.TextView;
-import dev.tideline.columns.DoubleVector;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.tideline.columns.LongVector;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.Zone;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** The arguments of a call, at one row. A value is boxed only when it is asked for. A body must not keep this. */
 public final class Arguments {
     private final Vector[] vectors;
@@ -104,9 +105,9 @@ public final class Arguments {
     /** For a function that is declared {@link SqlSignature#inZone}, whose last argument is a constant. */
     public Zone zone() {
         if (zone == null) {
- zone = Zone.named(text(size() - 1));
- }
- return zone;
+            zone = Zone.named(text(size() - 1));
+        }
+        return zone;
     }
 
     /** A boxed BOOLEAN. */

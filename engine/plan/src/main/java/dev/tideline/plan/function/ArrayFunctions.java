@@ -1,20 +1,20 @@
 package dev.tideline.plan.function;
 
-import dev.tideline.columns.TextView;
 import dev.tideline.columns.ByteBuilder;
-import java.util.Collection;
-import java.util.HashSet;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.TextView;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.Zone;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Functions of arrays. Most work on the bytes of a {@link PackedArray}, whatever the type of its elements. */
 public final class ArrayFunctions {
@@ -37,7 +37,9 @@ public final class ArrayFunctions {
     public static @Nullable Object element(Arguments in) {
         Utf8Span array = in.bytes(0);
         int at = in.integer(1) < 1 ? array.to() : PackedArray.skip(array, in.integer(1) - 1);
-        return at == array.to() ? null : PackedArray.get(array.bytes(), at, in.result().layout());
+        return at == array.to()
+                ? null
+                : PackedArray.get(array.bytes(), at, in.result().layout());
     }
 
     public static Utf8Span slice(Utf8Span array, long low, long high) {
@@ -78,7 +80,9 @@ public final class ArrayFunctions {
         if (!in.isNull(0) && in.isNull(2)) {
             throw new SqlException(SqlState.NULL_NOT_ALLOWED, "initial position must not be null");
         }
-        return in.isNull(0) ? null : positions(in, in.integer(2)).stream().findFirst().orElse(null);
+        return in.isNull(0)
+                ? null
+                : positions(in, in.integer(2)).stream().findFirst().orElse(null);
     }
 
     /** Puts the third argument in the place of the second, or if there is none, nothing. */
@@ -94,7 +98,8 @@ public final class ArrayFunctions {
 
     public static long contains(Arguments in) {
         List<Utf8Span> wanted = keys(in, 1);
-        return Arguments.truth(!wanted.contains(NULL) && searchable(keys(in, 0), wanted).containsAll(wanted));
+        return Arguments.truth(
+                !wanted.contains(NULL) && searchable(keys(in, 0), wanted).containsAll(wanted));
     }
 
     public static long overlaps(Arguments in) {
@@ -128,7 +133,8 @@ public final class ArrayFunctions {
     public static Utf8Span trim(Utf8Span array, long count) {
         int length = PackedArray.count(array);
         if (count < 0 || count > length) {
-            throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "number of elements to trim must be between 0 and " + length);
+            throw new SqlException(
+                    SqlState.ARRAY_SUBSCRIPT_ERROR, "number of elements to trim must be between 0 and " + length);
         }
         return slice(array, 1, length - count);
     }
@@ -163,8 +169,12 @@ public final class ArrayFunctions {
         TextView delimiter = in.isNull(1) ? null : in.view(1);
         Utf8Span ofNull = in.size() > 2 && !in.isNull(2) ? in.bytes(2) : null;
         ByteBuilder out = new ByteBuilder();
-        for (int from = text.from(), end = from; end < text.to(); from = end + (delimiter == null ? 0 : delimiter.byteLength())) {
-            end = delimiter == null ? text.next(from) : delimiter.byteLength() == 0 ? -1 : text.indexOf(delimiter, from);
+        for (int from = text.from(), end = from;
+                end < text.to();
+                from = end + (delimiter == null ? 0 : delimiter.byteLength())) {
+            end = delimiter == null
+                    ? text.next(from)
+                    : delimiter.byteLength() == 0 ? -1 : text.indexOf(delimiter, from);
             end = end < 0 ? text.to() : end;
             Utf8Span part = new Utf8Span(text.bytes(), from, end);
             PackedArray.add(out, part.equals(ofNull) ? null : part);
@@ -193,7 +203,8 @@ public final class ArrayFunctions {
     }
 
     private static List<Utf8Span> keys(Arguments in, int index) {
-        return PackedArray.split(PackedArray.keys(in.bytes(index), in.type(index).element()));
+        return PackedArray.split(
+                PackedArray.keys(in.bytes(index), in.type(index).element()));
     }
 
     private static Collection<Utf8Span> searchable(List<Utf8Span> held, List<Utf8Span> wanted) {

@@ -1,16 +1,17 @@
 package dev.tideline.plan.function;
 
-import java.util.Base64;
 import dev.tideline.columns.ByteStrings;
-import java.util.HexFormat;
-import java.util.Locale;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import java.nio.charset.StandardCharsets;
 import dev.tideline.columns.Utf8;
 import dev.tideline.columns.Utf8Span;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.Locale;
+
 /** Functions of BYTEA, whose values are packed as {@link ByteStrings} says. */
 public final class ByteFunctions {
     private static final int BASE64_LINE = 76;
@@ -34,8 +35,9 @@ public final class ByteFunctions {
         return switch (format.toLowerCase(Locale.ROOT)) {
             case "hex" -> HexFormat.of().formatHex(bytes);
             // As in PostgreSQL, each line that whole groups of three bytes fill is ended.
-            case "base64" -> Base64.getMimeEncoder(BASE64_LINE, new byte[] {'\n'}).encodeToString(bytes)
-                    + (bytes.length > 0 && bytes.length % (BASE64_LINE / 4 * 3) == 0 ? "\n" : "");
+            case "base64" ->
+                Base64.getMimeEncoder(BASE64_LINE, new byte[] {'\n'}).encodeToString(bytes)
+                        + (bytes.length > 0 && bytes.length % (BASE64_LINE / 4 * 3) == 0 ? "\n" : "");
             case "escape" -> escaped(bytes);
             default -> throw unknownFormat(format);
         };
@@ -52,7 +54,9 @@ public final class ByteFunctions {
 
     public static long byteAt(String packed, long index) {
         if (index < 0 || index >= packed.length()) {
-            throw new SqlException(SqlState.ARRAY_SUBSCRIPT_ERROR, "index %d out of valid range, 0..%d".formatted(index, packed.length() - 1));
+            throw new SqlException(
+                    SqlState.ARRAY_SUBSCRIPT_ERROR,
+                    "index %d out of valid range, 0..%d".formatted(index, packed.length() - 1));
         }
         return Byte.toUnsignedInt(ByteStrings.unpack(packed.substring((int) index, (int) index + 1))[0]);
     }

@@ -3,6 +3,7 @@ package dev.tideline.plan.function;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+
 /** Functions of TIME, which counts microseconds since midnight. */
 public final class ClockFunctions {
     private ClockFunctions() {}
@@ -21,10 +22,13 @@ public final class ClockFunctions {
 
     public static long make(long hour, long minute, double second) {
         double micros = Math.rint(second * Interval.SECOND);
-        boolean onClock = hour >= 0 && hour <= 24 && minute >= 0 && minute < 60 && micros >= 0 && micros <= Interval.MINUTE;
+        boolean onClock =
+                hour >= 0 && hour <= 24 && minute >= 0 && minute < 60 && micros >= 0 && micros <= Interval.MINUTE;
         long time = hour * Interval.HOUR + minute * Interval.MINUTE + (long) micros;
         if (!onClock || time > Interval.DAY) {
-            throw new SqlException(SqlState.DATETIME_OVERFLOW, "time field value out of range: %d:%02d:%s".formatted(hour, minute, second));
+            throw new SqlException(
+                    SqlState.DATETIME_OVERFLOW,
+                    "time field value out of range: %d:%02d:%s".formatted(hour, minute, second));
         }
         return time;
     }

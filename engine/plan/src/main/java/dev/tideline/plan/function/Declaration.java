@@ -1,9 +1,10 @@
 package dev.tideline.plan.function;
 
+import dev.tideline.columns.Type;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.Stream;
-import dev.tideline.columns.Type;
+
 /**
  * All that is stated of one scalar function. Unless it says otherwise, a function is immutable, is NULL just when an
  * argument is, may fail, and keeps no order.
@@ -62,7 +63,8 @@ public record Declaration(
 
     /** Another way in which SQL calls the same body. */
     public Declaration also(SqlSignature signature) {
-        List<SqlSignature> all = Stream.concat(signatures.stream(), Stream.of(signature)).toList();
+        List<SqlSignature> all =
+                Stream.concat(signatures.stream(), Stream.of(signature)).toList();
         return new Declaration(all, implementation, stability, nullRule, failureRule, orderRule);
     }
 

@@ -3,7 +3,6 @@ package dev.tideline.plan.function;
 import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.JsonNormalizer;
 import dev.tideline.columns.JsonStrings;
-import org.jspecify.annotations.Nullable;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -11,13 +10,16 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.Zone;
+import org.jspecify.annotations.Nullable;
+
 /** Functions that make JSON of SQL's values, spaced as PostgreSQL spaces it. A JSONB is that text, normalized. */
 public final class JsonBuilding {
     private JsonBuilding() {}
 
     /** A value, then a zone. */
     public static Utf8Span ofValue(Arguments in) {
-        return finished(add(in.orNull(0), in.type(0), in.zone(), new ByteBuilder()).span(), in);
+        return finished(
+                add(in.orNull(0), in.type(0), in.zone(), new ByteBuilder()).span(), in);
     }
 
     /** Values, then a zone. */
@@ -46,19 +48,31 @@ public final class JsonBuilding {
 
     /** An array of values, which are already JSON, and what goes between them. */
     public static Utf8Span list(Arguments in) {
-        return finished(joined(in, "[", json -> json == null ? Utf8Span.of("null") : json, "]").span(), in);
+        return finished(
+                joined(in, "[", json -> json == null ? Utf8Span.of("null") : json, "]")
+                        .span(),
+                in);
     }
 
     /** An array of objects, and what goes between their members. */
     public static Utf8Span merge(Arguments in) {
-        return finished(joined(in, "{ ", json -> json == null ? PackedArray.EMPTY : json.part(json.from() + 1, json.to() - 1), " }").span(), in);
+        return finished(
+                joined(
+                                in,
+                                "{ ",
+                                json -> json == null ? PackedArray.EMPTY : json.part(json.from() + 1, json.to() - 1),
+                                " }")
+                        .span(),
+                in);
     }
 
-    private static ByteBuilder joined(Arguments in, String open, java.util.function.Function<@Nullable Utf8Span, Utf8Span> text, String close) {
+    private static ByteBuilder joined(
+            Arguments in, String open, java.util.function.Function<@Nullable Utf8Span, Utf8Span> text, String close) {
         Vector parts = PackedArray.elements(in.bytes(0), Type.TEXT);
         ByteBuilder out = new ByteBuilder().add(open);
         for (int index = 0; index < parts.size(); index++) {
-            out.add(index == 0 ? PackedArray.EMPTY : in.bytes(1)).add(text.apply(parts.isNull(index) ? null : Utf8Span.of(parts, index)));
+            out.add(index == 0 ? PackedArray.EMPTY : in.bytes(1))
+                    .add(text.apply(parts.isNull(index) ? null : Utf8Span.of(parts, index)));
         }
         return out.add(close);
     }
@@ -70,7 +84,8 @@ public final class JsonBuilding {
 
     private static void addKey(@Nullable Object key, Type type, Zone zone, ByteBuilder out) {
         if (key == null || type.isArray() || type.isJson()) {
-            throw new SqlException(SqlState.INVALID_PARAMETER, "a key must be a scalar, and not null, an array or JSON");
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER, "a key must be a scalar, and not null, an array or JSON");
         }
         Utf8Span json = add(key, type, zone, new ByteBuilder()).span();
         if (json.first() == '"') {
@@ -87,9 +102,17 @@ public final class JsonBuilding {
         return switch (type.kind()) {
             case BOOLEAN -> out.add(String.valueOf((long) value != 0));
             case SMALLINT, INTEGER, BIGINT, DECIMAL, NUMERIC, JSON, JSONB -> out.add(type.format(value, zone));
-            case REAL, DOUBLE -> Double.isFinite((double) value) ? out.add(type.format(value, zone)) : quote(type.format(value, zone), out);
+            case REAL, DOUBLE ->
+                Double.isFinite((double) value)
+                        ? out.add(type.format(value, zone))
+                        : quote(type.format(value, zone), out);
             case TIMESTAMP -> quote(type.format(value, zone).replaceFirst(" ", "T"), out);
-            case TIMESTAMPTZ -> quote(type.format(value, zone).replaceFirst(" ([\\d:.]+[-+]\\d\\d)(?=$| )", " $1:00").replaceFirst(" ", "T"), out);
+            case TIMESTAMPTZ ->
+                quote(
+                        type.format(value, zone)
+                                .replaceFirst(" ([\\d:.]+[-+]\\d\\d)(?=$| )", " $1:00")
+                                .replaceFirst(" ", "T"),
+                        out);
             case TEXT, DATE, TIME, INTERVAL, UUID, BYTEA -> quote(type.format(value, zone), out);
             case ARRAY -> {
                 Vector elements = PackedArray.elements(Utf8Span.of((String) value), type.element());

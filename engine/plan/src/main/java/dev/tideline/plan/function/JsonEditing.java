@@ -1,22 +1,23 @@
 package dev.tideline.plan.function;
 
-import java.util.ArrayList;
 import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.Cancellation;
-import java.util.HashSet;
 import dev.tideline.columns.JsonCursor;
 import dev.tideline.columns.JsonKind;
 import dev.tideline.columns.JsonNormalizer;
 import dev.tideline.columns.JsonStrings;
-import java.util.List;
 import dev.tideline.columns.PackedArray;
-import java.util.Set;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import java.util.stream.Stream;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /** Functions that give a changed copy of a JSONB. They write loose JSON, which is then normalized. */
 public final class JsonEditing {
     /** What is done where a path ends. */
@@ -57,7 +58,9 @@ public final class JsonEditing {
         List<Utf8Span> kept = new ArrayList<>();
         for (JsonCursor cursor = new JsonCursor(json); cursor.next(); ) {
             Utf8Span held = cursor.value();
-            if (isObject ? !unwanted.contains(cursor.key()) : held.first() != '"' || !unwanted.contains(JsonStrings.unquoted(held))) {
+            if (isObject
+                    ? !unwanted.contains(cursor.key())
+                    : held.first() != '"' || !unwanted.contains(JsonStrings.unquoted(held))) {
                 kept.add(isObject ? member(cursor.quotedKey(), held) : held);
             }
         }
@@ -68,14 +71,19 @@ public final class JsonEditing {
         if (json.first() == '{') {
             throw new SqlException(SqlState.INVALID_PARAMETER, "cannot delete from object using integer index");
         }
-        return atPath(json, PackedArray.just(Long.toString(Math.clamp(index, -999_999_999, 999_999_999))), Edit.DELETE, PackedArray.EMPTY);
+        return atPath(
+                json,
+                PackedArray.just(Long.toString(Math.clamp(index, -999_999_999, 999_999_999))),
+                Edit.DELETE,
+                PackedArray.EMPTY);
     }
 
     public static Utf8Span atPath(Utf8Span json, Utf8Span path, Edit edit, Utf8Span value) {
         boolean isEmpty = requireContainer(json).length() == 2;
         return path.length() == 0 || (isEmpty && (edit == Edit.DELETE || edit == Edit.REPLACE))
                 ? json
-                : JsonNormalizer.normalize(new JsonEditing(PackedArray.elements(path, Type.TEXT), edit, value).edited(json, 0));
+                : JsonNormalizer.normalize(
+                        new JsonEditing(PackedArray.elements(path, Type.TEXT), edit, value).edited(json, 0));
     }
 
     /** Without spaces, and without the members whose value is null. */
@@ -105,14 +113,18 @@ public final class JsonEditing {
         for (JsonCursor cursor = new JsonCursor(json); cursor.next(); separator = ",\n") {
             Cancellation.check();
             out.add(separator + INDENT.repeat(depth + 1));
-            pretty(cursor.value(), depth + 1, json.first() == '{' ? out.add(cursor.quotedKey()).add(": ") : out);
+            pretty(
+                    cursor.value(),
+                    depth + 1,
+                    json.first() == '{' ? out.add(cursor.quotedKey()).add(": ") : out);
         }
         return out.add("\n" + INDENT.repeat(depth)).int8(json.bytes()[json.to() - 1]);
     }
 
     private Utf8Span edited(Utf8Span json, int level) {
         if (path.isNull(level)) {
-            throw new SqlException(SqlState.NULL_NOT_ALLOWED, "path element at position %d is null".formatted(level + 1));
+            throw new SqlException(
+                    SqlState.NULL_NOT_ALLOWED, "path element at position %d is null".formatted(level + 1));
         }
         return switch (JsonKind.of(json)) {
             case OBJECT -> editedObject(json, level);
@@ -144,7 +156,8 @@ public final class JsonEditing {
     private Utf8Span editedArray(Utf8Span json, int level) {
         List<Utf8Span> elements = JsonCursor.values(json);
         int written = JsonFunctions.index(Utf8Span.of(path, level))
-                .orElseThrow(() -> new SqlException(SqlState.INVALID_TEXT, "path element at position %d is not an integer".formatted(level + 1)));
+                .orElseThrow(() -> new SqlException(
+                        SqlState.INVALID_TEXT, "path element at position %d is not an integer".formatted(level + 1)));
         int index = written < 0 ? elements.size() + written : written;
         boolean exists = index >= 0 && index < elements.size();
         if (level < path.size() - 1) {

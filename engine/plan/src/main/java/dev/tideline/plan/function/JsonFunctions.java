@@ -2,21 +2,22 @@ package dev.tideline.plan.function;
 
 import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.Cancellation;
-import java.util.stream.IntStream;
 import dev.tideline.columns.JsonCursor;
 import dev.tideline.columns.JsonKind;
 import dev.tideline.columns.JsonStrings;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalInt;
 import dev.tideline.columns.PackedArray;
-import java.util.regex.Pattern;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
-import java.util.function.UnaryOperator;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /** Functions that read a JSON or a JSONB. They go over its text, and give parts of that. */
 public final class JsonFunctions {
     private static final Pattern INDEX = Pattern.compile("\\s*[+-]?\\d{1,9}");
@@ -61,7 +62,8 @@ public final class JsonFunctions {
     }
 
     public static long length(Utf8Span json) {
-        return JsonCursor.values(require(JsonKind.ARRAY, json, "get the array length of")).size();
+        return JsonCursor.values(require(JsonKind.ARRAY, json, "get the array length of"))
+                .size();
     }
 
     /** What a container holds, as an array. */
@@ -117,7 +119,8 @@ public final class JsonFunctions {
     /** The text of a JSONB that is to become a number or a truth value. */
     public static Utf8Span scalar(Utf8Span json, String wanted) {
         if (!JsonKind.of(json).toString().equals(wanted)) {
-            throw new SqlException(SqlState.INVALID_PARAMETER, "cannot cast jsonb %s to a %s".formatted(JsonKind.of(json), wanted));
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER, "cannot cast jsonb %s to a %s".formatted(JsonKind.of(json), wanted));
         }
         return json;
     }
@@ -143,7 +146,8 @@ public final class JsonFunctions {
             Cancellation.check();
             boolean found = kind == JsonKind.ARRAY
                     ? anyCovers(whole, wanted.value())
-                    : JsonCursor.member(whole, wanted.key(), false) instanceof Utf8Span held && covers(held, wanted.value());
+                    : JsonCursor.member(whole, wanted.key(), false) instanceof Utf8Span held
+                            && covers(held, wanted.value());
             if (!found) {
                 return false;
             }
@@ -195,7 +199,9 @@ public final class JsonFunctions {
     private static Utf8Span require(JsonKind kind, Utf8Span json, String purpose) {
         Utf8Span value = JsonCursor.trimmed(json);
         if (JsonKind.of(value) != kind) {
-            throw new SqlException(SqlState.INVALID_PARAMETER, "cannot %s a JSON %s: it must be an %s".formatted(purpose, JsonKind.of(value), kind));
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER,
+                    "cannot %s a JSON %s: it must be an %s".formatted(purpose, JsonKind.of(value), kind));
         }
         return value;
     }

@@ -1,18 +1,20 @@
 package dev.tideline.plan.function;
 
 import dev.tideline.columns.Cancellation;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
-import java.util.Set;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.text.ValueText;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
 /** {@code format}, and the functions that quote a name or a value for SQL. */
 public final class QuotingFunctions {
     private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
-    private static final Pattern CONVERSION = Pattern.compile("%(?:(?<place>\\d{1,9})\\$)?(?<left>-*)(?:(?<width>\\d{1,9})|(?<star>\\*)(?:(?<widthPlace>\\d{1,9})\\$)?)?(?<kind>[sIL])|%%");
+    private static final Pattern CONVERSION = Pattern.compile(
+            "%(?:(?<place>\\d{1,9})\\$)?(?<left>-*)(?:(?<width>\\d{1,9})|(?<star>\\*)(?:(?<widthPlace>\\d{1,9})\\$)?)?(?<kind>[sIL])|%%");
 
     /** The words that PostgreSQL does not take for a name everywhere. */
     private static final Set<String> KEYWORDS = Set.of("""
@@ -31,7 +33,9 @@ public final class QuotingFunctions {
     private QuotingFunctions() {}
 
     public static String name(String name) {
-        return PLAIN_NAME.matcher(name).matches() && !KEYWORDS.contains(name) ? name : '"' + name.replace("\"", "\"\"") + '"';
+        return PLAIN_NAME.matcher(name).matches() && !KEYWORDS.contains(name)
+                ? name
+                : '"' + name.replace("\"", "\"\"") + '"';
     }
 
     public static String literal(@Nullable String text) {
@@ -59,7 +63,9 @@ public final class QuotingFunctions {
         for (int at = pattern.indexOf('%'); at >= 0; at = pattern.indexOf('%', copied)) {
             Cancellation.check();
             if (!conversion.region(at, pattern.length()).lookingAt()) {
-                throw new SqlException(SqlState.INVALID_PARAMETER, "unrecognized or unterminated format() type specifier. For a single % write %%.");
+                throw new SqlException(
+                        SqlState.INVALID_PARAMETER,
+                        "unrecognized or unterminated format() type specifier. For a single % write %%.");
             }
             out.append(pattern, copied, at);
             copied = conversion.end();

@@ -1,12 +1,13 @@
 package dev.tideline.plan.function;
 
+import dev.tideline.columns.Type;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
-import dev.tideline.columns.Type;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
 /**
  * How SQL calls a function. An operator's name is its symbol.
  *
@@ -25,7 +26,10 @@ public record SqlSignature(
 
     /** In the order of a Java method: the result, the name, and the parameters. */
     public static SqlSignature sql(Type result, String name, Type... parameters) {
-        return generic(TypeRule.the(result), name, Arrays.stream(parameters).map(TypeRule::the).toArray(TypeRule[]::new));
+        return generic(
+                TypeRule.the(result),
+                name,
+                Arrays.stream(parameters).map(TypeRule::the).toArray(TypeRule[]::new));
     }
 
     public static SqlSignature generic(TypeRule result, String name, TypeRule... parameters) {
@@ -54,9 +58,10 @@ public record SqlSignature(
     }
 
     SqlSignature forJsonb() {
-        UnaryOperator<TypeRule> change = rule -> rule instanceof TypeRule.Exactly(Type type) && type.element().equals(Type.JSON)
-                ? TypeRule.the(type.isArray() ? Type.arrayOf(Type.JSONB) : Type.JSONB)
-                : rule;
+        UnaryOperator<TypeRule> change = rule ->
+                rule instanceof TypeRule.Exactly(Type type) && type.element().equals(Type.JSON)
+                        ? TypeRule.the(type.isArray() ? Type.arrayOf(Type.JSONB) : Type.JSONB)
+                        : rule;
         return new SqlSignature(
                 change.apply(result),
                 names.stream().map(name -> name.replace("json", "jsonb")).toList(),

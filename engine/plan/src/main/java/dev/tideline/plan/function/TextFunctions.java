@@ -5,8 +5,6 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.ValueTooLargeException;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /** The functions of text that are rare enough to work on strings. Positions start at one and count code points. */
@@ -96,6 +94,6 @@ public final class TextFunctions {
     }
 
     public static String md5(String text) {
-return HexFormat.of().formatHex(ByteFunctions.digest("MD5", text.getBytes(StandardCharsets.UTF_8)));
+        return HexFormat.of().formatHex(ByteFunctions.digest("MD5", text.getBytes(StandardCharsets.UTF_8)));
     }
 }

@@ -1,6 +1,7 @@
 package dev.tideline.plan.function;
 
 import dev.tideline.columns.Type;
+
 /** The type of a function's parameter, or of its result. */
 public sealed interface TypeRule {
     record Exactly(Type type) implements TypeRule {}

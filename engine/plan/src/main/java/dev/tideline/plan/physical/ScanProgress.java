@@ -34,7 +34,8 @@ public final class ScanProgress {
             case Operation.Scan scan -> scan.scan().isStored();
             case Operation.Values _,
                     Operation.Filter _,
-                    Operation.Project _, Operation.Unnest _,
+                    Operation.Project _,
+                    Operation.Unnest _,
                     Operation.Union _,
                     Operation.CoLocatedUnion _ -> true;
             case Operation.Exchange exchange -> exchange.eager() || node.isOnGateway() && !node.isSorted();

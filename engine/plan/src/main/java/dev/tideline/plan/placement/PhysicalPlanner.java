@@ -174,7 +174,8 @@ public final class PhysicalPlanner {
                 yield nodes.rowByRow(filter, place(step.input()));
             }
             case Plan.Project project -> nodes.rowByRow(project, place(step.input()));
-            case Plan.Unnest unnest -> nodes.of(unnest, new Operation.Unnest(Plans.detached(unnest)), place(step.input()));
+            case Plan.Unnest unnest ->
+                nodes.of(unnest, new Operation.Unnest(Plans.detached(unnest)), place(step.input()));
             case Plan.Union union -> union(union, step);
             case Plan.Grouped _ -> new GroupingPlacement(this, step).place();
             case Plan.Join _ -> new JoinPlacement(this, step).place();

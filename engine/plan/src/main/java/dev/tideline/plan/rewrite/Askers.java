@@ -151,7 +151,12 @@ final class Askers {
             }
             case Plan.Window window ->
                 through(step, conditions, correlations.onGroups(conditions, window.partition()), exactly);
-            case Plan.Unnest unnest -> through(step, conditions, correlations.reading(conditions, column -> column < Plans.width(unnest.input())), exactly);
+            case Plan.Unnest unnest ->
+                through(
+                        step,
+                        conditions,
+                        correlations.reading(conditions, column -> column < Plans.width(unnest.input())),
+                        exactly);
             case Plan.SetOperation _ ->
                 through(
                         step,

@@ -75,7 +75,11 @@ final class FailingRowsApart {
             case Plan.Unary unary -> unary(unary, conditions);
             case Plan.Join join -> join(join, conditions);
             case Plan.Union _ -> Plans.mapInputs(step, input -> skipping(input, conditions));
-            case Plan.Unnest(Plan rows, List<Integer> _) -> Plans.mapInputs(step, input -> skipping(input, correlations.reading(conditions, column -> column < Plans.width(rows))));
+            case Plan.Unnest(Plan rows, List<Integer> _) ->
+                Plans.mapInputs(
+                        step,
+                        input -> skipping(
+                                input, correlations.reading(conditions, column -> column < Plans.width(rows))));
             case Plan.SetOperation _ -> {
                 List<Expression> passing = correlations.onGroups(conditions, Plans.positions(0, Plans.width(step)));
                 yield Plans.mapInputs(step, input -> skipping(input, passing));

@@ -49,7 +49,8 @@ record PushFilters(Bounds bounds, boolean isCareful) {
                         conjuncts);
             case Plan.Window window -> intoGroups(window, column -> column, window.partition(), conjuncts);
             // As in PostgreSQL, such a condition is tried before the arrays are worked out, and so can guard them.
-            case Plan.Unnest unnest -> intoGroups(unnest, column -> column, Plans.positions(0, Plans.width(unnest.input())), conjuncts);
+            case Plan.Unnest unnest ->
+                intoGroups(unnest, column -> column, Plans.positions(0, Plans.width(unnest.input())), conjuncts);
             case Plan.Join join -> intoJoin(join, conjuncts);
             default -> Plans.filter(beneath(plan, List.of()), conjuncts);
         };

@@ -67,14 +67,15 @@ final class AggregateCalls {
         return node instanceof FunctionCall call
                 && (call.hasAggregateClause()
                         || isPercentile(call)
- || Collecting.has(call.name())
+                        || Collecting.has(call.name())
                         || isGrouping(call)
                         || function(call, binding).isPresent());
     }
 
     static boolean isBuiltIn(String name) {
         return BY_NAME.containsKey(name)
- || Collecting.has(name) || TableFunctions.has(name)
+                || Collecting.has(name)
+                || TableFunctions.has(name)
                 || BOUND_APART.contains(name)
                 || WindowBinder.FUNCTIONS.contains(name)
                 || Library.has(name);
@@ -119,7 +120,10 @@ final class AggregateCalls {
         Expression condition = filtered ? filter(call, scope) : Expression.TRUE;
         SubqueryGuard guard = filtered ? SubqueryGuard.NONE.ifTrue(condition) : SubqueryGuard.NONE;
         Optional<Compound> collecting = Collecting.read(call, scope, guard, windowOrder);
-        Measure measure = collecting.map(whole -> whole.parts().getFirst()).orElseGet(() -> isPercentile(call) ? percentile(call, scope) : ordinary(call, scope, guard, windowOrder));
+        Measure measure = collecting
+                .map(whole -> whole.parts().getFirst())
+                .orElseGet(
+                        () -> isPercentile(call) ? percentile(call, scope) : ordinary(call, scope, guard, windowOrder));
         List<Expression> arguments = new ArrayList<>(measure.arguments());
         if (filtered) {
             if (arguments.isEmpty()) {
@@ -129,7 +133,9 @@ final class AggregateCalls {
                     argument -> Conditions.choose(condition, argument, new Literal(null, argument.type())));
         }
         Measure ofSome = new Measure(measure.function(), arguments, measure.distinct());
-        return collecting.map(whole -> new Compound(List.of(ofSome), whole.finish())).orElseGet(() -> Compound.of(ofSome));
+        return collecting
+                .map(whole -> new Compound(List.of(ofSome), whole.finish()))
+                .orElseGet(() -> Compound.of(ofSome));
     }
 
     private static Expression filter(FunctionCall call, Scope scope) {

@@ -144,7 +144,7 @@ final class CommonTables {
     /** Binds the step over the seed's columns, and again over wider ones until they hold all that it derives. */
     private static Result recursion(
             Scope scope, CommonTable item, SetOperation union, Result start, Optional<Plan.Recursion.Best> best) {
-String name = item.name();
+        String name = item.name();
         Binding binding = scope.binding();
 
         int id = binding.freshNumber();
@@ -178,8 +178,8 @@ String name = item.name();
                                     + " that is no worse. No rule proves that of this recursive term.");
                 }
                 if (RecursionPaths.areAskedFor(item)) {
- return RecursionPaths.addedTo(scope, item, recursion, converted(start, columns));
- }
+                    return RecursionPaths.addedTo(scope, item, recursion, converted(start, columns));
+                }
                 // After an error in the step, its inputs are read again to learn whether the error counts.
                 Result all = best.isPresent()
                         ? Result.of(binding, Repeatable.of(binding, recursion))

@@ -1,7 +1,6 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.algebra.AggregateFunction;
-import java.util.Set;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
@@ -10,6 +9,7 @@ import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Intervals;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.List;
+import java.util.Set;
 
 /** An aggregate as a query calls it: one or more measures, and how their results make its value. */
 record Compound(List<Measure> parts, java.util.function.Function<List<Expression>, Expression> finish) {
@@ -19,16 +19,27 @@ record Compound(List<Measure> parts, java.util.function.Function<List<Expression
                 : measure.arguments().getFirst().type();
         boolean sums = measure.function() == BuiltIn.SUM;
         if (type.equals(Type.TIME) && (sums || measure.function() == BuiltIn.AVG)) {
-            return of(new Measure(measure.function(), List.of(Coercions.cast(measure.arguments().getFirst(), Type.INTERVAL)), measure.distinct()));
+            return of(new Measure(
+                    measure.function(),
+                    List.of(Coercions.cast(measure.arguments().getFirst(), Type.INTERVAL)),
+                    measure.distinct()));
         }
-        boolean isExtreme = Set.of(BuiltIn.MIN, BuiltIn.MAX, BuiltIn.ARG_MIN, BuiltIn.ARG_MAX).contains(measure.function());
+        boolean isExtreme = Set.of(BuiltIn.MIN, BuiltIn.MAX, BuiltIn.ARG_MIN, BuiltIn.ARG_MAX)
+                .contains(measure.function());
         // Packed intervals sort as they should. Other values that are not their own keys do not.
-        if (isExtreme && !Intervals.is(TypedExpression.of(measure.arguments().getLast())) && !measure.arguments().getLast().type().isItsOwnKey()) {
+        if (isExtreme
+                && !Intervals.is(TypedExpression.of(measure.arguments().getLast()))
+                && !measure.arguments().getLast().type().isItsOwnKey()) {
             boolean least = measure.function() == BuiltIn.MIN || measure.function() == BuiltIn.ARG_MIN;
-            Expression key = Coercions.sortable(TypedExpression.of(measure.arguments().getLast()));
-            return of(new Measure(least ? BuiltIn.ARG_MIN : BuiltIn.ARG_MAX, List.of(measure.arguments().getFirst(), key)));
+            Expression key =
+                    Coercions.sortable(TypedExpression.of(measure.arguments().getLast()));
+            return of(new Measure(
+                    least ? BuiltIn.ARG_MIN : BuiltIn.ARG_MAX,
+                    List.of(measure.arguments().getFirst(), key)));
         }
-        if (measure.function() instanceof AggregateFunction.Percentile && !type.isItsOwnKey() && !type.equals(Type.INTERVAL)) {
+        if (measure.function() instanceof AggregateFunction.Percentile
+                && !type.isItsOwnKey()
+                && !type.equals(Type.INTERVAL)) {
             throw SqlException.notSupported("A percentile of " + type);
         }
         if (type.equals(Type.INTERVAL) && (sums || measure.function() == BuiltIn.AVG)) {

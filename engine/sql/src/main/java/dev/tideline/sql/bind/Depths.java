@@ -119,7 +119,8 @@ final class Depths {
                         Expressions.references(rows.columns()).subList(Plans.width(project.input()), Plans.width(rows));
                 yield new Plan.Project(rows, with(project.expressions(), copies), with(project.columns(), carried));
             }
-            case Plan.Unnest unnest -> carriedLast(Plans.mapInputs(unnest, input), Plans.width(unnest.input()), carried.size());
+            case Plan.Unnest unnest ->
+                carriedLast(Plans.mapInputs(unnest, input), Plans.width(unnest.input()), carried.size());
             case Plan.Union union ->
                 new Plan.Union(union.inputs().stream().map(input).toList(), with(union.columns(), carried));
             case Plan.Join join
@@ -130,7 +131,7 @@ final class Depths {
                 Expression residual =
                         Expressions.remap(join.residual(), column -> column < from ? column : column + carried.size());
                 Plan joined = new Plan.Join(join.kind(), input.apply(join.left()), join.right(), join.keys(), residual);
-yield carriedLast(joined, from, carried.size());
+                yield carriedLast(joined, from, carried.size());
             }
             default -> throw new IllegalArgumentException("Not a linear step: " + step);
         };

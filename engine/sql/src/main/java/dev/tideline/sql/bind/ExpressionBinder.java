@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.typing.ArrayTerms;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -46,6 +45,7 @@ import dev.tideline.sql.tree.ExpressionNode.SubqueryTest;
 import dev.tideline.sql.tree.ExpressionNode.Subscript;
 import dev.tideline.sql.tree.ExpressionNode.VariadicArgument;
 import dev.tideline.sql.tree.TypeNode;
+import dev.tideline.sql.typing.ArrayTerms;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.Library;
@@ -171,9 +171,12 @@ final class ExpressionBinder {
             case NamedArgument argument -> throw SqlException.notSupported("The named argument " + argument.name());
             case VariadicArgument _ -> throw SqlException.notSupported("VARIADIC");
             case ArrayValue array -> TypedExpression.of(ArrayTerms.of(all(array.elements())));
-            case ArraySubquery array -> subquery(array, subqueries -> subqueries.scalar(ArrayBinder.asAggregate(array)));
-            case QuantifiedArray test -> TypedExpression.of(ArrayBinder.quantified(binding, test, bind(test.value()), bind(test.array())));
-            case Subscript subscript -> ArrayBinder.subscript(subscript, bind(subscript.value()), bind(subscript.index()));
+            case ArraySubquery array ->
+                subquery(array, subqueries -> subqueries.scalar(ArrayBinder.asAggregate(array)));
+            case QuantifiedArray test ->
+                TypedExpression.of(ArrayBinder.quantified(binding, test, bind(test.value()), bind(test.array())));
+            case Subscript subscript ->
+                ArrayBinder.subscript(subscript, bind(subscript.value()), bind(subscript.index()));
             case Slice slice -> TypedExpression.of(ArrayBinder.slice(slice, this::bind));
             case JsonPathCall call -> throw SqlException.notSupported("The function " + call.function());
             case Collate _ -> throw SqlException.notSupported("COLLATE");
@@ -210,7 +213,8 @@ final class ExpressionBinder {
             throw SqlException.notSupported("USER (write current_user, or \"user\" for a column)");
         }
         if (TableFunctions.returnsRows(call)) {
-            throw SqlException.notSupported("A set-returning function anywhere but in FROM, or in a select list outside CASE, COALESCE and aggregates,");
+            throw SqlException.notSupported(
+                    "A set-returning function anywhere but in FROM, or in a select list outside CASE, COALESCE and aggregates,");
         }
         Optional<Expression> ofRow = WholeRows.jsonCall(call, scope, this::bind);
         if (ofRow.isPresent()) {

@@ -1,6 +1,5 @@
 package dev.tideline.sql.bind;
 
-import java.util.Collections;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.plan.Expression;
@@ -21,6 +20,7 @@ import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -57,7 +57,7 @@ final class FromBinder {
                 all = item(item, outer);
             } else {
                 Source left = all;
- joinedInner.add(item);
+                joinedInner.add(item);
                 all = beside(left, item, outer, (block, right) -> {
                     block.join(JoinKind.INNER, right.relation(), Expression.TRUE);
                     return new Source(block.relation(), left.names().plus(right.names()));
@@ -74,15 +74,18 @@ final class FromBinder {
         }
         return switch (node) {
             case TableName name -> table(name);
-            case TableFunction function -> TableFunctions.bind(lateral, function, null, List.of(), joinedInner.contains(node));
-case Aliased aliased when aliased.item() instanceof TableFunction function -> TableFunctions.bind(lateral, function, aliased.alias(), aliased.columns(), joinedInner.contains(node));
+            case TableFunction function ->
+                TableFunctions.bind(lateral, function, null, List.of(), joinedInner.contains(node));
+            case Aliased aliased
+            when aliased.item() instanceof TableFunction function ->
+                TableFunctions.bind(lateral, function, aliased.alias(), aliased.columns(), joinedInner.contains(node));
             case DerivedTable table -> derived(table, lateral);
             case Aliased aliased -> aliased(aliased, lateral);
             case Join join -> {
                 Source left = item(join.left(), lateral);
- if (join.kind() == Join.Kind.INNER) {
- joinedInner.add(join.right());
- }
+                if (join.kind() == Join.Kind.INNER) {
+                    joinedInner.add(join.right());
+                }
                 yield beside(left, join.right(), lateral, (block, right) -> join(join, block, left.names(), right));
             }
             case Sampled _ -> throw Syntax.unsupported(node.span(), "TABLESAMPLE");
@@ -92,7 +95,7 @@ case Aliased aliased when aliased.item() instanceof TableFunction function -> Ta
     private Source aliased(Aliased node, Scope lateral) {
         Source source = item(node.item(), lateral);
         Result result = new Result(source.relation(), source.names().columns());
-return named(result.renamed(node.columns()), node.alias());
+        return named(result.renamed(node.columns()), node.alias());
     }
 
     private Source derived(DerivedTable table, Scope lateral) {

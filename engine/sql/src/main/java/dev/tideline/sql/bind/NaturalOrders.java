@@ -1,11 +1,11 @@
 package dev.tideline.sql.bind;
 
-import java.util.ArrayList;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.sql.typing.Literals;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -95,7 +95,8 @@ public final class NaturalOrders {
         keys.add(new WindowStep.Key(place, false, false, Set.of(source)));
         // Unless the rows that they come from have an order, sorting by place alone would only shuffle them.
         boolean fromOneRow = rows.plan().inputs().stream().allMatch(Plans::hasAtMostOneRow);
-        ImpliedOrder.Reach reach = fromOneRow ? ImpliedOrder.Reach.LIMITS : rows.order().reach();
+        ImpliedOrder.Reach reach =
+                fromOneRow ? ImpliedOrder.Reach.LIMITS : rows.order().reach();
         return rows.withOrder(new ImpliedOrder(keys, reach));
     }
 

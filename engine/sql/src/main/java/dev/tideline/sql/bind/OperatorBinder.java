@@ -1,12 +1,12 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
+import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.Between;
 import dev.tideline.sql.tree.ExpressionNode.Is;
 import dev.tideline.sql.tree.ExpressionNode.Like;
@@ -69,8 +69,8 @@ final class OperatorBinder {
 
     static Expression between(Between test, TypedExpression value, TypedExpression first, TypedExpression second) {
         if (test.value() instanceof ExpressionNode.Row) {
- throw SqlException.notSupported("BETWEEN of rows");
- }
+            throw SqlException.notSupported("BETWEEN of rows");
+        }
         Expression within = within(value, first, second);
         if (test.symmetric()) {
             within = Conditions.or(List.of(within, within(value, second, first)));

@@ -1,7 +1,5 @@
 package dev.tideline.sql.bind;
 
-import java.util.Collections;
-import dev.tideline.sql.tree.Span;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -14,9 +12,11 @@ import dev.tideline.plan.SortKey;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.QueryNode.Ordered;
 import dev.tideline.sql.tree.SortItem;
+import dev.tideline.sql.tree.Span;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

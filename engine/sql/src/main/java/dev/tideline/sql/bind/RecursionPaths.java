@@ -1,22 +1,23 @@
 package dev.tideline.sql.bind;
 
-import java.util.ArrayList;
-import dev.tideline.sql.typing.ArrayTerms;
-import dev.tideline.sql.typing.Coercions;
 import dev.tideline.columns.Column;
-import dev.tideline.sql.tree.CommonTable;
-import dev.tideline.sql.tree.ComparisonOperator;
-import dev.tideline.sql.typing.Conditions;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
-import java.util.List;
-import dev.tideline.sql.typing.Literals;
-import java.util.Optional;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
-import java.util.Set;
+import dev.tideline.sql.tree.CommonTable;
+import dev.tideline.sql.tree.ComparisonOperator;
+import dev.tideline.sql.typing.ArrayTerms;
+import dev.tideline.sql.typing.Coercions;
+import dev.tideline.sql.typing.Conditions;
+import dev.tideline.sql.typing.Literals;
 import dev.tideline.sql.typing.TypedExpression;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
 /**
  * SEARCH and CYCLE. Each adds columns that a row works out from its own values and from those columns of the row that it is
  * derived from. As in PostgreSQL, a path is an array of records.
@@ -41,7 +42,8 @@ final class RecursionPaths {
             throw Syntax.unsupported(table.span(), "SEARCH or CYCLE with UNION (write UNION ALL)");
         }
         if (table.search() instanceof CommonTable.Search search && !search.depthFirst()) {
-            throw Syntax.unsupported(search.span(), "SEARCH BREADTH FIRST (count the depth in a column, and sort by that)");
+            throw Syntax.unsupported(
+                    search.span(), "SEARCH BREADTH FIRST (count the depth in a column, and sort by that)");
         }
         return new RecursionPaths(scope, table, seed.names()).extend(plain, seed);
     }
@@ -54,13 +56,19 @@ final class RecursionPaths {
             throw Syntax.syntaxError("a column that SEARCH or CYCLE adds has the name of another");
         }
         List<Column> columns = new ArrayList<>(plain.columns());
-        fields.stream().skip(names.size()).forEach(field -> columns.add(new Column(field.name(), field.term().value().type(), true)));
+        fields.stream()
+                .skip(names.size())
+                .forEach(field -> columns.add(
+                        new Column(field.name(), field.term().value().type(), true)));
         List<Expression> row = Expressions.references(columns);
         Plan step = Plans.transformUp(
                 Depths.carrying(plain.step(), plain.id(), columns.subList(names.size(), columns.size())),
-                rows -> rows instanceof Plan.WorkTable found && found.id() == plain.id() ? withoutCycles(found, row) : rows);
+                rows -> rows instanceof Plan.WorkTable found && found.id() == plain.id()
+                        ? withoutCycles(found, row)
+                        : rows);
         List<Expression> next = new ArrayList<>(row.subList(0, names.size()));
-        added(row, row.subList(names.size(), row.size())).forEach(field -> next.add(field.term().value()));
+        added(row, row.subList(names.size(), row.size()))
+                .forEach(field -> next.add(field.term().value()));
         Plan.Recursion all = new Plan.Recursion(
                 plain.id(),
                 first.relation().project(first.values(), first.names(), "a recursion"),
@@ -72,7 +80,12 @@ final class RecursionPaths {
 
     private Plan withoutCycles(Plan found, List<Expression> row) {
         return table.cycle() instanceof CommonTable.Cycle cycle
-                ? new Plan.Filter(found, Conditions.compare(Function.NOT_EQUAL, TypedExpression.of(row.get(row.size() - 2)), TypedExpression.of(marks(cycle).getFirst())))
+                ? new Plan.Filter(
+                        found,
+                        Conditions.compare(
+                                Function.NOT_EQUAL,
+                                TypedExpression.of(row.get(row.size() - 2)),
+                                TypedExpression.of(marks(cycle).getFirst())))
                 : found;
     }
 
@@ -80,13 +93,16 @@ final class RecursionPaths {
     private List<Field> added(List<Expression> row, List<Expression> parent) {
         List<Field> added = new ArrayList<>();
         if (table.search() instanceof CommonTable.Search search) {
-            added.add(new Field(search.orderColumn(), path(parent.stream().findFirst(), record(search.columns(), row))));
+            added.add(
+                    new Field(search.orderColumn(), path(parent.stream().findFirst(), record(search.columns(), row))));
         }
         if (table.cycle() instanceof CommonTable.Cycle cycle) {
             TypedExpression here = record(cycle.columns(), row);
             Optional<Expression> before = parent.reversed().stream().findFirst();
             List<Expression> marks = marks(cycle);
-            Expression mark = before.map(path -> Conditions.choose(ArrayTerms.any(here, ComparisonOperator.EQUAL, path), marks.getFirst(), marks.getLast())).orElse(marks.getLast());
+            Expression mark = before.map(path -> Conditions.choose(
+                            ArrayTerms.any(here, ComparisonOperator.EQUAL, path), marks.getFirst(), marks.getLast()))
+                    .orElse(marks.getLast());
             added.add(new Field(cycle.markColumn(), TypedExpression.of(mark)));
             added.add(new Field(cycle.pathColumn(), path(before, here)));
         }
@@ -94,7 +110,8 @@ final class RecursionPaths {
     }
 
     private TypedExpression path(Optional<Expression> before, TypedExpression here) {
-        return before.map(path -> scope.binding().library().call("array_append", List.of(TypedExpression.of(path), here)))
+        return before.map(
+                        path -> scope.binding().library().call("array_append", List.of(TypedExpression.of(path), here)))
                 .orElseGet(() -> TypedExpression.of(ArrayTerms.of(List.of(here))));
     }
 
@@ -111,7 +128,8 @@ final class RecursionPaths {
 
     /** That of a row which closes a cycle, and that of any other. */
     private List<Expression> marks(CommonTable.Cycle cycle) {
-        ExpressionBinder binder = new ExpressionBinder(scope.inside(new Block(Relation.unit(scope.binding())), Names.NONE));
+        ExpressionBinder binder =
+                new ExpressionBinder(scope.inside(new Block(Relation.unit(scope.binding())), Names.NONE));
         return cycle.marks().isEmpty()
                 ? List.of(Expression.TRUE, Literals.FALSE)
                 : Coercions.unify(cycle.marks().stream().map(binder::term).toList(), "CYCLE");

@@ -193,9 +193,9 @@ record Relation(
     }
 
     Relation join(JoinKind kind, Relation right, Expression condition) {
- if (kind == JoinKind.INNER && right.plan == NOTHING_TO_JOIN) {
- return filter(condition);
- }
+        if (kind == JoinKind.INNER && right.plan == NOTHING_TO_JOIN) {
+            return filter(condition);
+        }
         return Decorrelation.filled(this).joinAsItIs(kind, Decorrelation.filled(right), condition);
     }
 

@@ -1,16 +1,16 @@
 package dev.tideline.sql.bind;
 
 import dev.tideline.columns.Cancellation;
-import java.util.ArrayList;
 import dev.tideline.plan.Expression;
 import dev.tideline.sql.tree.ExpressionNode;
-import dev.tideline.sql.tree.GroupingNode;
-import java.util.List;
-import java.util.stream.Stream;
-import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.sql.tree.ExpressionNode.Case;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.ExpressionNode.Over;
+import dev.tideline.sql.tree.GroupingNode;
+import dev.tideline.sql.tree.SyntaxNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Set-returning functions in a select list. As in PostgreSQL, those side by side advance together, those inside others go
@@ -27,10 +27,14 @@ final class RowsInOutputs {
         List<SyntaxNode> keys = new ArrayList<>(groupBy);
         for (GroupingNode element : groupBy) {
             for (SyntaxNode key : Syntax.find(element, ExpressionNode.class::isInstance)) {
-                Syntax.outputPosition((ExpressionNode) key, items.size()).ifPresent(position -> keys.add(items.get(position).node()));
+                Syntax.outputPosition((ExpressionNode) key, items.size())
+                        .ifPresent(position -> keys.add(items.get(position).node()));
                 Syntax.bareName((ExpressionNode) key)
-                        .filter(name -> Names.find(scope.names().columns(), name).isEmpty())
-                        .ifPresent(name -> items.stream().filter(item -> item.name().equals(name)).forEach(item -> keys.add(item.node())));
+                        .filter(name ->
+                                Names.find(scope.names().columns(), name).isEmpty())
+                        .ifPresent(name -> items.stream()
+                                .filter(item -> item.name().equals(name))
+                                .forEach(item -> keys.add(item.node())));
             }
         }
         expand(keys);
@@ -38,23 +42,27 @@ final class RowsInOutputs {
 
     /** Gives each row's place among those that come from one row, for each level of nesting. */
     List<Expression> expand(List<? extends SyntaxNode> clauses) {
-        List<FunctionCall> calls = clauses.stream().flatMap(this::innermost).distinct().toList();
+        List<FunctionCall> calls =
+                clauses.stream().flatMap(this::innermost).distinct().toList();
         if (calls.isEmpty()) {
             return List.of();
         }
         List<Expression> arrays = calls.stream().map(this::arrayOf).toList();
-        Relation.With rows = TableFunctions.unnest(calls.getFirst(), scope.block().relation(), arrays);
+        Relation.With rows =
+                TableFunctions.unnest(calls.getFirst(), scope.block().relation(), arrays);
         scope.block().replace(rows.relation());
         for (int index = 0; index < calls.size(); index++) {
             scope.block().rememberByText(calls.get(index), rows.values().get(index));
         }
-        return Stream.concat(Stream.of(rows.values().getLast()), expand(clauses).stream()).toList();
+        return Stream.concat(Stream.of(rows.values().getLast()), expand(clauses).stream())
+                .toList();
     }
 
     private Expression arrayOf(FunctionCall call) {
         List<Field> columns = TableFunctions.arrays(call, scope);
         if (columns.size() > 1) {
-            throw Syntax.unsupported(call.span(), "In a select list, a function that returns several columns (put it in FROM)");
+            throw Syntax.unsupported(
+                    call.span(), "In a select list, a function that returns several columns (put it in FROM)");
         }
         return columns.getFirst().term().value();
     }
@@ -65,15 +73,19 @@ final class RowsInOutputs {
                 .filter(TableFunctions::returnsRows)
                 .map(FunctionCall.class::cast)
                 .filter(call -> scope.block().alreadyBound(call).isEmpty())
-.flatMap(call -> {
- Cancellation.check();
- List<FunctionCall> inside = call.arguments().stream().flatMap(this::innermost).toList();
- return inside.isEmpty() ? Stream.of(call) : inside.stream();
-});
+                .flatMap(call -> {
+                    Cancellation.check();
+                    List<FunctionCall> inside =
+                            call.arguments().stream().flatMap(this::innermost).toList();
+                    return inside.isEmpty() ? Stream.of(call) : inside.stream();
+                });
     }
 
     /** One that is inside these is refused when it is bound. */
     private boolean hidesThem(SyntaxNode node) {
-        return node instanceof Case || node instanceof Over || Syntax.calls(node, "coalesce") || AggregateCalls.isAggregate(node, scope.binding());
+        return node instanceof Case
+                || node instanceof Over
+                || Syntax.calls(node, "coalesce")
+                || AggregateCalls.isAggregate(node, scope.binding());
     }
 }

@@ -83,11 +83,14 @@ final class SelectBinder {
     }
 
     private static Result bindOutputs(Scope scope, Select select, List<Item> items, Ordering written) {
-        List<Expression> places = new RowsInOutputs(scope).expand(Stream.<SyntaxNode>concat(select.items().stream(), written.keys().stream()).toList());
+        List<Expression> places = new RowsInOutputs(scope)
+                .expand(Stream.<SyntaxNode>concat(select.items().stream(), written.keys().stream())
+                        .toList());
         List<Field> fields = items.stream()
                 .map(item -> new Field(item.name(), item.bind(scope)))
                 .toList();
-        List<TypedExpression> sortValues = new ArrayList<>(written.values(fields, key -> sortValue(key, scope, items, fields)));
+        List<TypedExpression> sortValues =
+                new ArrayList<>(written.values(fields, key -> sortValue(key, scope, items, fields)));
         // PostgreSQL sorts before it calls such functions, so the rows that come from one row stay in their order.
         int tieBreakers = written.keys().isEmpty() || select.distinct() ? 0 : places.size();
         places.subList(0, tieBreakers).forEach(place -> sortValues.add(TypedExpression.of(place)));

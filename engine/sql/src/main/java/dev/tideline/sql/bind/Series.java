@@ -14,7 +14,6 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.source.SeriesSource;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
-import dev.tideline.sql.tree.FromNode.TableFunction;
 import dev.tideline.sql.typing.Arithmetic;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;

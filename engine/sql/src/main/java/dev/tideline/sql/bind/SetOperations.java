@@ -1,7 +1,7 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.columns.OrderedKey;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.OrderedKey;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
@@ -22,7 +22,9 @@ final class SetOperations {
         List<Plan> sides = aligned(left, right);
         Plan first = sides.getFirst();
         Plan second = sides.getLast();
-        if (operator.kind() == SetOperation.Kind.UNION && !operator.all() && !first.types().stream().allMatch(Type::isItsOwnKey)) {
+        if (operator.kind() == SetOperation.Kind.UNION
+                && !operator.all()
+                && !first.types().stream().allMatch(Type::isItsOwnKey)) {
             Result all = Result.of(left.relation().binding(), unionAll(sides));
             Relation.With groups = Aggregation.byValue(all.relation(), all.values(), List.of());
             return Result.of(groups.relation(), all.names(), groups.values());
@@ -73,7 +75,8 @@ final class SetOperations {
             if (comparesRows && !column.type().isItsOwnKey()) {
                 throw column.type().key() instanceof OrderedKey.None
                         ? column.type().noEquality()
-                        : SqlException.notSupported("A column of type %s in INTERSECT, EXCEPT or a recursive UNION".formatted(column.type()));
+                        : SqlException.notSupported("A column of type %s in INTERSECT, EXCEPT or a recursive UNION"
+                                .formatted(column.type()));
             }
         }
     }

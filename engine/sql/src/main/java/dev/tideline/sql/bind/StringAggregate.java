@@ -1,7 +1,5 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.sql.typing.Coercions;
-import dev.tideline.sql.typing.TypedExpression;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -13,7 +11,9 @@ import dev.tideline.plan.Function;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.SortItem;
+import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Literals;
+import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -32,18 +32,31 @@ final class StringAggregate {
         ExpressionBinder binder = new ExpressionBinder(scope);
         Expression text = binder.term(operands.get(0)).value();
         TypedExpression between = binder.term(operands.get(1));
-        Expression delimiter = between instanceof TypedExpression.Untyped untyped && text.type().equals(Type.BYTEA) ? untyped.as(Type.BYTEA) : between.value();
-        if (!List.of(Type.TEXT, Type.BYTEA).contains(text.type()) || !delimiter.type().equals(text.type())) {
+        Expression delimiter = between instanceof TypedExpression.Untyped untyped
+                        && text.type().equals(Type.BYTEA)
+                ? untyped.as(Type.BYTEA)
+                : between.value();
+        if (!List.of(Type.TEXT, Type.BYTEA).contains(text.type())
+                || !delimiter.type().equals(text.type())) {
             throw new SqlException(SqlState.UNDEFINED_FUNCTION, "string_agg takes texts. An explicit cast may help.");
         }
         // Sorting by the delimiter also keeps a NULL one distinct from an empty one.
         Expression order = order(call, scope, windowOrder, List.of(text, delimiter));
-        return List.of(text, new Call(Function.COALESCE, List.of(delimiter, new Literal("", text.type())), text.type()), order);
+        return List.of(
+                text,
+                new Call(Function.COALESCE, List.of(delimiter, new Literal("", text.type())), text.type()),
+                order);
     }
 
     /** A text that sorts as the rows of a call must. As in PostgreSQL, DISTINCT sorts by its arguments. */
-    static Expression order(FunctionCall call, Scope scope, List<WindowStep.Key> windowOrder, List<Expression> arguments) {
-        List<Expression> distinct = call.distinct() ? arguments.stream().map(TypedExpression::of).map(Coercions::sortable).toList() : List.of();
+    static Expression order(
+            FunctionCall call, Scope scope, List<WindowStep.Key> windowOrder, List<Expression> arguments) {
+        List<Expression> distinct = call.distinct()
+                ? arguments.stream()
+                        .map(TypedExpression::of)
+                        .map(Coercions::sortable)
+                        .toList()
+                : List.of();
         List<WindowStep.Key> keys = new ArrayList<>(windowOrder);
         for (SortItem item : call.order()) {
             keys.add(Ordering.key(item, new ExpressionBinder(scope).term(item.value())));

@@ -1,43 +1,53 @@
 package dev.tideline.sql.bind;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.tideline.columns.Column;
-import dev.tideline.plan.Expression;
-import java.util.stream.IntStream;
-import dev.tideline.sql.typing.Library;
-import java.util.List;
-import dev.tideline.plan.Expression.Literal;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.tideline.columns.PackedArray;
-import dev.tideline.plan.Plan;
-import dev.tideline.plan.Expression.Reference;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.sql.tree.SyntaxNode;
 import dev.tideline.columns.Type;
-import dev.tideline.sql.typing.TypedExpression;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.Plan;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.FromNode.TableFunction;
+import dev.tideline.sql.tree.SyntaxNode;
+import dev.tideline.sql.typing.Library;
+import dev.tideline.sql.typing.TypedExpression;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Functions in FROM. But for a plain {@link Series}, each gives arrays, which a {@link Plan.Unnest} turns into rows. */
 final class TableFunctions {
     /** The names of each function's columns, without its json_ or jsonb_. One that has none gives its own name to its column. */
     private static final Map<String, List<String>> COLUMNS = Map.of(
-            "unnest", List.of(),
-            Series.NAME, List.of(),
-            "generate_subscripts", List.of(),
-            "string_to_table", List.of(),
-            "regexp_split_to_table", List.of(),
-            "json_object_keys", List.of(),
-            "json_array_elements", List.of("value"),
-            "json_array_elements_text", List.of("value"),
-            "json_each", List.of("key", "value"),
-            "json_each_text", List.of("key", "value"));
+            "unnest",
+            List.of(),
+            Series.NAME,
+            List.of(),
+            "generate_subscripts",
+            List.of(),
+            "string_to_table",
+            List.of(),
+            "regexp_split_to_table",
+            List.of(),
+            "json_object_keys",
+            List.of(),
+            "json_array_elements",
+            List.of("value"),
+            "json_array_elements_text",
+            List.of("value"),
+            "json_each",
+            List.of("key", "value"),
+            "json_each_text",
+            List.of("key", "value"));
 
     /** Up to so many elements, a constant becomes a list of rows, whose number and bounds the planner then knows. */
     private static final int LONGEST_LIST = 1 << 16;
@@ -57,8 +67,11 @@ final class TableFunctions {
      * @param joinsLeft whether every row of it is paired with the row to its left that it was called for, and no other
      *     is kept. If it reads that row, the left rows are then unnested themselves, and nothing is left to join.
      */
-    static FromBinder.Source bind(Scope outer, TableFunction function, @Nullable String alias, List<String> aliases, boolean joinsLeft) {
-        List<FunctionCall> calls = function.members().stream().map(member -> callOf(member, function)).toList();
+    static FromBinder.Source bind(
+            Scope outer, TableFunction function, @Nullable String alias, List<String> aliases, boolean joinsLeft) {
+        List<FunctionCall> calls = function.members().stream()
+                .map(member -> callOf(member, function))
+                .toList();
         FunctionCall first = calls.getFirst();
         boolean isSeries = calls.size() == 1 && first.name().equals(Series.NAME) && !function.withOrdinality();
         Result rows = isSeries ? Series.bind(outer, first) : unnested(outer, function, calls, joinsLeft);
@@ -66,37 +79,54 @@ final class TableFunctions {
         boolean isOneValue = rows.fields().size() == (function.withOrdinality() ? 2 : 1);
         boolean takesAlias = isOneValue && aliases.isEmpty() && columnsOf(first).isEmpty();
         List<Field> fields = rows.renamed(takesAlias ? List.of(name) : aliases).fields();
-        Map<String, List<Field>> tables = fields.size() == 1 ? Map.of(name, fields, WholeRows.valueOf(name), fields) : Map.of(name, fields);
+        Map<String, List<Field>> tables =
+                fields.size() == 1 ? Map.of(name, fields, WholeRows.valueOf(name), fields) : Map.of(name, fields);
         return new FromBinder.Source(rows.relation(), new Names(fields, tables));
     }
 
     /** An array for each of the function's columns. */
     static List<Field> arrays(FunctionCall call, Scope scope) {
-        List<TypedExpression> arguments = call.arguments().stream().map(new ExpressionBinder(scope)::term).toList();
+        List<TypedExpression> arguments =
+                call.arguments().stream().map(new ExpressionBinder(scope)::term).toList();
         Library library = scope.binding().library();
         if (call.name().equals("unnest")) {
             if (arguments.isEmpty() || !arguments.stream().allMatch(argument -> argument.is(Type.Kind.ARRAY))) {
                 throw new SqlException(SqlState.UNDEFINED_FUNCTION, "unnest takes arrays. An explicit cast may help.");
             }
-            return arguments.stream().map(array -> new Field(call.name(), array)).toList();
+            return arguments.stream()
+                    .map(array -> new Field(call.name(), array))
+                    .toList();
         }
-        if (call.name().equals(Series.NAME) && arguments.stream().anyMatch(term -> term instanceof TypedExpression.Typed(Expression value) && !value.type().isInteger())) {
-            throw SqlException.notSupported("generate_series of anything but integers, unless it is alone in FROM and without ORDINALITY,");
+        if (call.name().equals(Series.NAME)
+                && arguments.stream()
+                        .anyMatch(term -> term instanceof TypedExpression.Typed(Expression value)
+                                && !value.type().isInteger())) {
+            throw SqlException.notSupported(
+                    "generate_series of anything but integers, unless it is alone in FROM and without ORDINALITY,");
         }
         List<String> columns = columnsOf(call);
-        Field values = new Field(columns.isEmpty() ? call.name() : columns.getLast(), library.call(call.name(), arguments));
+        Field values =
+                new Field(columns.isEmpty() ? call.name() : columns.getLast(), library.call(call.name(), arguments));
         return columns.size() < 2
                 ? List.of(values)
-                : List.of(new Field(columns.getFirst(), library.call(call.name().replaceFirst("_each.*", "_object_keys"), arguments)), values);
+                : List.of(
+                        new Field(
+                                columns.getFirst(),
+                                library.call(call.name().replaceFirst("_each.*", "_object_keys"), arguments)),
+                        values);
     }
 
     /** The rows, each once for each element. The values are the elements, and then their place. */
     static Relation.With unnest(SyntaxNode text, Relation rows, List<Expression> arrays) {
         Relation.With computed = rows.compute(arrays);
         Relation input = computed.relation();
-        Plan plan = new Plan.Unnest(input.plan(), computed.values().stream().map(input::position).toList());
+        Plan plan = new Plan.Unnest(
+                input.plan(), computed.values().stream().map(input::position).toList());
         List<Reference> all = new ArrayList<>(input.variables());
-        plan.types().stream().skip(all.size()).toList().forEach(type -> all.add(new Reference(rows.binding().freshNumber(), type)));
+        plan.types().stream()
+                .skip(all.size())
+                .toList()
+                .forEach(type -> all.add(new Reference(rows.binding().freshNumber(), type)));
         Relation longer = new Relation(rows.binding(), plan, all, input.correlations(), false, input.order());
         return new Relation.With(
                 rows.binding().naturalOrders().withinEachRow(text, longer, all.getLast()),
@@ -108,22 +138,32 @@ final class TableFunctions {
         Relation unit = Relation.unit(binding);
         Block block = new Block(unit);
         Scope scope = outer.inside(block, Names.NONE);
-        List<Field> fields = binding.draws().once(() -> binding.within(block, () -> calls.stream().flatMap(call -> arrays(call, scope).stream()).toList()));
-        List<Expression> arrays = fields.stream().map(field -> field.term().value()).toList();
+        List<Field> fields = binding.draws()
+                .once(() -> binding.within(
+                        block,
+                        () -> calls.stream()
+                                .flatMap(call -> arrays(call, scope).stream())
+                                .toList()));
+        List<Expression> arrays =
+                fields.stream().map(field -> field.term().value()).toList();
         List<String> names = new ArrayList<>(fields.stream().map(Field::name).toList());
         names.add("ordinality");
         if (block.hasDrawn() && new Result(block.relation(), fields).isCorrelated()) {
             throw RandomDraws.inCorrelatedSubquery();
         }
         Relation.With rows;
-        if (joinsLeft && block.relation() == unit && !Decorrelation.variables(arrays, outer.block().relation()::has).isEmpty()) {
+        if (joinsLeft
+                && block.relation() == unit
+                && !Decorrelation.variables(arrays, outer.block().relation()::has)
+                        .isEmpty()) {
             Relation.With longer = unnest(function, outer.block().relation(), arrays);
             outer.block().replace(longer.relation());
             rows = new Relation.With(Relation.nothingToJoin(binding), longer.values());
         } else {
             rows = listed(function, binding, arrays).orElseGet(() -> unnest(function, block.relation(), arrays));
         }
-        return Result.of(rows.relation(), names, rows.values().subList(0, names.size() - (function.withOrdinality() ? 0 : 1)));
+        return Result.of(
+                rows.relation(), names, rows.values().subList(0, names.size() - (function.withOrdinality() ? 0 : 1)));
     }
 
     private static Optional<Relation.With> listed(SyntaxNode text, Binding binding, List<Expression> arrays) {
@@ -134,10 +174,19 @@ final class TableFunctions {
         if (elements.size() > LONGEST_LIST) {
             return Optional.empty();
         }
-        Relation rows = Relation.of(binding, new Plan.Rows(
-                List.of(new Column("element", type.element(), elements.nulls() != null), new Column("ordinality", Type.BIGINT, false)),
-                IntStream.range(0, elements.size()).mapToObj(index -> Arrays.<Object>asList(elements.get(index), index + 1L)).toList()));
-        return Optional.of(new Relation.With(binding.naturalOrders().withinEachRow(text, rows, rows.variables().getLast()), List.copyOf(rows.variables())));
+        Relation rows = Relation.of(
+                binding,
+                new Plan.Rows(
+                        List.of(
+                                new Column("element", type.element(), elements.nulls() != null),
+                                new Column("ordinality", Type.BIGINT, false)),
+                        IntStream.range(0, elements.size())
+                                .mapToObj(index -> Arrays.<Object>asList(elements.get(index), index + 1L))
+                                .toList()));
+        return Optional.of(new Relation.With(
+                binding.naturalOrders()
+                        .withinEachRow(text, rows, rows.variables().getLast()),
+                List.copyOf(rows.variables())));
     }
 
     private static List<String> columnsOf(FunctionCall call) {
@@ -148,10 +197,12 @@ final class TableFunctions {
         if (!(member.call() instanceof FunctionCall call) || !returnsRows(call)) {
             throw Syntax.unsupported(
                     function.span(),
-                    (member.call() instanceof FunctionCall other ? "The function " + other.name() : "This expression") + " in FROM");
+                    (member.call() instanceof FunctionCall other ? "The function " + other.name() : "This expression")
+                            + " in FROM");
         }
         if (!member.columns().isEmpty()) {
-            throw LocatedError.at(function.span(), Syntax.syntaxError("the column of " + call.name() + " cannot be given a type"));
+            throw LocatedError.at(
+                    function.span(), Syntax.syntaxError("the column of " + call.name() + " cannot be given a type"));
         }
         return call;
     }

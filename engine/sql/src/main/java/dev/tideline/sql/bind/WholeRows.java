@@ -1,22 +1,22 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.plan.Expression;
-import dev.tideline.sql.tree.ExpressionNode;
-import java.util.stream.IntStream;
-import dev.tideline.plan.JoinKind;
-import dev.tideline.sql.typing.JsonTerms;
-import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
-import dev.tideline.plan.Plan;
-import java.util.Set;
 import dev.tideline.columns.SqlException;
-import java.util.stream.Stream;
 import dev.tideline.columns.Type;
-import dev.tideline.sql.typing.TypedExpression;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.JoinKind;
+import dev.tideline.plan.Plan;
+import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.ExpressionNode.Row;
 import dev.tideline.sql.tree.ExpressionNode.Star;
+import dev.tideline.sql.typing.JsonTerms;
+import dev.tideline.sql.typing.TypedExpression;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A table's name where a value should be. It stands for the value of a function in FROM, or for a row that becomes JSON. */
 final class WholeRows {
@@ -35,33 +35,48 @@ final class WholeRows {
                 : scope.column(path);
     }
 
-    static Optional<Expression> jsonCall(FunctionCall call, Scope scope, java.util.function.Function<ExpressionNode, TypedExpression> binder) {
+    static Optional<Expression> jsonCall(
+            FunctionCall call, Scope scope, java.util.function.Function<ExpressionNode, TypedExpression> binder) {
         return TO_JSON.contains(call.name()) && call.arguments().size() == 1
                 ? asJson(call.arguments().getFirst(), call.name().endsWith("b") ? Type.JSONB : Type.JSON, scope, binder)
                 : Optional.empty();
     }
 
     /** Empty unless the node is a row. */
-    static Optional<Expression> asJson(ExpressionNode node, Type type, Scope scope, java.util.function.Function<ExpressionNode, TypedExpression> binder) {
+    static Optional<Expression> asJson(
+            ExpressionNode node,
+            Type type,
+            Scope scope,
+            java.util.function.Function<ExpressionNode, TypedExpression> binder) {
         if (node instanceof Row row) {
-            List<String> names = IntStream.rangeClosed(1, row.members().size()).mapToObj(number -> "f" + number).toList();
-            return Optional.of(JsonTerms.ofRow(names, row.members().stream().map(binder).toList(), type));
+            List<String> names = IntStream.rangeClosed(1, row.members().size())
+                    .mapToObj(number -> "f" + number)
+                    .toList();
+            return Optional.of(
+                    JsonTerms.ofRow(names, row.members().stream().map(binder).toList(), type));
         }
-        Optional<List<String>> table = node instanceof Star star && !star.table().isEmpty()
-                ? Optional.of(star.table())
-                : Syntax.bareName(node).filter(name -> isTable(scope, name, name) && !isTable(scope, name, valueOf(name))).map(List::of);
+        Optional<List<String>> table =
+                node instanceof Star star && !star.table().isEmpty()
+                        ? Optional.of(star.table())
+                        : Syntax.bareName(node)
+                                .filter(name -> isTable(scope, name, name) && !isTable(scope, name, valueOf(name)))
+                                .map(List::of);
         return table.map(path -> {
             List<Field> fields = fields(scope, path);
-            Expression object = JsonTerms.ofRow(fields.stream().map(Field::name).toList(), fields.stream().map(Field::term).toList(), type);
+            Expression object = JsonTerms.ofRow(
+                    fields.stream().map(Field::name).toList(),
+                    fields.stream().map(Field::term).toList(),
+                    type);
             refusePadding(fields, scope);
-return object;
+            return object;
         });
     }
 
     /** Where an outer join found no row, the row is NULL, and not a row of NULLs. Nothing here can tell the two apart. */
     private static void refusePadding(List<Field> fields, Scope scope) {
         Relation rows = scope.block().relation();
-        if (hasOuterJoin(rows.plan()) && fields.stream().allMatch(field -> rows.mayBeNull(field.term().value()))) {
+        if (hasOuterJoin(rows.plan())
+                && fields.stream().allMatch(field -> rows.mayBeNull(field.term().value()))) {
             throw SqlException.notSupported("JSON of a whole row that an outer join may lack (use json_build_object)");
         }
     }
@@ -81,8 +96,12 @@ return object;
 
     /** A column of that name, however far out, comes first. */
     private static boolean isTable(Scope scope, String name, String listedAs) {
-        List<Names> visible = Stream.iterate(scope, Objects::nonNull, Scope::outer).map(Scope::names).toList();
+        List<Names> visible = Stream.iterate(scope, Objects::nonNull, Scope::outer)
+                .map(Scope::names)
+                .toList();
         return visible.stream().anyMatch(names -> names.tables().containsKey(listedAs))
-                && visible.stream().flatMap(names -> names.columns().stream()).noneMatch(field -> field.name().equals(name));
+                && visible.stream()
+                        .flatMap(names -> names.columns().stream())
+                        .noneMatch(field -> field.name().equals(name));
     }
 }

@@ -53,8 +53,10 @@ final class WindowBinder {
 
     /** A call with {@link SharedTies}, which joins its step only once those beside it are known. */
     private record Joining(ExpressionNode call, Compound compound, WindowStep step, Frame frame) {
- Measure measure() { return compound.parts().getFirst(); }
-}
+        Measure measure() {
+            return compound.parts().getFirst();
+        }
+    }
 
     WindowBinder(Scope scope, List<Select.NamedWindow> namedWindows) {
         this.scope = scope;
@@ -80,7 +82,8 @@ final class WindowBinder {
                 .filter(other -> other.step() == joining.step())
                 .map(Joining::measure)
                 .toList();
-        return joining.compound().value(measure -> total(SharedTies.settle(measure, beside), joining.step(), joining.frame()));
+        return joining.compound()
+                .value(measure -> total(SharedTies.settle(measure, beside), joining.step(), joining.frame()));
     }
 
     /** Empty for a {@link Joining}. */

@@ -64,10 +64,10 @@ public record TypeName(String name, List<Integer> modifiers, boolean isArray) {
             case "timestamp" -> Type.TIMESTAMP;
             case "timestamptz" -> Type.TIMESTAMPTZ;
             case "time" -> Type.TIME;
- case "uuid" -> Type.UUID;
- case "bytea" -> Type.BYTEA;
- case "json" -> Type.JSON;
- case "jsonb" -> Type.JSONB;
+            case "uuid" -> Type.UUID;
+            case "bytea" -> Type.BYTEA;
+            case "json" -> Type.JSON;
+            case "jsonb" -> Type.JSONB;
             default -> throw SqlException.notSupported("The type " + this);
         };
     }

@@ -1,15 +1,7 @@
 package dev.tideline.sql.typing;
 
-import dev.tideline.plan.Expression.Call;
 import dev.tideline.columns.Column;
-import dev.tideline.sql.tree.ComparisonOperator;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.Function;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.tideline.plan.Expression.Literal;
 import dev.tideline.columns.Numerics;
-import java.util.Optional;
 import dev.tideline.columns.OrderedKey;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
@@ -17,22 +9,41 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
+import dev.tideline.sql.tree.ComparisonOperator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
 /** The syntax that only arrays have: ARRAY[...], subscripts, and ANY. A JSONB takes subscripts too. */
 public final class ArrayTerms {
     private ArrayTerms() {}
 
     public static Expression of(List<TypedExpression> elements) {
         if (elements.isEmpty()) {
-            throw new SqlException(SqlState.INDETERMINATE_TYPE, "cannot determine type of empty array. Cast it, as in ARRAY[]::integer[].");
+            throw new SqlException(
+                    SqlState.INDETERMINATE_TYPE,
+                    "cannot determine type of empty array. Cast it, as in ARRAY[]::integer[].");
         }
         List<Expression> unified = Coercions.unify(elements, "ARRAY");
         Type common = unified.getFirst().type();
         if (!common.isDecimal()) {
             return new Call(Function.ARRAY_OF, unified, Type.arrayOf(common));
         }
-        List<Expression> own = elements.stream().map(element -> Coercions.typed(element, common)).toList();
-        Type type = own.stream().map(Expression::type).reduce((left, right) -> Types.commonElement(left, right).orElseThrow()).orElseThrow();
-        return new Call(Function.ARRAY_OF, own.stream().map(element -> Coercions.cast(element, type)).toList(), Type.arrayOf(type));
+        List<Expression> own = elements.stream()
+                .map(element -> Coercions.typed(element, common))
+                .toList();
+        Type type = own.stream()
+                .map(Expression::type)
+                .reduce((left, right) -> Types.commonElement(left, right).orElseThrow())
+                .orElseThrow();
+        return new Call(
+                Function.ARRAY_OF,
+                own.stream().map(element -> Coercions.cast(element, type)).toList(),
+                Type.arrayOf(type));
     }
 
     public static TypedExpression subscript(TypedExpression value, TypedExpression index) {
@@ -40,20 +51,32 @@ public final class ArrayTerms {
             return Signatures.call("jsonb_extract_path", value, step(index));
         }
         Expression array = array(value);
-        return TypedExpression.of(new Call(Function.ARRAY_ELEMENT, List.of(array, place(index)), array.type().element()));
+        return TypedExpression.of(new Call(
+                Function.ARRAY_ELEMENT,
+                List.of(array, place(index)),
+                array.type().element()));
     }
 
-    public static Expression slice(TypedExpression value, Optional<TypedExpression> low, Optional<TypedExpression> high) {
+    public static Expression slice(
+            TypedExpression value, Optional<TypedExpression> low, Optional<TypedExpression> high) {
         Expression array = array(value);
         return new Call(
                 Function.ARRAY_SLICE,
-                List.of(array, low.map(ArrayTerms::place).orElse(Literals.bigint(1)), high.map(ArrayTerms::place).orElse(Literals.bigint(Long.MAX_VALUE))),
+                List.of(
+                        array,
+                        low.map(ArrayTerms::place).orElse(Literals.bigint(1)),
+                        high.map(ArrayTerms::place).orElse(Literals.bigint(Long.MAX_VALUE))),
                 array.type());
     }
 
     /** The right side of ANY or ALL. Without a type of its own, it is an array of the left side's. */
     public static Expression toSearch(TypedExpression value, TypedExpression array) {
-        Expression typed = Coercions.typed(array, Type.arrayOf(value instanceof TypedExpression.Typed(Expression left) ? left.type().element() : Type.TEXT));
+        Expression typed = Coercions.typed(
+                array,
+                Type.arrayOf(
+                        value instanceof TypedExpression.Typed(Expression left)
+                                ? left.type().element()
+                                : Type.TEXT));
         if (!typed.type().isArray()) {
             throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "op ANY/ALL (array) requires array on right side");
         }
@@ -66,7 +89,9 @@ public final class ArrayTerms {
         Vector elements = PackedArray.elements(Utf8Span.of((String) array.value()), type);
         return IntStream.range(0, elements.size())
                 .mapToObj(elements::get)
-                .map(value -> value != null && type.isNumeric() ? Literals.number(Numerics.number(value, type), false) : new Literal(value, type))
+                .map(value -> value != null && type.isNumeric()
+                        ? Literals.number(Numerics.number(value, type), false)
+                        : new Literal(value, type))
                 .map(TypedExpression::of)
                 .toList();
     }
@@ -86,7 +111,13 @@ public final class ArrayTerms {
             case GREATER_OR_EQUAL -> 0b110;
             case NOT_EQUAL, DISTINCT -> 0b101;
         };
-        return new Call(Function.ANY_ELEMENT, List.of(Coercions.cast(left, type), Coercions.cast(array, Type.arrayOf(type)), Literals.bigint(outcomes)), Type.BOOLEAN);
+        return new Call(
+                Function.ANY_ELEMENT,
+                List.of(
+                        Coercions.cast(left, type),
+                        Coercions.cast(array, Type.arrayOf(type)),
+                        Literals.bigint(outcomes)),
+                Type.BOOLEAN);
     }
 
     private static Expression array(TypedExpression value) {
@@ -101,7 +132,8 @@ public final class ArrayTerms {
     }
 
     private static TypedExpression step(TypedExpression index) {
-        return index instanceof TypedExpression.Typed(Expression value) && value.type().isInteger()
+        return index instanceof TypedExpression.Typed(Expression value)
+                        && value.type().isInteger()
                 ? TypedExpression.of(Coercions.cast(value, Type.TEXT))
                 : index;
     }

@@ -1,20 +1,20 @@
 package dev.tideline.sql.typing;
 
-import dev.tideline.columns.OrderedKey;
-import dev.tideline.plan.Expression.Reference;
-import java.util.Set;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.OrderedKey;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Expression.Reference;
 import dev.tideline.plan.Function;
 import dev.tideline.sql.syntax.TypeName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -31,15 +31,19 @@ public final class Coercions {
         if (isNull) {
             return new Literal(null, type);
         }
-        return byFunction(expression, type).orElseGet(() -> type.element().equals(Type.TIMESTAMPTZ) || expression.type().element().equals(Type.TIMESTAMPTZ)
-                ? Moments.inSession().cast(expression, type)
-                : new Call(Function.CAST, List.of(expression), type));
+        return byFunction(expression, type)
+                .orElseGet(() -> type.element().equals(Type.TIMESTAMPTZ)
+                                || expression.type().element().equals(Type.TIMESTAMPTZ)
+                        ? Moments.inSession().cast(expression, type)
+                        : new Call(Function.CAST, List.of(expression), type));
     }
 
     /** The conversions that CAST leaves to a function, so that nothing which knows about CAST takes them to keep order. */
     private static Optional<Expression> byFunction(Expression value, Type type) {
         Type from = value.type();
-        if (from.isArray() && type.isArray() && byFunction(new Reference(0, from.element()), type.element()).isPresent()) {
+        if (from.isArray()
+                && type.isArray()
+                && byFunction(new Reference(0, from.element()), type.element()).isPresent()) {
             throw SqlException.notSupported("A cast of %s to %s".formatted(from, type));
         }
         if (from.equals(Type.JSONB) && (Types.isNumber(type) || type.equals(Type.BOOLEAN))) {
@@ -51,7 +55,10 @@ public final class Coercions {
             return Optional.of(new Call(Function.TIME_OF_TIMESTAMP, List.of(cast(value, Type.TIMESTAMP)), type));
         }
         if (!from.equals(type) && Set.of(from, type).equals(Set.of(Type.TIME, Type.INTERVAL))) {
-            return Optional.of(new Call(type.equals(Type.TIME) ? Function.TIME_OF_INTERVAL : Function.INTERVAL_OF_TIME, List.of(value), type));
+            return Optional.of(new Call(
+                    type.equals(Type.TIME) ? Function.TIME_OF_INTERVAL : Function.INTERVAL_OF_TIME,
+                    List.of(value),
+                    type));
         }
         return Optional.empty();
     }
@@ -196,7 +203,7 @@ public final class Coercions {
 
     public static TypedExpression explicit(TypedExpression term, TypeName name) {
         boolean isOpen = name.element().isOpenDecimal();
-Type type = !isOpen ? name.type() : name.isArray() ? Type.arrayOf(Type.numeric(0)) : openDecimal(term);
+        Type type = !isOpen ? name.type() : name.isArray() ? Type.arrayOf(Type.numeric(0)) : openDecimal(term);
         Expression value = typed(term, type);
         if (isOpen && value.type().element().isDecimal() && value.type().isArray() == name.isArray()) {
             return TypedExpression.of(value);

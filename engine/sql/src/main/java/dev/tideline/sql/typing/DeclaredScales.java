@@ -1,9 +1,9 @@
 package dev.tideline.sql.typing;
 
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
@@ -83,7 +83,9 @@ public final class DeclaredScales {
         List<Column> columns = new ArrayList<>();
         for (Column column : plan.columns()) {
             if (column.type().element().equals(Type.RECORD)) {
-                throw new SqlException(SqlState.INVALID_TABLE_DEFINITION, "column \"%s\" has pseudo-type record. Cast it to text.".formatted(column.name()));
+                throw new SqlException(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "column \"%s\" has pseudo-type record. Cast it to text.".formatted(column.name()));
             }
             Column plain = new Column(column.name(), column.type(), true);
             boolean open = column.type().kind() == Type.Kind.DECIMAL && scales.get(columns.size()) != Scale.DECLARED;

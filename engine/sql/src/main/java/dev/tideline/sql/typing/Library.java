@@ -72,8 +72,9 @@ public final class Library {
     }
 
     public TypedExpression call(String name, List<TypedExpression> arguments) {
-        Optional<TypedExpression> declared =
-                arguments.stream().anyMatch(Library::hasOnlyDeclaredFunctions) ? Signatures.find(name, arguments) : Optional.empty();
+        Optional<TypedExpression> declared = arguments.stream().anyMatch(Library::hasOnlyDeclaredFunctions)
+                ? Signatures.find(name, arguments)
+                : Optional.empty();
         if (declared.isPresent()) {
             return declared.get();
         }
@@ -113,7 +114,8 @@ public final class Library {
                         Signatures.call("regexp_like", first, last, text(name.endsWith("*") ? "i" : ""));
                 yield TypedExpression.of(Conditions.notIf(name.startsWith("!"), matches.value()));
             }
-            case "quote_literal/1" -> TypedExpression.of(new Call(Function.QUOTE_LITERAL, List.of(asText(first)), Type.TEXT));
+            case "quote_literal/1" ->
+                TypedExpression.of(new Call(Function.QUOTE_LITERAL, List.of(asText(first)), Type.TEXT));
             case "quote_nullable/1" -> variadic("coalesce", List.of(call("quote_literal", arguments), text("NULL")));
             case "position/2" -> Signatures.call("strpos", first, last);
             case "btrim/1", "btrim/2", "trim/1", "trim/2" -> {
@@ -129,7 +131,8 @@ public final class Library {
 
     /** No function that is written out here is meant for these types, unless it takes any type. */
     private static boolean hasOnlyDeclaredFunctions(TypedExpression term) {
-        return Stream.of(Type.Kind.TIME, Type.Kind.BYTEA, Type.Kind.JSON, Type.Kind.JSONB, Type.Kind.ARRAY).anyMatch(term::is);
+        return Stream.of(Type.Kind.TIME, Type.Kind.BYTEA, Type.Kind.JSON, Type.Kind.JSONB, Type.Kind.ARRAY)
+                .anyMatch(term::is);
     }
 
     private TypedExpression variadic(String name, List<TypedExpression> arguments) {
@@ -242,7 +245,9 @@ public final class Library {
     }
 
     private static TypedExpression concatenate(TypedExpression left, TypedExpression right) {
-        if (!left.value().type().equals(Type.TEXT) && !right.value().type().equals(Type.TEXT) || left.is(Type.Kind.ARRAY) || right.is(Type.Kind.ARRAY)) {
+        if (!left.value().type().equals(Type.TEXT) && !right.value().type().equals(Type.TEXT)
+                || left.is(Type.Kind.ARRAY)
+                || right.is(Type.Kind.ARRAY)) {
             throw Coercions.undefined("operator ||", List.of(left, right));
         }
         return TypedExpression.of(concatenate(asText(left), asText(right)));

@@ -1,17 +1,17 @@
 package dev.tideline.sql.typing;
 
 import dev.tideline.columns.ArrayText;
-import java.util.Objects;
-import dev.tideline.columns.Utf8Span;
-import dev.tideline.columns.text.ValueText;
 import dev.tideline.columns.NumberText;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Utf8Span;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.plan.Expression.Literal;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 

@@ -23,7 +23,10 @@ record Moments(Expression zone) {
 
     /** The last argument of a function that prints these values. */
     static Expression zoneFor(List<Expression> values) {
-        return (values.stream().anyMatch(value -> value.type().element().equals(Type.TIMESTAMPTZ)) ? inSession() : IN_UTC).zone();
+        return (values.stream().anyMatch(value -> value.type().element().equals(Type.TIMESTAMPTZ))
+                        ? inSession()
+                        : IN_UTC)
+                .zone();
     }
 
     /** Converts a TIMESTAMPTZ to a date, a timestamp or a text, or one of those to a TIMESTAMPTZ. Likewise for arrays. */
@@ -32,8 +35,8 @@ record Moments(Expression zone) {
             return new Call(Function.CAST, List.of(value), type);
         }
         if (type.isArray() && value.type().isArray()) {
- return Coercions.cast(Coercions.cast(value, Type.TEXT), type);
- }
+            return Coercions.cast(Coercions.cast(value, Type.TEXT), type);
+        }
         if (!type.isTime() || !value.type().isTime()) {
             return new Call(Function.CAST_IN_ZONE, List.of(value, zone), type);
         }

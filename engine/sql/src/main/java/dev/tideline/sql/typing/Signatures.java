@@ -1,29 +1,31 @@
 package dev.tideline.sql.typing;
 
-import java.util.ArrayList;
-import dev.tideline.plan.Expression.Call;
-import java.util.Collections;
-import dev.tideline.plan.Expression;
-import dev.tideline.plan.Function;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.tideline.plan.Expression.Literal;
-import java.util.Map;
-import java.util.Optional;
 import dev.tideline.columns.SqlException;
-import dev.tideline.plan.function.SqlSignature;
 import dev.tideline.columns.Type;
-import dev.tideline.plan.function.TypeRule;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Expression.Call;
+import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.Function;
+import dev.tideline.plan.function.SqlSignature;
 import dev.tideline.plan.function.SqlSignature.Trait;
+import dev.tideline.plan.function.TypeRule;
 import dev.tideline.plan.function.TypeRule.Exactly;
 import dev.tideline.plan.function.TypeRule.Generic;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Binds calls of the functions and operators that declare their SQL names and types. */
 final class Signatures {
     private record Overload(Function function, SqlSignature signature) {
         TypeRule parameter(int index) {
-            return signature.parameters().get(Math.min(index, signature.parameters().size() - 1));
+            return signature
+                    .parameters()
+                    .get(Math.min(index, signature.parameters().size() - 1));
         }
 
         boolean has(Trait trait) {
@@ -36,7 +38,10 @@ final class Signatures {
     static {
         for (Function function : Function.values()) {
             for (SqlSignature signature : function.declaration().signatures()) {
-                signature.names().forEach(name -> BY_NAME.computeIfAbsent(name, _ -> new ArrayList<>()).add(new Overload(function, signature)));
+                signature
+                        .names()
+                        .forEach(name -> BY_NAME.computeIfAbsent(name, _ -> new ArrayList<>())
+                                .add(new Overload(function, signature)));
             }
         }
     }
@@ -85,7 +90,11 @@ final class Signatures {
     private static int fit(Overload overload, List<TypedExpression> arguments) {
         int declared = overload.signature().parameters().size();
         boolean variadic = overload.has(Trait.VARIADIC);
-        if (arguments.size() < declared - (variadic ? 1 : overload.signature().defaults().size())
+        if (arguments.size()
+                        < declared
+                                - (variadic
+                                        ? 1
+                                        : overload.signature().defaults().size())
                 || (!variadic && arguments.size() > declared)
                 || elementType(overload, arguments).isEmpty()) {
             return -1;
@@ -111,7 +120,8 @@ final class Signatures {
         boolean isFirst = true;
         for (int index = 0; index < arguments.size(); index++) {
             TypeRule rule = overload.parameter(index);
-            if ((rule == Generic.ARRAY || rule == Generic.ELEMENT) && arguments.get(index) instanceof TypedExpression.Typed(Expression value)) {
+            if ((rule == Generic.ARRAY || rule == Generic.ELEMENT)
+                    && arguments.get(index) instanceof TypedExpression.Typed(Expression value)) {
                 if (value.type().isArray() != (rule == Generic.ARRAY)) {
                     return Optional.empty();
                 }
@@ -127,7 +137,8 @@ final class Signatures {
         SqlSignature signature = overload.signature();
         Type guess = elementType(overload, arguments).orElseThrow();
         List<TypedExpression> typed = IntStream.range(0, arguments.size())
-                .mapToObj(index -> TypedExpression.of(Coercions.typed(arguments.get(index), resolve(overload.parameter(index), guess))))
+                .mapToObj(index -> TypedExpression.of(
+                        Coercions.typed(arguments.get(index), resolve(overload.parameter(index), guess))))
                 .toList();
         // A quoted decimal may have more digits than the others.
         Type element = elementType(overload, typed).orElseThrow();
@@ -137,8 +148,11 @@ final class Signatures {
             values.add(rule == Generic.ANY ? term.value() : Coercions.cast(term.value(), resolve(rule, element)));
         }
         int required = signature.parameters().size() - signature.defaults().size();
-        while (!overload.has(Trait.VARIADIC) && values.size() < signature.parameters().size()) {
-            values.add(new Literal(signature.defaults().get(values.size() - required), resolve(overload.parameter(values.size()), element)));
+        while (!overload.has(Trait.VARIADIC)
+                && values.size() < signature.parameters().size()) {
+            values.add(new Literal(
+                    signature.defaults().get(values.size() - required),
+                    resolve(overload.parameter(values.size()), element)));
         }
         if (overload.has(Trait.SWAPPED)) {
             Collections.reverse(values);

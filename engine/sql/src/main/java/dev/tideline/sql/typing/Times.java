@@ -248,7 +248,9 @@ public final class Times {
             throw SqlException.notSupported("The unit \"" + unit + "\" of a TIME");
         }
         if (Intervals.is(source) || source.is(Type.Kind.TIME)) {
-            return unit == null ? TypedExpression.of(new Literal(null, type)) : Intervals.extract(unit, Intervals.of(source));
+            return unit == null
+                    ? TypedExpression.of(new Literal(null, type))
+                    : Intervals.extract(unit, Intervals.of(source));
         }
         Expression time = source.is(Type.Kind.DATE) ? source.value() : time("extract", source);
         boolean isMoment = time.type().equals(Type.TIMESTAMPTZ);

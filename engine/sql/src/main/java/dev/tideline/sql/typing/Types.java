@@ -1,10 +1,10 @@
 package dev.tideline.sql.typing;
 
-import java.util.Set;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Type.Kind;
 import java.util.Optional;
+import java.util.Set;
 
 /** Which types mix, and what they become. */
 public final class Types {

@@ -50,7 +50,8 @@ class SameAsPostgresTest {
             "rare-forms",
             "sums",
             "unasked");
-    static final List<String> SCRIPT_FILES = List.of("views", "columns", "orders", "small-types", "arrays", "json", "corrections", "schemas", "alter");
+    static final List<String> SCRIPT_FILES =
+            List.of("views", "columns", "orders", "small-types", "arrays", "json", "corrections", "schemas", "alter");
 
     private static Postgres postgres;
     private static TestCluster cluster;
