@@ -8,13 +8,6 @@ SELECT @ -1
 SELECT 'a' ~~ 'a'
 SELECT 'a' !~~ 'a', 'a' ~~* 'A'
 SELECT 'ab' ^@ 'a'
-SELECT '{"a":1}'::json -> 'a'
-SELECT '{"a":1}'::json ->> 'a'
-SELECT '{"a":1}'::jsonb ? 'a'
-SELECT '{1}'::int[] && '{1}'
-SELECT '{1}'::int[]
-SELECT CAST('{1}' AS int[])
-SELECT CAST('{1}' AS int ARRAY)
 SELECT B'101'
 SELECT X'1F'
 SELECT N'a'
@@ -25,17 +18,13 @@ SELECT c FROM c
 SELECT count(c) FROM c
 SELECT count(c.*) FROM c
 SELECT (c).id FROM c
-SELECT ROW(1, 2)
-SELECT (1, 2)
 SELECT (i, s) IS NULL, (i, s) IS NOT NULL FROM c
 SELECT ROW(i) IS NULL FROM c
 SELECT (i, s) BETWEEN (0, 0) AND (2, 2) FROM c
 SELECT ctid FROM c
-SELECT * FROM unnest(ARRAY[1])
 SELECT * FROM abs(1)
 SELECT * FROM current_date
 SELECT current_time
-SELECT localtime
 SELECT user, current_role
 SELECT current_timestamp(0) IS NULL
 SELECT localtimestamp(0) IS NULL
@@ -49,7 +38,6 @@ SELECT xmlelement(name a)
 SELECT make_date(year => 2020, month => 1, day => 2)
 SELECT make_interval(days := 1)
 SELECT concat(VARIADIC '{a}'::text[])
-SELECT array_agg(t) FROM c
 SELECT corr(i, s) FROM c
 SELECT bit_xor(i) FROM c
 SELECT mode() WITHIN GROUP (ORDER BY i) FROM c
@@ -64,13 +52,10 @@ SELECT to_char(ts - ts, 'HH') FROM c
 SELECT float8(1), int4(1.5), text(1)
 SELECT 'a'::char
 SELECT 'abc'::"char"
-SELECT 'a'::bytea
 SELECT 'a'::name
 SELECT 1::oid
 SELECT '101'::bit varying
 SELECT 123::numeric(2,-1)
-SELECT '10:00'::time
-SELECT time '10:00'
 SELECT time with time zone '10:00'
 SELECT timestamp(0) '2020-01-01'
 SELECT ts + interval '1' second(0) FROM c
@@ -81,16 +66,12 @@ SELECT ts + interval '-1 2:03:04' FROM c
 SELECT date 'infinity'
 SELECT date 'epoch'
 SELECT date 'today' IS NULL
-SELECT id FROM c WHERE i = ANY ('{1,2}')
-SELECT id FROM c WHERE t LIKE ANY ('{a}')
 SELECT id FROM c WHERE t LIKE ANY (SELECT 'a')
 SELECT id FROM c WHERE t ~ ANY (SELECT 'a')
 SELECT 'a' ILIKE 'Za' ESCAPE 'Z', 'za' ILIKE 'za' ESCAPE 'Z'
 SELECT k FROM c GROUP BY DISTINCT ROLLUP (k), ROLLUP (k)
-SELECT k FROM c ORDER BY (k, id)
 SELECT sum(i) OVER (ORDER BY id GROUPS 1 PRECEDING) FROM c
 SELECT sum(i) OVER (ORDER BY id GROUPS CURRENT ROW) FROM c
-WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r) CYCLE n SET o USING p SELECT n FROM r
 WITH q AS (DELETE FROM nothing) SELECT 1
 WITH q AS (UPDATE nothing SET i = 1) SELECT 1
 SELECT collation for ('a'::text)
@@ -105,7 +86,6 @@ CREATE TABLE z3 (a int) WITH (fillfactor = 70)
 CREATE TABLE z5 ()
 CREATE TABLE z6 (x) AS SELECT 1
 CREATE TABLE z7 AS SELECT 1 WITH NO DATA
-CREATE TABLE z8 (a int[])
 CREATE TABLE z9 (a text COLLATE "C")
 CREATE TABLE z10 (a serial)
 CREATE TABLE z11 (a int) INHERITS (nothing)
@@ -123,9 +103,7 @@ SELECT E'a\nb' ~ '(?m)a.b'
 SELECT 'é' ~ '[\W]'
 SELECT 'é' ~ '[[:print:]]'
 SELECT 'ab' ~ 'a(?=b)'
-SELECT generate_series(1, 3)
 SELECT * FROM c, generate_series(1, 9, id)
-SELECT ts - dt FROM a UNION SELECT interval '24 hours'
 SELECT sum(DISTINCT ts - dt) FROM a
 SELECT (SELECT random() + id) FROM c
 SELECT id FROM c WHERE EXISTS (SELECT 1 FROM a WHERE random() < 0.5 AND a.k = c.k)
@@ -136,8 +114,6 @@ CREATE VIEW v3 AS SELECT * FROM c WITH CHECK OPTION
 SELECT a.id FROM a FULL JOIN b ON a.k = b.k AND EXISTS (SELECT 1 FROM c WHERE c.k = a.k AND c.i = b.i)
 SELECT id FROM a ORDER BY id FETCH FIRST ROW WITH TIES
 INSERT INTO a (id) OVERRIDING SYSTEM VALUE SELECT 1 WHERE false
-SELECT x FROM (VALUES (ROW(1, 2))) v (x)
-VALUES (ROW(1, 2)), (ROW(3, 4))
 SELECT (SELECT sum(a.id + (SELECT 1))) FROM a
 SELECT (SELECT max((SELECT a.id))) FROM a
 SELECT (SELECT id FROM (SELECT id, k, random() AS r FROM b) q WHERE q.k = a.k ORDER BY r LIMIT 1) FROM a
@@ -158,3 +134,15 @@ ALTER TABLE nothing ALTER i SET NOT NULL
 ALTER TABLE nothing ALTER l TYPE int
 ALTER TABLE nothing ALTER t TYPE varchar(5)
 GRANT SELECT (i) ON nothing TO PUBLIC
+SELECT '{{1},{2}}'::integer[]
+SELECT ARRAY[[1], [2]]
+SELECT '[0:1]={1,2}'::integer[]
+SELECT array_agg(ARRAY[id]) FROM c
+SELECT (ARRAY[1, 2])[1][1]
+SELECT '1'::jsonb INTERSECT SELECT '1.0'::jsonb
+SELECT greatest('1'::jsonb, '2')
+SELECT '{"a": 1}'::jsonb @? '$.a'
+SELECT jsonb_each('{"a": 1}')
+SELECT t LIKE ANY (string_to_array(t, ',')) FROM c
+SELECT to_jsonb(b) FROM c LEFT JOIN b USING (id)
+SELECT '040506'::time

@@ -127,11 +127,11 @@ final class ObjectTables {
                         .column(
                                 "digits",
                                 INTEGER,
-                                entry -> entry.column().type().precision())
+                                entry -> entry.column().type().element().precision())
                         .column(
                                 "decimals",
                                 INTEGER,
-                                entry -> entry.column().type().scale())
+                                entry -> entry.column().type().element().scale())
                         .column(
                                 "longest",
                                 INTEGER,
@@ -163,17 +163,23 @@ final class ObjectTables {
                         .column(
                                 "digits",
                                 INTEGER,
-                                entry -> entry.column().type().precision())
+                                entry -> entry.column().type().element().precision())
                         .column(
                                 "decimals",
                                 INTEGER,
-                                entry -> entry.column().type().scale())
+                                entry -> entry.column().type().element().scale())
                         .column("nullable", BOOLEAN, entry -> entry.column().nullable())
                         .column(
                                 "refuses_rounding",
                                 BOOLEAN,
                                 entry -> entry.column().refusesRounding())
-                        .column("column_default", TEXT, Attribute::defaultText),
+                        .column("column_default", TEXT, Attribute::defaultText)
+                        .column(
+                                "element_kind",
+                                TEXT,
+                                entry -> entry.column().type().isArray()
+                                        ? entry.column().type().element().kind().name()
+                                        : null),
                 new SystemTable<Granted>("system.grants", (_, viewer) -> grants(viewer))
                         .column("schema_name", TEXT, grant -> grant.object().schema())
                         .column(
@@ -293,8 +299,10 @@ final class ObjectTables {
     }
 
     private static String kind(Column column) {
-        Type.Kind kind =
-                column.type().isNumeric() ? Type.Kind.DECIMAL : column.type().kind();
-        return column.longest() > 0 ? "varchar" : kind.name().toLowerCase(Locale.ROOT);
+        Type element = column.type().element();
+        String name = (element.isNumeric() ? Type.Kind.DECIMAL : element.kind())
+                .name()
+                .toLowerCase(Locale.ROOT);
+        return column.longest() > 0 ? "varchar" : column.type().isArray() ? name + "[]" : name;
     }
 }

@@ -97,6 +97,7 @@ final class Fragment {
                     Operation.Union _,
                     Operation.Filter _,
                     Operation.Project _,
+                    Operation.Unnest _,
                     Operation.Tile _,
                     Operation.MarkRanges _,
                     Operation.CountSlots _,

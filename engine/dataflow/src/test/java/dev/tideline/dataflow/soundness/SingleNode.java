@@ -1,7 +1,10 @@
 package dev.tideline.dataflow.soundness;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
+import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Utf8Span;
+import dev.tideline.columns.Vector;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
@@ -27,6 +30,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What a plan means, in the plainest code: nested loops over boxed BIGINTs, sharing nothing with the operators. */
@@ -71,6 +75,10 @@ final class SingleNode {
                                         ? row.get(copy.column())
                                         : value(expression, row))
                                 .toList())
+                        .toList();
+            case Plan.Unnest unnest ->
+                rows(unnest.input()).stream()
+                        .flatMap(row -> unnested(unnest, row))
                         .toList();
             case Plan.Aggregate aggregate -> groups(aggregate);
             case Plan.Having having ->
@@ -317,5 +325,20 @@ final class SingleNode {
 
     private static List<Object> nulls(Plan plan) {
         return Collections.nCopies(plan.columns().size(), null);
+    }
+
+    private static Stream<List<Object>> unnested(Plan.Unnest unnest, List<Object> row) {
+        List<Vector> arrays = unnest.arrays().stream()
+                .map(column -> PackedArray.elements(
+                        row.get(column) instanceof String packed ? Utf8Span.of(packed) : PackedArray.EMPTY,
+                        unnest.input().types().get(column).element()))
+                .toList();
+        return IntStream.range(0, arrays.stream().mapToInt(Vector::size).max().orElseThrow())
+                .mapToObj(index -> {
+                    List<Object> longer = new ArrayList<>(row);
+                    arrays.forEach(array -> longer.add(index < array.size() ? array.get(index) : null));
+                    longer.add(index + 1L);
+                    return longer;
+                });
     }
 }

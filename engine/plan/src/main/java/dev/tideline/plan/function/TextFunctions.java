@@ -5,8 +5,6 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.ValueTooLargeException;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /** The functions of text that are rare enough to work on strings. Positions start at one and count code points. */
@@ -96,11 +94,6 @@ public final class TextFunctions {
     }
 
     public static String md5(String text) {
-        try {
-            return HexFormat.of()
-                    .formatHex(MessageDigest.getInstance("MD5").digest(text.getBytes(StandardCharsets.UTF_8)));
-        } catch (NoSuchAlgorithmException missing) {
-            throw new IllegalStateException(missing);
-        }
+        return HexFormat.of().formatHex(ByteFunctions.digest("MD5", text.getBytes(StandardCharsets.UTF_8)));
     }
 }
