@@ -1,6 +1,5 @@
 package dev.tideline.cli.salvage;
 
-import java.util.LinkedHashMap;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -111,7 +111,8 @@ public final class Inventory {
             }
         }
         for (Item later : unfound.isEmpty() ? List.<Item>of() : setAside()) {
-            long[] rows = unfound.containsKey(later) ? new long[0] : later.file().sortedRowHashes();
+            long[] rows =
+                    unfound.containsKey(later) ? new long[0] : later.file().sortedRowHashes();
             unfound.replaceAll((item, rest) -> item.file().id() < later.file().id() ? without(rest, rows) : rest);
         }
         unfound.forEach((item, rest) -> {

@@ -33,7 +33,9 @@ final class StatisticsCollector {
         int count = values.size();
         Extremes bounds = count == 0 ? new Extremes(null, null) : boundsOf(values);
         boolean[] nulls = vector.nulls();
- for (int row = 0, size = vector.size(); row < size; row++) { if (nulls == null || !nulls[row]) { see(hashes[row]);
+        for (int row = 0, size = vector.size(); row < size; row++) {
+            if (nulls == null || !nulls[row]) {
+                see(hashes[row]);
             }
         }
         boolean bounded = bounds.least() != null && bounds.greatest() != null;

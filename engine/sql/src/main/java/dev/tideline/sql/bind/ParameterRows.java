@@ -1,17 +1,17 @@
 package dev.tideline.sql.bind;
 
-import dev.tideline.columns.SqlException;
-import dev.tideline.plan.Plan;
-import java.util.Optional;
-import java.util.List;
-import dev.tideline.sql.tree.ExpressionNode;
-import dev.tideline.plan.Expression;
-import dev.tideline.columns.Column;
-import dev.tideline.sql.typing.Coercions;
 import dev.tideline.columns.Cancellation;
-import java.util.Arrays;
-import java.util.ArrayList;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.plan.Expression;
+import dev.tideline.plan.Plan;
+import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.QueryNode.ValuesList;
+import dev.tideline.sql.typing.Coercions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Binds an {@code INSERT ... VALUES} of bare parameters, which a driver sends once for each row of a batch. The values are
@@ -41,7 +41,8 @@ final class ParameterRows {
         }
     }
 
-    private static Optional<Plan> constants(Binding binding, ValuesList values, Namespace.Target target, List<Integer> targets) {
+    private static Optional<Plan> constants(
+            Binding binding, ValuesList values, Namespace.Target target, List<Integer> targets) {
         List<Column> columns = target.table().columns();
         int[] outputs = new int[columns.size()];
         Arrays.fill(outputs, -1);
@@ -55,7 +56,10 @@ final class ParameterRows {
             for (int ordinal = 0; ordinal < columns.size(); ordinal++) {
                 Expression value = outputs[ordinal] < 0
                         ? Defaults.of(binding, target, ordinal)
-                        : Coercions.store(binding.parameter(((ExpressionNode.Placeholder) given.get(outputs[ordinal])).occurrence()), columns.get(ordinal));
+                        : Coercions.store(
+                                binding.parameter(
+                                        ((ExpressionNode.Placeholder) given.get(outputs[ordinal])).occurrence()),
+                                columns.get(ordinal));
                 if (!(binding.fold(value) instanceof Expression.Literal literal)) {
                     return Optional.empty();
                 }
@@ -63,6 +67,10 @@ final class ParameterRows {
             }
             rows.add(row);
         }
-        return Optional.of(new Plan.Rows(columns.stream().map(column -> new Column(column.name(), column.type(), true)).toList(), rows));
+        return Optional.of(new Plan.Rows(
+                columns.stream()
+                        .map(column -> new Column(column.name(), column.type(), true))
+                        .toList(),
+                rows));
     }
 }

@@ -1,19 +1,20 @@
 package dev.tideline.acceptance.upkeep;
 
-import dev.tideline.columns.Type;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Set;
-import dev.tideline.columns.segment.SegmentWriter;
-import java.nio.file.Path;
-import java.util.stream.LongStream;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tideline.cli.salvage.Inventory;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.segment.EncodedSegment;
+import dev.tideline.columns.segment.SegmentWriter;
 import java.io.IOException;
 import java.nio.file.Files;
-import dev.tideline.columns.segment.EncodedSegment;
-import dev.tideline.columns.Batch;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A catalog that is put back may list fresh segments that have since been dealt. No node can make those again. */
 class OverrideAfterADealTest {
@@ -26,7 +27,8 @@ class OverrideAfterADealTest {
     void salvageTakesEachRowOnceWhicheverFreshFilesAreLeft() throws IOException {
         write("segments", 1, 0, 1, 2, 3);
         write("set-aside", 2, 4, 5, 6, 7);
-        // The commit of 8 and 9 was dealt with those two, and its file has been deleted. That of 10 and 11 came too late.
+        // The commit of 8 and 9 was dealt with those two, and its file has been deleted. That of 10 and 11 came too
+        // late.
         write("set-aside", 4, 10, 11);
         write("set-aside", 5, 0, 2, 4, 6, 8);
         write("set-aside", 6, 1, 3, 5, 7, 9);
@@ -47,7 +49,13 @@ class OverrideAfterADealTest {
     }
 
     private void write(String folder, long id, long... values) throws IOException {
-        EncodedSegment file = SegmentWriter.encode(TYPES, List.of(Batch.ofRows(TYPES, LongStream.of(values).mapToObj(List::of).toList())));
-        Files.write(Files.createDirectories(storage.resolve(folder)).resolve("%016x-%016x.segment".formatted(id, file.checksum())), file.bytes());
+        EncodedSegment file = SegmentWriter.encode(
+                TYPES,
+                List.of(Batch.ofRows(
+                        TYPES, LongStream.of(values).mapToObj(List::of).toList())));
+        Files.write(
+                Files.createDirectories(storage.resolve(folder))
+                        .resolve("%016x-%016x.segment".formatted(id, file.checksum())),
+                file.bytes());
     }
 }
