@@ -8,7 +8,9 @@ import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -46,6 +48,11 @@ public final class SimulatedCluster {
             new PriorityQueue<>(Comparator.comparingLong(Event::time).thenComparingLong(Event::order));
     boolean someCatalogsLag = true;
     Costs costs;
+    Overheads overheads;
+
+    /** Under overheads, when the connection between each pair of nodes opened or will. */
+    private final Map<Long, Long> connections = new HashMap<>();
+
     private long now;
     private long eventCount;
     private long messageCount;
@@ -101,6 +108,12 @@ public final class SimulatedCluster {
         nodes.forEach(SimulatedNode::restart);
     }
 
+    /** Likewise, and for coordination too. */
+    public void charge(Costs model, Overheads more) {
+        overheads = more;
+        charge(model);
+    }
+
     public long now() {
         return now;
     }
@@ -139,14 +152,26 @@ public final class SimulatedCluster {
         dropped = which;
     }
 
+    /** Returns how long a message must wait for the connection. */
+    private long connect(SimulatedNode from, SimulatedNode to) {
+        if (overheads == null) {
+            return 0;
+        }
+        long pair = (long) Math.min(from.number(), to.number()) * nodes.size() + Math.max(from.number(), to.number());
+        long opensAt = connections.computeIfAbsent(
+                pair,
+                _ -> now + Math.max(from.shakeHands(), to.shakeHands()) + random.nextLong(overheads.connectNanos()));
+        return Math.max(0, opensAt - now);
+    }
+
     void transmit(SimulatedNode from, int to, byte[] sent) {
         byte[] message = rewrite.apply(sent);
         trace = (trace * 31 + now) * 31 + (long) to * message.length;
-        if (++messageCount > MOST_MESSAGES_PER_NODE * nodes.size()) {
+        if (overheads == null && ++messageCount > MOST_MESSAGES_PER_NODE * nodes.size()) {
             throw new AssertionError("A storm of messages after %d ms, such as %s"
                     .formatted(now / MILLISECOND, Outbox.MESSAGES.decode(sent)));
         }
-        if (dropped != null && dropped.matches(nodes.indexOf(from), to, Outbox.MESSAGES.decode(message))) {
+        if (dropped != null && dropped.matches(from.number(), to, Outbox.MESSAGES.decode(message))) {
             return;
         }
         SimulatedNode receiver = nodes.get(to);
@@ -158,7 +183,7 @@ public final class SimulatedCluster {
                 after(random.nextLong(300 * MILLISECOND), () -> receiver.arrive(from, message));
             } else {
                 after(
-                        from.inOrderDelay(to, random.nextLong(MILLISECOND / 10, MILLISECOND)),
+                        from.inOrderDelay(to, connect(from, receiver) + random.nextLong(MILLISECOND / 10, MILLISECOND)),
                         () -> receiver.arrive(from, message));
             }
         }

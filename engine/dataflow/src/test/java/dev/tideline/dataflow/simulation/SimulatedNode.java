@@ -71,6 +71,11 @@ public final class SimulatedNode {
         return past;
     }
 
+    /** Until its traffic is next taken, adds its decisions' steps to this {@linkplain Steps#newProfile profile}. */
+    public void profile(long[] counts) {
+        traffic.profileInto(counts);
+    }
+
     public SimulatedDisk spills() {
         return spills;
     }
@@ -166,6 +171,19 @@ public final class SimulatedNode {
         return checkCount;
     }
 
+    int number() {
+        return number;
+    }
+
+    Traffic traffic() {
+        return traffic;
+    }
+
+    /** Returns how long that takes. */
+    long shakeHands() {
+        return process == null ? 0 : process.controlThread.pay(cluster.overheads.nanosPerHandshake());
+    }
+
     boolean isMute() {
         return cluster.now() < muteUntil;
     }
@@ -188,7 +206,10 @@ public final class SimulatedNode {
         if (receiver != null) {
             traffic.count(from.number, message);
             receiver.owedNanos += cluster.costs == null ? 0 : message.length * cluster.costs.nanosPerByteReceived();
-            receiver.control(() -> receiver.engine.receive(from.number, message));
+            receiver.control(() -> {
+                receiver.payFor(message);
+                receiver.engine.receive(from.number, message);
+            });
         } else if (sender != null && number % 2 == 0) {
             // A killed process refuses connections; a machine without power says nothing.
             sender.control(() -> sender.engine.peerLost(number));
@@ -197,6 +218,7 @@ public final class SimulatedNode {
 
     private final class Process implements Host {
         final MemoryBudget budget = new MemoryBudget(cluster.memoryBytes);
+        final ControlThread controlThread = new ControlThread(cluster, SimulatedNode.this, this::whenAwake);
         final Engine engine = new Engine(
                 this,
                 this::open,
@@ -241,6 +263,11 @@ public final class SimulatedNode {
         }
 
         @Override
+        public long lagNanos() {
+            return controlThread.lagNanos();
+        }
+
+        @Override
         public long random() {
             return cluster.random.nextLong();
         }
@@ -262,10 +289,11 @@ public final class SimulatedNode {
 
         @Override
         public void controlAfter(long delayNanos, Runnable task) {
-            cluster.after(delayNanos, () -> {
-                due.add(task);
-                runDue();
-            });
+            if (cluster.overheads == null) {
+                whenAwake(delayNanos, task);
+            } else {
+                cluster.after(delayNanos, () -> controlThread.submit(task));
+            }
         }
 
         @Override
@@ -344,6 +372,21 @@ public final class SimulatedNode {
             };
         }
 
+        /** Returns how long it will be until the message is through the control thread. */
+        long payFor(byte[] message) {
+            return cluster.overheads == null
+                    ? 0
+                    : controlThread.pay(
+                            cluster.overheads.nanosPerMessage() + message.length * cluster.overheads.nanosPerStep());
+        }
+
+        private void whenAwake(long delayNanos, Runnable task) {
+            cluster.after(delayNanos, () -> {
+                due.add(task);
+                runDue();
+            });
+        }
+
         private void runDue() {
             if (cluster.now() < pausedUntil) {
                 cluster.after(pausedUntil - cluster.now(), this::runDue);
@@ -382,7 +425,15 @@ public final class SimulatedNode {
         /** In steps, so that a node may turn slow in the middle of a task. */
         private void work(long nanos, Runnable then) {
             long step = Math.min(nanos, 2 * MILLISECOND);
-            controlAfter(slowness * step, step == nanos ? then : () -> work(nanos - step, then));
+            long busyBefore = controlThread.busyNanos();
+            whenAwake(slowness * step, () -> {
+                long left = nanos - step + (cores() == 1 ? (controlThread.busyNanos() - busyBefore) / slowness : 0);
+                if (left == 0) {
+                    then.run();
+                } else {
+                    work(left, then);
+                }
+            });
         }
 
         /** Large messages wait for one another. Small ones, such as answers to pings, are prompt even on a slow node. */
@@ -394,11 +445,12 @@ public final class SimulatedNode {
                 sendingUntil = Math.max(sendingUntil, cluster.now()) + slowness * nanos;
                 delay = sendingUntil - cluster.now();
             }
-            controlAfter(delay, () -> cluster.transmit(SimulatedNode.this, node, message));
+            whenAwake(Math.max(delay, payFor(message)), () -> cluster.transmit(SimulatedNode.this, node, message));
         }
 
         private SegmentReader open(long id, long checksum) {
             owedNanos += cluster.costs == null ? 0 : cluster.costs.nanosPerMorsel();
+            traffic.countScan(cluster.costs == null ? 0 : cluster.costs.nanosPerMorsel());
             if (diskLost || lostSegments.test(id)) {
                 throw new SegmentUnavailableException("The disk is gone");
             }

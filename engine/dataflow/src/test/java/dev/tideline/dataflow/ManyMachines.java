@@ -1,0 +1,204 @@
+package dev.tideline.dataflow;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Cells;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.table.Table;
+import dev.tideline.dataflow.gateway.QueryOptions;
+import dev.tideline.dataflow.host.Memory;
+import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.simulation.Client;
+import dev.tideline.dataflow.simulation.Costs;
+import dev.tideline.dataflow.simulation.Overheads;
+import dev.tideline.dataflow.simulation.SimulatedCluster;
+import dev.tideline.dataflow.simulation.SimulatedNode;
+import dev.tideline.dataflow.simulation.Steps;
+import dev.tideline.dataflow.simulation.Traffic;
+import dev.tideline.plan.certificate.Certificate;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** One-core machines that pay for coordination, each with the same share of a table {@code t}, which it scans in 12 ms. */
+final class ManyMachines {
+    enum Shape {
+        FILTER("SELECT k FROM t WHERE k < 1000 * v AND k % 1000000 < 10"),
+        FEW_GROUPS("SELECT few, sum(v) FROM t GROUP BY few"),
+        MANY_GROUPS("SELECT g, sum(v) AS s FROM t GROUP BY g ORDER BY s, g LIMIT 9"),
+        JOIN("SELECT count(*) FROM t a JOIN t b ON a.k = b.k + b.v");
+
+        final String sql;
+
+        Shape(String sql) {
+            this.sql = sql;
+        }
+    }
+
+    /** What some queries took. Times are sorted, and the gateway is the first one's. */
+    record Outcome(
+            List<Long> millis,
+            double perHour,
+            long hedges,
+            Map<String, Long> messages,
+            List<Traffic> nodes,
+            Traffic gateway) {
+        long most(ToLongFunction<Traffic> measure) {
+            return nodes.stream().mapToLong(measure).max().orElseThrow();
+        }
+
+        long mean(ToLongFunction<Traffic> measure) {
+            return nodes.stream().mapToLong(measure).sum() / nodes.size();
+        }
+
+        @Override
+        public String toString() {
+            int count = millis.size();
+            return """
+                    %,.0f an hour, median %d ms, worst %d, %d hedges; a query's messages: %s
+                      mean node, busiest, gateway: messages %s, peers %d %d %d, bytes %s, steps %s, control us %s, scan us %s
+                      longest decision %d; the gateway's steps: %s""".formatted(
+                            perHour,
+                            millis.get(count / 2),
+                            millis.getLast(),
+                            hedges,
+                            messages.entrySet().stream()
+                                    .map(kind -> kind.getKey() + " " + kind.getValue() / count)
+                                    .toList(),
+                            each(Traffic::messages),
+                            mean(Traffic::peers),
+                            most(Traffic::peers),
+                            gateway.peers(),
+                            each(Traffic::bytes),
+                            each(Traffic::steps),
+                            each(node -> node.controlNanos() / 1000),
+                            each(node -> node.scanNanos() / 1000),
+                            most(Traffic::longestDecision),
+                            Steps.worstOf(gateway.profile(), 10));
+        }
+
+        private String each(ToLongFunction<Traffic> measure) {
+            int count = millis.size();
+            return "%d %d %d"
+                    .formatted(mean(measure) / count, most(measure) / count, measure.applyAsLong(gateway) / count);
+        }
+    }
+
+    static final long SCAN_NANOS = 12 * MILLISECOND;
+    private static final int PARTITIONS_PER_NODE = 4;
+    private static final int SEGMENTS_PER_PARTITION = 4;
+    private static final int SEGMENT_ROWS = 25;
+    private static final int GROUPS = 1000;
+    private static final Sizes SIZES = new Sizes(25, 300, 300, 200, 20, 500, 200, 4 << 20, Memory.USUAL);
+
+    final SimulatedCluster cluster;
+    private final Trial trial = new Trial();
+    private final Map<Shape, Certificate> plans = new EnumMap<>(Shape.class);
+    private final Map<Shape, Set<List<Object>>> answers = new EnumMap<>(Shape.class);
+
+    ManyMachines(int nodes) {
+        List<Column> columns = Stream.of("k", "few", "g", "v")
+                .map(name -> new Column(name, Type.BIGINT, false))
+                .toList();
+        Table table = new Table(1, "t", columns, List.of(), nodes * PARTITIONS_PER_NODE);
+        SplittableRandom random = new SplittableRandom(nodes);
+        long key = 0;
+        for (int segment = 0; segment < table.partitions() * SEGMENTS_PER_PARTITION; segment++) {
+            List<List<Long>> rows = new ArrayList<>();
+            while (rows.size() < SEGMENT_ROWS) {
+                rows.add(List.of(key++, random.nextLong(8), random.nextLong(GROUPS), random.nextLong(1000)));
+            }
+            trial.dataset.addSegment(table, segment % table.partitions(), rows);
+        }
+        trial.on(SIZES, nodes, segment -> replicas(segment.partition(), nodes));
+        cluster = trial.cluster;
+        cluster.letEveryCatalogCatchUp();
+        cluster.charge(
+                new Costs(1, SCAN_NANOS / PARTITIONS_PER_NODE / SEGMENTS_PER_PARTITION, 20, 300),
+                Overheads.SMALL_MACHINES);
+    }
+
+    /** From now on each node stands still for 10 to 40 ms about once in this time, as its collector would make it. */
+    void collectEvery(long nanos) {
+        SplittableRandom random = new SplittableRandom(1);
+        cluster.nodes().forEach(node -> collectLater(node, nanos, random));
+    }
+
+    /** One query at a time, through the last node. */
+    Outcome alone(Shape shape, int count) {
+        return run(List.of(shape), count, 1, 1);
+    }
+
+    /** Keeps so many seats filled. Every answer must be the same as the first to its query. */
+    Outcome run(List<Shape> mix, int count, int seats, int gateways) {
+        int nodes = cluster.nodes().size();
+        Map<String, Long> messages = new TreeMap<>();
+        cluster.dropMessages((_, _, message) -> {
+            messages.merge(message.getClass().getSimpleName(), 1L, Long::sum);
+            return false;
+        });
+        cluster.nodes().forEach(SimulatedNode::takeTraffic);
+        cluster.nodes().getLast().profile(Steps.newProfile());
+        Map<Client, Shape> running = new LinkedHashMap<>();
+        Map<Client, Long> startedAt = new HashMap<>();
+        List<Long> millis = new ArrayList<>();
+        long began = cluster.now();
+        long hedges = 0;
+        for (int started = 0; millis.size() < count; ) {
+            for (; running.size() < seats && started < count; started++) {
+                Shape shape = mix.get((started + started / gateways % mix.size()) % mix.size());
+                Certificate plan = plans.computeIfAbsent(shape, _ -> trial.certify(shape.sql));
+                int gateway = nodes - 1 - started * 7 % gateways * nodes / gateways;
+                Client client = new Client(cluster, gateway, plan, QueryOptions.DEFAULT, MILLISECOND);
+                running.put(client, shape);
+                startedAt.put(client, cluster.now());
+            }
+            cluster.runUntil(() -> false, MILLISECOND);
+            assertThat(cluster.now() - began).isLessThan(120 * SECOND);
+            for (Client client : running.keySet().stream().filter(Client::isOver).toList()) {
+                assertThat(client.error()).isNull();
+                Set<List<Object>> rows = new HashSet<>(client.rows());
+                assertThat(rows).isNotEmpty().isEqualTo(answers.computeIfAbsent(running.remove(client), _ -> rows));
+                millis.add((cluster.now() - startedAt.remove(client)) / MILLISECOND);
+                hedges += client.counts().hedges();
+            }
+        }
+        double perHour = 3600.0 * count * SECOND / (cluster.now() - began);
+        cluster.runUntil(() -> false, 20 * MILLISECOND);
+        List<Traffic> traffic =
+                cluster.nodes().stream().map(SimulatedNode::takeTraffic).toList();
+        return new Outcome(
+                millis.stream().sorted().toList(), perHour, hedges, new TreeMap<>(messages), traffic, traffic.getLast());
+    }
+
+    private void collectLater(SimulatedNode node, long nanos, SplittableRandom random) {
+        cluster.after(random.nextLong(2 * nanos), () -> {
+            node.pause(random.nextLong(10 * MILLISECOND, 40 * MILLISECOND));
+            collectLater(node, nanos, random);
+        });
+    }
+
+    private static List<Integer> replicas(int partition, int nodes) {
+        int first = partition / PARTITIONS_PER_NODE;
+        int cell = Cells.of(first, nodes);
+        int from = cell * Cells.NODES_PER_CELL;
+        int size = cell == Cells.count(nodes) - 1 ? nodes - from : Cells.NODES_PER_CELL;
+        int step = 1 + partition % 7;
+        return Stream.of(0, step, 2 * step)
+                .map(offset -> from + (first - from + offset) % size)
+                .sorted()
+                .toList();
+    }
+}

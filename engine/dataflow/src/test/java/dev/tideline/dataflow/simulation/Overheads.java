@@ -1,0 +1,16 @@
+package dev.tideline.dataflow.simulation;
+
+/**
+ * What coordination costs a node, beside the {@link Costs} of its rows. It is all paid by the control thread, which goes
+ * ahead of a task on the same core.
+ *
+ * @param nanosPerMessage at each end
+ * @param nanosPerStep for each of a decision's {@link Steps}, and each byte of a message
+ * @param nanosPerHandshake at each end, for the first message between two nodes
+ * @param connectNanos the longest that this message, and those behind it, wait besides
+ */
+public record Overheads(
+        long nanosPerMessage, long nanosPerDecision, long nanosPerStep, long nanosPerHandshake, long connectNanos) {
+    /** About what one-core virtual machines with TLS pay. */
+    public static final Overheads SMALL_MACHINES = new Overheads(100_000, 10_000, 20, 3_000_000, 5_000_000);
+}
