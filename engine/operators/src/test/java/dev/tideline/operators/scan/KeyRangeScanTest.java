@@ -11,6 +11,7 @@ import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.segment.TileIndex;
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expressions;
@@ -50,7 +51,7 @@ class KeyRangeScanTest {
             KeyRange range = KeyRange.ALL.part(part, parts);
             List<Object> found = new ArrayList<>();
             for (int from = 0; from < size; from += Chunk.MAX_ROWS) {
-                scanner.scan(1, segment, from, Math.min(size, from + Chunk.MAX_ROWS), range, into(found));
+                scanner.scan(1, segment, from, Math.min(size, from + Chunk.MAX_ROWS), RowSet.EMPTY, range, into(found));
             }
             List<Long> expected = IntStream.of(order)
                     .asLongStream()
