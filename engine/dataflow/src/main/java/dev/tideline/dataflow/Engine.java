@@ -22,9 +22,9 @@ import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
-import dev.tideline.dataflow.schedule.FailureDetector;
+import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.schedule.JobRegistry;
-import dev.tideline.dataflow.schedule.SelfWatch;
+import dev.tideline.dataflow.health.SelfWatch;
 import dev.tideline.dataflow.worker.Worker;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
@@ -75,7 +75,7 @@ public final class Engine {
 
     private final Host host;
     private final Outbox post;
-    private final FailureDetector suspicion;
+    private final NodeHealth health;
     private final SelfWatch selfWatch;
     private final JobRegistry jobRegistry;
     private final Worker worker;
@@ -88,9 +88,9 @@ public final class Engine {
         this.budget = pool.spillingTo(host::newSpillFile, host.sizes().memory().mostStateBytes());
         this.post = new Outbox(host, message -> handle(host.self(), message), this::abort);
         this.gatewayRoom = new GatewayRoom(budget.limitBytes());
-        this.suspicion = new FailureDetector(post);
+        this.health = new NodeHealth(post);
         this.selfWatch = new SelfWatch(host);
-        this.jobRegistry = new JobRegistry(post, suspicion);
+        this.jobRegistry = new JobRegistry(post, health);
         this.worker = new Worker(jobRegistry, segments, sink, budget, this::forget);
     }
 
@@ -214,11 +214,11 @@ public final class Engine {
 
     /** The connection to a node broke or was refused. Call on the control thread. */
     public void peerLost(int node) {
-        suspicion.lost(node);
+        health.lost(node);
     }
 
     private void handle(int from, Message message) {
-        suspicion.heardFrom(from);
+        health.heardFrom(from);
         switch (message) {
             case Message.ToWorker request -> post.decide(request.query(), () -> worker.receive(from, request));
             case Message.ToRelay request -> post.decide(request.job().query(), () -> worker.receive(request));
@@ -243,7 +243,7 @@ public final class Engine {
                 post.send(from, new Message.Pong(sentAt, selfWatch.hasJustResumed(), worker.load()));
             case Message.Pong pong -> {
                 jobRegistry.fetchRequests().links().answered(from);
-                suspicion.answered(from, pong);
+                health.answered(from, pong);
             }
         }
     }

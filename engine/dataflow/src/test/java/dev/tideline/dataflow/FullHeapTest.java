@@ -11,7 +11,7 @@ import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.TaskOutput;
-import dev.tideline.dataflow.schedule.FailureDetector;
+import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.shuffle.TaskInput;
 import dev.tideline.dataflow.simulation.Client;
 import java.lang.reflect.Field;
@@ -116,7 +116,7 @@ class FullHeapTest {
         Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         ArrayDeque<Object> next = new ArrayDeque<>(List.of(client));
         for (Object object; (object = next.poll()) != null; ) {
-            if (!(object instanceof Host || object instanceof FailureDetector || object instanceof Engine)
+            if (!(object instanceof Host || object instanceof NodeHealth || object instanceof Engine)
                     && seen.add(object)) {
                 fieldsOf(object).filter(field -> field != null).forEach(next::add);
             }

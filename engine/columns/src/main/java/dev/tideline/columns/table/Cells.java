@@ -17,6 +17,11 @@ public final class Cells {
         return Math.max(1, nodeCount / NODES_PER_CELL);
     }
 
+    /** The number after its last node's. */
+    public static int end(int cell, int nodeCount) {
+        return cell == count(nodeCount) - 1 ? nodeCount : (cell + 1) * NODES_PER_CELL;
+    }
+
     public static int of(int node, int nodeCount) {
         return Math.min(node / NODES_PER_CELL, count(nodeCount) - 1);
     }

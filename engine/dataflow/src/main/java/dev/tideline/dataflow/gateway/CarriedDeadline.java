@@ -14,7 +14,7 @@ final class CarriedDeadline {
     private record Outage(long dueAt, Map<Integer, Long> heard) {
         /** Even if that holder has gone again, which begins a new deadline. */
         boolean hasEnded(Query run) {
-            return heard.keySet().stream().anyMatch(node -> run.suspicion().messagesHeard(node) != heard.get(node));
+            return heard.keySet().stream().anyMatch(node -> run.health().messagesHeard(node) != heard.get(node));
         }
     }
 
@@ -35,8 +35,8 @@ final class CarriedDeadline {
         run.jobs().outOfReachNanos(run.id()).forEach((holders, waited) -> {
             Map<Integer, Long> heard = new HashMap<>();
             holders.stream()
-                    .filter(run.suspicion()::isDown)
-                    .forEach(node -> heard.put(node, run.suspicion().messagesHeard(node)));
+                    .filter(run.health()::isDown)
+                    .forEach(node -> heard.put(node, run.health().messagesHeard(node)));
             outages.putIfAbsent(holders, new Outage(run.nanos() + deadline - waited, heard));
         });
     }

@@ -1,5 +1,8 @@
 package dev.tideline.dataflow.gateway;
 
+import java.util.function.IntUnaryOperator;
+import java.util.BitSet;
+import dev.tideline.dataflow.schedule.Grid;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
@@ -21,45 +24,53 @@ import java.util.TreeMap;
  * So neighbouring holders form a district, whose combiners each gather one stripe of its buckets, and merge them if
  * they are states. A reducer then fetches from one node in each district. Both hops touch about √n nodes.
  *
- * @param stripes how many combiners each district has
+ * @param stripes how many combiners each district has, or zero if they are not on the grid
+ * @param lotOfHolder which combiners take a node's pieces
  */
-record Combiners(List<Split> splits, int stripes, int cellsPerDistrict) {
+record Combiners(List<Split> splits, int stripes, IntUnaryOperator lotOfHolder) {
     private static final int MOST_DIRECT_HOLDERS = 2 * Cells.NODES_PER_CELL;
 
     /** Plain rows do not shrink on the way. In larger slices than this, sending them twice costs more than it saves. */
     private static final long MOST_SLICE_BYTES = 64 << 10;
 
-    /** Empty if reducers are better off fetching these pieces as they are. */
-    static Optional<Combiners> of(Query query, List<MapOutput> holdings, OutputForm form) {
-        long holders = holdings.stream()
-                .mapToInt(holding -> holding.held().node())
-                .distinct()
-                .count();
-        if (holders <= MOST_DIRECT_HOLDERS) {
-            return Optional.empty();
+    /** A fetch should bring this much for each row that makes a reducer worthwhile, or its messages cost more than its rows. */
+    private static final double FETCH_BYTES_PER_REDUCER_ROW = 1.5;
+
+    /** Into how many stripes these pieces' bytes are worth cutting. Zero if reducers are better off fetching them as they are. */
+    static int stripesFor(Query query, List<MapOutput> holdings, OutputForm form) {
+        BitSet nodes = new BitSet();
+        long bytes = 0;
+        for (MapOutput holding : holdings) {
+            nodes.set(holding.held().node());
+            bytes += holding.held().bytes();
         }
-        int cellsPerDistrict = (int) Math.max(1, Math.round(Math.sqrt(query.nodeCount()) / Cells.NODES_PER_CELL));
-        Map<Integer, List<MapOutput>> districts = new TreeMap<>();
-        holdings.forEach(holding -> districts
-                .computeIfAbsent(districtOf(holding, query, cellsPerDistrict), _ -> new ArrayList<>())
-                .add(holding));
-        Volume whole = Volume.of(holdings);
-        if (!(form instanceof OutputForm.Partials) && whole.bytes() / holders / holders > MOST_SLICE_BYTES) {
-            return Optional.empty();
+        int holders = nodes.cardinality();
+        if (holders <= MOST_DIRECT_HOLDERS
+                || !(form instanceof OutputForm.Partials) && bytes / holders / holders > MOST_SLICE_BYTES) {
+            return 0;
         }
-        long mostBytes = query.sizes().memory().mostReducerBytes();
-        int seats = cellsPerDistrict * ReducerPlacement.PER_CELL;
-        long needed = Math.ceilDiv(whole.bytes() * 5 / 4 / districts.size(), mostBytes);
+        Grid grid = query.grid();
+        long districts = nodes.stream().map(grid::districtOf).distinct().count();
+        int seats = grid.seatsPerDistrict();
+        long needed = Math.ceilDiv(bytes * 5 / 4 / districts, query.sizes().memory().mostReducerBytes());
+        long worthwhile = (long) (bytes / holders / (FETCH_BYTES_PER_REDUCER_ROW * query.sizes().leastReducerRows()));
         long wanted = needed > seats
                 ? Math.ceilDiv(needed, seats) * seats
-                : Math.clamp(
-                        whole.rows() / districts.size() / query.sizes().leastReducerRows(), Math.max(1, needed), seats);
-        int stripes = (int) Math.min(wanted, Buckets.COUNT);
+                : Math.clamp(worthwhile, Math.max(1, needed), seats);
+        return (int) Math.min(wanted, Buckets.COUNT);
+    }
+
+    /** Empty if some stripe would not fit. */
+    static Optional<Combiners> of(Query query, List<MapOutput> holdings, int stripes) {
+        GridSeats seats = new GridSeats(query, query.grid(), stripes);
+        Map<Integer, List<MapOutput>> districts = new TreeMap<>();
+        holdings.forEach(holding -> districts
+                .computeIfAbsent(seats.grid().districtOf(holding.held().node()), _ -> new ArrayList<>())
+                .add(holding));
+        long mostBytes = query.sizes().memory().mostReducerBytes();
         List<Split> splits = new ArrayList<>();
         for (Map.Entry<Integer, List<MapOutput>> district : districts.entrySet()) {
             Volume volume = Volume.of(district.getValue());
-            ReducerPlacement nodes =
-                    ReducerPlacement.inCells(query, district.getKey() * cellsPerDistrict, cellsPerDistrict);
             SplitData.Share share = new SplitData.Share(Job.UNPLANNED, district.getKey(), query.nodeCount());
             for (int stripe = 0; stripe < stripes; stripe++) {
                 int from = Math.ceilDiv(stripe * Buckets.COUNT, stripes);
@@ -70,10 +81,10 @@ record Combiners(List<Split> splits, int stripes, int cellsPerDistrict) {
                 }
                 long weight = Reducers.WEIGHT_PER_ROW * volume.rows() / stripes;
                 SplitData work = new Buckets(from * Buckets.WIDTH, to * Buckets.WIDTH, share, weight, 2);
-                splits.add(new Split(work, nodes.replicas(stripe, stripes)));
+                splits.add(new Split(work, seats.replicas(district.getKey(), stripe)));
             }
         }
-        return Optional.of(new Combiners(splits, stripes, cellsPerDistrict));
+        return Optional.of(new Combiners(splits, stripes, seats.grid()::districtOf));
     }
 
     /**
@@ -93,7 +104,7 @@ record Combiners(List<Split> splits, int stripes, int cellsPerDistrict) {
                 shard,
                 (first, next) ->
                         new Buckets(first.from(), next.to(), first.share(), first.weight() + next.weight(), 2)));
-        return Optional.of(new Combiners(homes.atHomes(List.copyOf(stretches.values())), 1, 1));
+        return Optional.of(new Combiners(homes.atHomes(List.copyOf(stretches.values())), 0, node -> Cells.of(node, query.nodeCount())));
     }
 
     /** What combiners do with pieces that were made in this way. */
@@ -104,14 +115,5 @@ record Combiners(List<Split> splits, int stripes, int cellsPerDistrict) {
         Operation rows = new Operation.Exchange(Distribution.ARBITRARY, form, false, List.of());
         PlanFragment unchanged = new PlanFragment(Job.UNPLANNED, rows, List.of());
         return new Job(unchanged, Job.Increment.PLAIN, Map.of(), new OutputSpec(form, madeAs.route()), policy);
-    }
-
-    /** Which combiners take a piece: it is their lot. */
-    int districtOf(MapOutput holding, Query query) {
-        return districtOf(holding, query, cellsPerDistrict);
-    }
-
-    private static int districtOf(MapOutput holding, Query query, int cellsPerDistrict) {
-        return Cells.of(holding.held().node(), query.nodeCount()) / cellsPerDistrict;
     }
 }

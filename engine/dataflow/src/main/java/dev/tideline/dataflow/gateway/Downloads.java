@@ -156,7 +156,7 @@ final class Downloads {
         }
 
         void fetch() {
-            stalls = new Stalls(query.suspicion(), query.id(), query.options().hedging(), this);
+            stalls = new Stalls(query.jobs(), query.id(), query.options().hedging(), this);
             input = new TaskInput(
                     query.host(),
                     query.budgetForCopies(),
@@ -173,10 +173,10 @@ final class Downloads {
             // A piece that was made again on such a node had nowhere else to go.
             if (!remade
                     && givenRows == 0
-                    && (query.suspicion().isDown(holder)
-                            || query.suspicion().throttledFor(query.ageNanos()).contains(holder)
+                    && (query.health().isDown(holder)
+                            || query.health().throttledFor(query.ageNanos()).contains(holder)
                             || query.failedHolders().nodes().contains(holder))) {
-                unserved(List.of(piece.held().id()), query.suspicion().isDown(holder));
+                unserved(List.of(piece.held().id()), query.health().isDown(holder));
             } else {
                 fetcher.need(shuffled().inputs());
             }

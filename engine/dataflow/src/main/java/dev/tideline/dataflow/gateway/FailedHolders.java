@@ -16,6 +16,7 @@ import java.util.Set;
  */
 final class FailedHolders {
     private static final long LEAST_MEMORY = 100 * MILLISECOND;
+private static final int MAX_REMEMBERED = 16;
 
     /** For each, the least age of the query at which it gets another chance. The latest is last. */
     private final LinkedHashMap<Integer, Long> until = new LinkedHashMap<>();
@@ -38,7 +39,7 @@ final class FailedHolders {
      * that would stand idle at its end. Afterwards it would be a stage of its own, and an uneven one.
      */
     void remakeAhead(int node) {
-        boolean lost = query.suspicion().isDown(node);
+        boolean lost = query.health().isDown(node);
         List<MapOutput> untaken = shuffles.stream()
                 .flatMap(shuffle -> shuffle.untakenOn(node).stream())
                 .filter(holding -> !holding.isBeingRemade() && (lost || !holding.isNotWorthMoving()))
@@ -62,9 +63,9 @@ final class FailedHolders {
         if (!query.options().hedging() || nodes().contains(node)) {
             return;
         }
-        until.put(node, (query.suspicion().isPrompt(node) ? 4 : 1) * query.ageNanos() + LEAST_MEMORY);
-        query.suspicion().overtaken(node);
-        if (until.size() > Math.max(1, query.nodeCount() / 8)) {
+        until.put(node, (query.health().isPrompt(node) ? 4 : 1) * query.ageNanos() + LEAST_MEMORY);
+        query.health().overtaken(node);
+        if (until.size() > Math.clamp(query.nodeCount() / 8, 1, MAX_REMEMBERED)) {
             until.pollFirstEntry();
         }
     }
@@ -72,7 +73,7 @@ final class FailedHolders {
     Set<Integer> nodes() {
         until.entrySet()
                 .removeIf(entry -> entry.getValue() < query.ageNanos()
-                        && !query.suspicion().isSlow(entry.getKey()));
+                        && !query.health().isSlow(entry.getKey()));
         return until.keySet();
     }
 }

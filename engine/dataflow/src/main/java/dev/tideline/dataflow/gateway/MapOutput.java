@@ -95,14 +95,20 @@ final class MapOutput {
         List<TaskOutput.Location> located = new ArrayList<>();
         for (int index = 0; index < holdings.size(); index++) {
             int lot = lotOf.applyAsInt(index);
-            holdings.get(index)
-                    .current()
-                    .forEach(part -> located.add(part.held().located(lot, part.isBeingRemade())));
-        }
-        return located;
+            holdings.get(index).locate(lot, located);
+}
+return located;
     }
 
-    TaskOutput.Held held() {
+    private void locate(int lot, List<TaskOutput.Location> located) {
+if (remade == null) {
+located.add(held().located(lot, isBeingRemade()));
+} else {
+remade.forEach(part -> part.locate(lot, located));
+}
+}
+
+TaskOutput.Held held() {
         return piece.held();
     }
 
@@ -120,7 +126,11 @@ final class MapOutput {
         return remade == null ? Stream.of(this) : remade.stream().flatMap(MapOutput::current);
     }
 
-    boolean isBeingRemade() {
+    boolean isCurrent() {
+return remade == null;
+}
+
+boolean isBeingRemade() {
         return remade == null && !waitingForRemake.isEmpty();
     }
 
@@ -142,11 +152,13 @@ final class MapOutput {
         }
         waitingForRemake.add(whenDone);
         if (waitingForRemake.size() == 1) {
+pass.query().relocated();
             pass.query().redoBudget().spend(lost ? 0 : held().bytes());
             List<MapOutput> parts = new ArrayList<>();
             pass.redo(
                     piece.splits(), held().node(), lost, part -> of(pass, part).ifPresent(parts::add), () -> {
                         remade = joined(parts);
+pass.query().relocated();
                         remade.forEach(this::backOffIfFutile);
                         waitingForRemake.forEach(Runnable::run);
                     });

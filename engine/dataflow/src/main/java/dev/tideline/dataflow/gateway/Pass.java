@@ -85,7 +85,9 @@ public final class Pass {
 
     private long freeRedos;
     private int outputPieces;
-    private int stripes = 1;
+    /** Into how many stripes its inputs have been combined on the grid, if any were. */
+private int stripes;
+
     private int beingCombined;
     private long shuffledBytes;
     private long gatheredBytes;
@@ -156,7 +158,7 @@ public final class Pass {
         this.shuffled.put(Job.UNPLANNED, holdings);
         this.madeAs.put(Job.UNPLANNED, madeAs);
         this.freeRedos = Integer.MAX_VALUE;
-        this.lotOf = index -> combiners.districtOf(holdings.get(index), query);
+        this.lotOf = index -> combiners.lotOfHolder().applyAsInt(holdings.get(index).held().node());
         this.chooseSplits = combiners::splits;
         this.sharded = Optional.empty();
     }
@@ -170,7 +172,9 @@ public final class Pass {
             }
         };
         beingCombined = madeAs.size() + 1;
-        madeAs.keySet().forEach(input -> combineIfWide(input, oneLess));
+        // All inputs are cut alike, so that a reducer finds them in one column.
+int wanted = madeAs.keySet().stream().mapToInt(this::stripesFor).max().orElse(0);
+madeAs.keySet().forEach(input -> combineIfWide(input, stripesFor(input) > 0 ? wanted : 0, oneLess));
         oneLess.run();
     }
 
@@ -282,11 +286,15 @@ public final class Pass {
                 query, work.stream().mapToLong(SplitData::weight).sum(), work);
     }
 
-    private void combineIfWide(int input, Runnable whenDone) {
+    private int stripesFor(int input) {
+return inPlace.containsKey(input) ? 0 : Combiners.stripesFor(query, shuffled.get(input), madeAs.get(input).form());
+}
+
+private void combineIfWide(int input, int wanted, Runnable whenDone) {
         List<MapOutput> holdings = shuffled.get(input);
         Optional<Combiners> combiners = inPlace.containsKey(input)
                 ? Optional.empty()
-                : Combiners.of(query, holdings, madeAs.get(input).form())
+                : (wanted > 0 ? Combiners.of(query, holdings, wanted) : Optional.<Combiners>empty())
                         .or(() -> sharded.flatMap(cut -> Combiners.atHomes(query, holdings, cut.work())));
         if (combiners.isEmpty()) {
             whenDone.run();
@@ -419,6 +427,11 @@ public final class Pass {
         private final Runnable whenDone;
         private final Recomputation recomputation;
         final PassProgress tally;
+
+/** Null until it is asked for, which is at every assignment and complaint. */
+private ShuffleInputs located;
+
+private long locatedAsOf;
 
         Attempt(
                 List<Split> splits,
@@ -583,6 +596,14 @@ public final class Pass {
 
         @Override
         public ShuffleInputs shuffled() {
+if (located == null || locatedAsOf != query.relocations()) {
+located = locate();
+locatedAsOf = query.relocations();
+}
+return located;
+}
+
+private ShuffleInputs locate() {
             Map<Integer, List<TaskOutput.Location>> located = new TreeMap<>();
             inputs().forEach((input, holdings) -> located.put(input, MapOutput.locate(holdings, lotOf)));
             Map<Integer, List<Integer>> keys = new TreeMap<>();

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.dataflow.schedule.Grid;
 import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.FullHeapException;
 import dev.tideline.columns.Heap;
@@ -24,7 +25,7 @@ import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.roster.SplitSource;
-import dev.tideline.dataflow.schedule.FailureDetector;
+import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.schedule.StageScheduler;
 import dev.tideline.dataflow.shuffle.FetchRequests;
@@ -82,6 +83,7 @@ public final class Query {
     private final long startedAt;
     private long progressedAt;
     private long stirredAt;
+private long relocations;
     private Consumer<RuntimeException> recovery = _ -> {};
     private Runnable lastRows = () -> {};
     private ReducerPlacement homes;
@@ -324,11 +326,24 @@ public final class Query {
         return jobRegistry.host();
     }
 
-    FailureDetector suspicion() {
-        return jobRegistry.suspicion();
+    NodeHealth health() {
+        return jobRegistry.health();
     }
 
-    RedoBudget redoBudget() {
+    Grid grid() {
+return new Grid(nodeCount(), host().self());
+}
+
+/** Grows whenever a held piece begins to be made again, or has been. */
+long relocations() {
+return relocations;
+}
+
+void relocated() {
+relocations++;
+}
+
+RedoBudget redoBudget() {
         return redoBudget;
     }
 
@@ -503,7 +518,7 @@ public final class Query {
                 unfit.unreached(
                         reader,
                         holders.stream()
-                                .filter(holder -> !suspicion().isDown(holder))
+                                .filter(holder -> !health().isDown(holder))
                                 .toList());
         };
         if (isNews) {

@@ -1,5 +1,9 @@
 package dev.tideline.dataflow.gateway;
 
+import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -20,12 +24,19 @@ final class Recomputation {
     private static final long ANNOUNCE_AFTER = SECOND;
     private static final long NEVER = Long.MAX_VALUE;
 
-    private final Query query;
+    private record Listed(int place, MapOutput holding) {}
+
+private final Query query;
     private final Supplier<Stream<MapOutput>> holdings;
     private final Runnable sendNewList;
     private final Runnable reroute = this::reroute;
-    private final Set<Integer> warned = new HashSet<>();
-    private long reroutedAt;
+    private final List<MapOutput> awaited = new ArrayList<>();
+private final Set<Integer> warned = new HashSet<>();
+    /** Where each piece is among the holdings, and the piece itself. Made at the first complaint, and again if it is outdated. */
+private final Map<Long, Listed> byId = new HashMap<>();
+
+private long listedAsOf = -1;
+private long reroutedAt;
     private long rerouteDueAt = NEVER;
 
     Recomputation(Query query, Supplier<Stream<MapOutput>> holdings, Runnable sendNewList) {
@@ -39,21 +50,17 @@ final class Recomputation {
      * Reducers go on complaining while they wait, and it takes a second verdict.
      */
     void remakeIfConfirmed(List<Long> pieces, boolean lost) {
-        List<Integer> holders = holdings.get()
-                .map(MapOutput::held)
-                .filter(held -> held.id() == pieces.getFirst())
+        List<Integer> holders = find(Set.of(pieces.getFirst())).stream().map(MapOutput::held)
                 .map(TaskOutput.Held::node)
                 .toList();
-        if (holders.isEmpty() || query.suspicion().isDown(holders.getFirst()) || !warned.add(holders.getFirst())) {
+        if (holders.isEmpty() || query.health().isDown(holders.getFirst()) || !warned.add(holders.getFirst())) {
             remake(pieces, lost);
         }
     }
 
     void remake(List<Long> pieces, boolean lost) {
         Set<Long> ids = Set.copyOf(pieces);
-        List<MapOutput> late = holdings.get()
-                .filter(holding -> ids.contains(holding.held().id()))
-                .toList();
+        List<MapOutput> late = find(ids);
         if (late.size() < ids.size()) {
             resendList();
         }
@@ -102,30 +109,42 @@ final class Recomputation {
     }
 
     private List<MapOutput> doomed(ShuffleInputs needed) {
-        Set<Integer> throttled = query.suspicion().throttledFor(query.ageNanos()).stream()
+        Set<Integer> throttled = query.health().throttledFor(query.ageNanos()).stream()
                 .filter(node -> query.redoBudget().allows(node, query.ageNanos()))
                 .collect(Collectors.toSet());
-        Set<Long> doomed = needed.all()
+        Set<Integer> failed = query.failedHolders().nodes();
+Set<Long> doomed = needed.all()
                 .filter(piece -> piece.beingRemade()
-                        || query.suspicion().isDown(piece.node())
+                        || query.health().isDown(piece.node())
                         || throttled.contains(piece.node())
                         || query.unfit().isCutOff(piece.node())
-                        || query.failedHolders().nodes().contains(piece.node()))
+                        || failed.contains(piece.node()))
                 .map(TaskOutput.Location::id)
                 .collect(Collectors.toSet());
-        return holdings.get()
-                .filter(holding -> doomed.contains(holding.held().id()))
+        return find(doomed).stream()
                 .filter(holding -> isLost(holding) || !holding.isNotWorthMoving())
                 .toList();
     }
 
-    private boolean isLost(MapOutput holding) {
-        return query.suspicion().isDown(holding.held().node());
+    /** Those of the pieces that have not been replaced. */
+private List<MapOutput> find(Set<Long> ids) {
+if (listedAsOf != query.relocations() && !byId.keySet().containsAll(ids)) {
+listedAsOf = query.relocations();
+byId.clear();
+holdings.get().forEach(holding -> byId.put(holding.held().id(), new Listed(byId.size(), holding)));
+}
+return ids.stream().map(byId::get).filter(listed -> listed != null && listed.holding().isCurrent())
+.sorted(Comparator.comparingInt(Listed::place)).map(Listed::holding).toList();
+}
+
+private boolean isLost(MapOutput holding) {
+        return query.health().isDown(holding.held().node());
     }
 
     /** If it takes long the reducers are told, so that they keep what they have fetched and go on waiting. */
     private void remake(MapOutput holding, boolean lost) {
         if (holding.remake(lost, reroute)) {
+awaited.add(holding);
             query.decideAfter(ANNOUNCE_AFTER, () -> {
                 if (holding.isBeingRemade()) {
                     reroute();
@@ -147,7 +166,8 @@ final class Recomputation {
      */
     private void reroute() {
         long gap = Math.min(query.ageNanos() / 8, RESEND_LIST_AFTER);
-        boolean isLast = holdings.get().noneMatch(MapOutput::isBeingRemade);
+        awaited.removeIf(holding -> !holding.isBeingRemade());
+boolean isLast = awaited.isEmpty();
         long dueAt = Math.max(query.ageNanos(), reroutedAt + (isLast ? gap / 8 : gap));
         if (dueAt >= rerouteDueAt) {
             return;

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.dataflow.schedule.Grid;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
@@ -17,9 +18,6 @@ import java.util.stream.Stream;
  * lately, and stand-ins that have nothing else to do. Different gateways start at different nodes.
  */
 final class ReducerPlacement {
-    /** The rest of a cell is its relay and two stand-ins. */
-    static final int PER_CELL = Cells.NODES_PER_CELL - 3;
-
     private static final int GATEWAY_TIMES_LEAST_ROWS = 4;
 
     private final List<Integer> nodes = new ArrayList<>();
@@ -39,7 +37,7 @@ final class ReducerPlacement {
     static ReducerPlacement inCluster(Query query, long rows) {
         int cells = Cells.count(query.nodeCount());
         if (cells > 1) {
-            return inCells(query, 0, cells);
+            return inCells(query, cells);
         }
         ReducerPlacement seats = new ReducerPlacement(query);
         seats.nodes.addAll(healthy(query, 0, query.nodeCount(), seats.self + 1));
@@ -67,15 +65,15 @@ final class ReducerPlacement {
                 .toList();
     }
 
-    static ReducerPlacement inCells(Query query, int firstCell, int count) {
+    private static ReducerPlacement inCells(Query query, int cells) {
         ReducerPlacement seats = new ReducerPlacement(query);
         int nodeCount = query.nodeCount();
-        int cells = Math.min(count, Cells.count(nodeCount) - firstCell);
+        Grid grid = new Grid(nodeCount, seats.self);
         for (int turn = 0; turn < cells; turn++) {
-            int cell = firstCell + (Cells.of(seats.self, nodeCount) + turn) % cells;
-            int relay = RelayTree.usualRelay(cell, seats.self);
+            int cell = (Cells.of(seats.self, nodeCount) + turn) % cells;
+            int relay = grid.relays(cell).getFirst();
             int from = cell * Cells.NODES_PER_CELL;
-            int to = cell == Cells.count(nodeCount) - 1 ? nodeCount : from + Cells.NODES_PER_CELL;
+            int to = Cells.end(cell, nodeCount);
             List<Integer> members = healthy(query, from, to, relay + 1);
             members.remove(Integer.valueOf(relay));
             int seated = Math.max(0, members.size() - 2);
@@ -170,14 +168,14 @@ final class ReducerPlacement {
                 .toList();
     }
 
-    private static boolean isAvailable(Query query, int node) {
+    static boolean isAvailable(Query query, int node) {
         return node != query.host().self()
                 && !query.host().isLeaving(node)
                 && !query.unfit().all().contains(node)
-                && !query.suspicion().isDown(node);
+                && !query.health().isDown(node);
     }
 
-    private static boolean isSlow(Query query, int node) {
-        return query.options().hedging() && query.suspicion().isSlow(node);
+    static boolean isSlow(Query query, int node) {
+        return query.options().hedging() && query.health().isSlow(node);
     }
 }

@@ -65,27 +65,33 @@ final class Reducers {
         });
     }
 
-    /** @param stripes how the inputs are already cut, so that no reducer need lie across two stripes */
-    List<Split> splits(OutputSpec output, int stripes, boolean atHomes) {
-        ReducerPlacement seats = atHomes ? query.homes() : ReducerPlacement.inCluster(query, rows);
-        long mostBytes = query.sizes().memory().mostReducerBytes();
-        // Every node's result may reach the gateway at the same moment.
-        boolean sendsRows = output.route() instanceof OutputSpec.Route.Send && output.form() instanceof OutputForm.Rows;
-        int cores = seats.size() * query.host().cores();
-        List<Buckets> work = markedTiles(output)
-                .map(tiles -> cutBetween(tiles, cores, mostBytes))
-                .orElseGet(() -> cut(cores, stripes, sendsRows ? mostBytes / 3 : mostBytes));
-        if (atHomes) {
-            return seats.atHomes(work);
-        }
-        int count = work.size();
-        List<Split> splits = seats.place(work);
-        // One key, or none, leaves most ranges without a row.
-        splits.removeIf(split -> count > 1 && !mayHaveRows((Buckets) split.work()));
-        return splits;
-    }
+    /** @param stripes how the inputs are already cut on the grid, or zero. No reducer need lie across two stripes. */
+List<Split> splits(OutputSpec output, int stripes, boolean atHomes) {
+long mostBytes = query.sizes().memory().mostReducerBytes();
+// Every node's result may reach the gateway at the same moment.
+boolean sendsRows = output.route() instanceof OutputSpec.Route.Send && output.form() instanceof OutputForm.Rows;
+long mostEach = sendsRows ? mostBytes / 3 : mostBytes;
+Optional<Operation.Tile> tiles = markedTiles(output);
+GridSeats grid = new GridSeats(query, query.grid(), stripes);
+if (stripes > 0 && !atHomes && tiles.isEmpty() && bytes / grid.size() <= mostEach) {
+List<Buckets> work = cut(grid.size() * query.host().cores(), stripes, mostEach);
+if (work.size() > 1) {
+return withRows(grid.place(work));
+}
+}
+ReducerPlacement seats = atHomes ? query.homes() : ReducerPlacement.inCluster(query, rows);
+int cores = seats.size() * query.host().cores();
+List<Buckets> work = tiles.map(marked -> cutBetween(marked, cores, mostBytes))
+.orElseGet(() -> cut(cores, Math.max(1, stripes), mostEach));
+return atHomes ? seats.atHomes(work) : withRows(seats.place(work));
+}
 
-    private static Optional<Operation.Tile> markedTiles(OutputSpec output) {
+/** One key, or none, leaves most ranges without a row. */
+private List<Split> withRows(List<Split> splits) {
+return splits.size() == 1 ? splits : splits.stream().filter(split -> mayHaveRows((Buckets) split.work())).toList();
+}
+
+private static Optional<Operation.Tile> markedTiles(OutputSpec output) {
         return output.route() instanceof OutputSpec.Route.Store store
                 ? store.write().tiles().filter(Operation.Tile::isMarked)
                 : Optional.empty();
@@ -118,7 +124,8 @@ final class Reducers {
         long wanted = needed > cores
                 ? Math.ceilDiv(needed, cores) * cores
                 : Math.clamp(rows / query.sizes().leastReducerRows(), Math.max(1, needed), cores);
-        wanted -= wanted > stripes && wanted - wanted % stripes >= needed ? wanted % stripes : 0;
+        wanted = Math.max(wanted, stripes);
+wanted -= wanted > stripes && wanted - wanted % stripes >= needed ? wanted % stripes : 0;
         double fairBytes = (double) bytes / wanted;
         double usualBucket = IntStream.range(0, Buckets.COUNT)
                 .mapToDouble(this::bytesIn)

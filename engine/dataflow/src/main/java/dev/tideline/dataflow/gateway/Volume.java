@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.gateway;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import java.util.Arrays;
@@ -9,23 +11,39 @@ import java.util.List;
 record Volume(long rows, long bytes, double[] bytesByBucket, long[] bytesByGrain) {
     private static final double MOST_READS_PER_BYTE = 1.25;
 
-    static Volume of(List<MapOutput> holdings) {
+    private record Stretch(int from, int to) {}
+
+static Volume of(List<MapOutput> holdings) {
         long rows = 0;
         long bytes = 0;
         double[] buckets = new double[Buckets.COUNT];
         long[] grains = new long[Buckets.POSITION_BITS + 1];
-        for (MapOutput holding : holdings) {
+        // Most pieces are spread evenly over the same few stretches.
+Map<Stretch, Long> evenBytes = new LinkedHashMap<>();
+for (MapOutput holding : holdings) {
             TaskOutput.Held piece = holding.held();
             rows += piece.rows();
             bytes += piece.bytes();
-            for (int bucket = piece.fromBucket(); bucket < piece.toBucket(); bucket++) {
-                buckets[bucket] += piece.rowsIn(bucket) / piece.rows() * piece.bytes();
-            }
-            for (int grain = 0; grain < piece.bytesByGrain().length; grain++) {
+            if (piece.isUneven()) {
+double bytesPerRow = (double) piece.bytes() / piece.rows();
+long[] histogram = piece.rowsByBucket();
+for (int at = 0, from = piece.fromBucket(); at < histogram.length; at++) {
+buckets[from + at] += histogram[at] * bytesPerRow;
+}
+} else {
+evenBytes.merge(new Stretch(piece.fromBucket(), piece.toBucket()), piece.bytes(), Long::sum);
+}
+for (int grain = 0; grain < piece.bytesByGrain().length; grain++) {
                 grains[grain] += piece.bytesByGrain()[grain];
             }
         }
-        return new Volume(rows, bytes, buckets, grains);
+        evenBytes.forEach((stretch, total) -> {
+double each = (double) total / (stretch.to() - stretch.from());
+for (int bucket = stretch.from(), to = stretch.to(); bucket < to; bucket++) {
+buckets[bucket] += each;
+}
+});
+return new Volume(rows, bytes, buckets, grains);
     }
 
     double bytesIn(int fromBucket, int toBucket) {

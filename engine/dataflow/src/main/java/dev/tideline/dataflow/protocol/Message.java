@@ -137,7 +137,8 @@ public sealed interface Message {
             ShuffleInputs shuffled,
             boolean rollCall,
             long queryAgeNanos,
-            List<Integer> shunned,
+long leastPatienceNanos,
+List<Integer> shunned,
             List<Integer> unfit)
             implements ToRelay {}
 
@@ -156,13 +157,18 @@ public sealed interface Message {
         }
     }
 
-    /** What a relay has gathered since it last spoke, which may be nothing. */
+    /**
+     * What a relay has gathered since it last spoke, which may be nothing.
+     *
+     * @param usualLoad of the nodes beneath it
+     */
     record Relayed(
             JobId job,
             List<TaskOutput.Packed> pieces,
             Counts counts,
             List<Delay> delays,
             long oldestAttemptNanos,
+Optional<NodeLoad> usualLoad,
             boolean paused,
             boolean done)
             implements ToCoordinator {}

@@ -114,7 +114,12 @@ public final class SplitSource {
         return size;
     }
 
-    public SortedMap<Integer, SplitSource> byCell(int nodeCount) {
+    /** How many runs of splits with the same replicas there are. */
+    public int rangeCount() {
+ return bundles.size();
+}
+
+public SortedMap<Integer, SplitSource> byCell(int nodeCount) {
         SortedMap<Integer, SplitSource> cells = new TreeMap<>();
         for (SplitRange bundle : bundles) {
             cells.computeIfAbsent(

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
@@ -19,11 +20,6 @@ import java.util.function.IntUnaryOperator;
  * shrinking portions, then takes over from whoever has most left, so all finish together.
  */
 final class Backlog {
-
-    private static final long LEAST_PORTION_NANOS = 2 * Durations.MILLISECOND;
-
-    /** A cluster of several cells spans a real network, and its relays take longer to answer. */
-    private static final long LEAST_DISTANT_PORTION_NANOS = 6 * Durations.MILLISECOND;
 
     private static final class Share {
         final ArrayDeque<Integer> splits = new ArrayDeque<>();
@@ -49,7 +45,7 @@ final class Backlog {
         this.splits = splits;
         this.affinity = affinity;
         this.weights = weights;
-        this.leastNanos = Cells.count(host.nodeCount()) > 1 ? LEAST_DISTANT_PORTION_NANOS : LEAST_PORTION_NANOS;
+        this.leastNanos = Tempo.of(host).portionNanos();
         this.leastPortion = host.sizes().leastPortionRows();
         this.mostPortion = host.sizes().mostPortionRows() * host.cores();
     }
@@ -183,9 +179,12 @@ final class Backlog {
         return List.of();
     }
 
-    /** A portion must outlast the round trip for the next, or the node would run dry and deliver in scraps. */
-    private long least(NodeProgress taker) {
-        return Math.clamp((long) (leastNanos / taker.nanosPerWeight()), leastPortion, mostPortion);
+    /**
+     * A portion must outlast the round trip for the next, or the node would run dry and deliver in scraps. In a crowd it
+     * must also be worth its messages, so only the node's time on this query counts.
+     */
+    long least(NodeProgress taker) {
+        return Math.clamp((long) (leastNanos * taker.queries / taker.nanosPerWeight()), leastPortion, mostPortion);
     }
 
     private List<Integer> take(Share share, long weight) {

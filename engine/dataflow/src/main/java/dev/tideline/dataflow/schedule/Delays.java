@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
@@ -9,13 +10,13 @@ import java.util.Collection;
 import java.util.List;
 
 /** Tells, for whoever is watching a query, which nodes a scheduler is waiting for. */
-record Delays(List<Split> splits, Ledger ledger, Collection<NodeProgress> assignees, FailureDetector suspicion) {
+record Delays(List<Split> splits, Ledger ledger, Collection<NodeProgress> assignees, NodeHealth health) {
     /** @param unplaced the splits that nobody has been given, since no replica would do */
     List<Delay> find(BitSet unplaced, long now) {
         Lateness lateness = Lateness.of(assignees, now);
         List<Delay> delays = new ArrayList<>();
         for (NodeProgress nodeProgress : assignees) {
-            boolean down = suspicion.isDown(nodeProgress.node);
+            boolean down = health.isDown(nodeProgress.node);
             BitSet waiting = new BitSet();
             if (down) {
                 unplaced.stream()

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
@@ -17,15 +18,15 @@ import java.util.Set;
 /** The jobs that this node coordinates, and the nodes that it has involved in each query. */
 public final class JobRegistry {
     private final Outbox post;
-    private final FailureDetector suspicion;
+    private final NodeHealth health;
     private final Map<JobId, StageScheduler> coordinators = new HashMap<>();
     private final Map<QueryId, BitSet> involved = new HashMap<>();
     private final FetchRequests fetchRequests;
     private int nextNumber;
 
-    public JobRegistry(Outbox post, FailureDetector suspicion) {
+    public JobRegistry(Outbox post, NodeHealth health) {
         this.post = post;
-        this.suspicion = suspicion;
+        this.health = health;
         this.fetchRequests = new FetchRequests(post);
         // A restarted node must not take answers meant for its former self.
         this.nextNumber = (int) post.host().random();
@@ -43,17 +44,20 @@ public final class JobRegistry {
         return fetchRequests;
     }
 
-    public FailureDetector suspicion() {
-        return suspicion;
+    public NodeHealth health() {
+        return health;
     }
 
     /** A coordinator, not yet started, that goes through relays if the splits span several cells. */
     public StageScheduler coordinate(
             QueryId query, Job job, byte[] definition, SplitSource splits, StageScheduler.Client client) {
-        return RelayTree.suits(splits, host().nodeCount())
+        return RelayTree.suits(splits, host(), client instanceof Relaying)
                 ? new RelayTree(this, query, job, definition, splits, client)
                 : new Scheduler(this, query, job, definition, splits.agenda(), client);
     }
+
+    /** A client that is itself a relay. */
+    public interface Relaying extends StageScheduler.Client {}
 
     public void receive(int from, Message.ToCoordinator message) {
         StageScheduler coordinator = coordinators.get(message.job());
@@ -85,14 +89,13 @@ public final class JobRegistry {
     public Map<Set<Integer>, Long> outOfReachNanos(QueryId query) {
         Map<Set<Integer>, Long> longest = new HashMap<>();
         schedulersOf(query)
-                .forEach(job ->
-                        job.outOfReachNanos().forEach((holders, nanos) -> longest.merge(holders, nanos, Math::max)));
+                .forEach(job -> job.deadlines.outOfReachNanos().forEach((holders, nanos) -> longest.merge(holders, nanos, Math::max)));
         return longest;
     }
 
     /** Fails those of the query's jobs here that wait for these holders, as their deadline would. */
     public void giveUpIfOutOfReach(QueryId query, Set<Integer> holders) {
-        schedulersOf(query).forEach(job -> job.giveUpIfOutOfReach(holders));
+        schedulersOf(query).forEach(job -> job.deadlines.giveUpIfOutOfReach(holders));
     }
 
     /** A relay that cannot reach a partition hands its splits to the gateway, so these see all that is out of reach. */

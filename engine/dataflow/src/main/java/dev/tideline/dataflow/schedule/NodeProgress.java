@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import java.util.List;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -64,6 +65,9 @@ final class NodeProgress {
     /** How much other work it last said was waiting for its cores. */
     int rivals;
 
+    /** Among how many queries it last said that it shares its time, if it is busy. */
+    int queries = 1;
+
     /** When it was given each split, the earliest first. Those that it no longer owes are left out in passing. */
     private final LinkedHashMap<Integer, Long> givenAt = new LinkedHashMap<>();
 
@@ -79,14 +83,29 @@ final class NodeProgress {
         this.node = node;
     }
 
-    void give(int split, long now) {
-        if (!owed.get(split)) {
-            givenAt.putLast(split, now);
+    /** @param extraWeight puts off the time at which it is due, for work that is part of no split */
+    void give(List<Integer> portion, long[] weights, long extraWeight, long now) {
+        firstAssignedAt = assignedWeight == 0 ? now : firstAssignedAt;
+        for (int split : portion) {
+            if (!owed.get(split)) {
+                givenAt.putLast(split, now);
+            }
+            owed.set(split);
+            given.set(split);
+            assignedWeight += weights[split];
+            remainingWeight += weights[split];
+            // Only new work puts off the poll, which alone finds out that a node never got the job.
+            polledAt = now;
         }
-        owed.set(split);
-        given.set(split);
-        // Only new work puts off the poll, which alone finds out that a node never got the job.
-        polledAt = now;
+        sequence++;
+        workSequence = portion.isEmpty() ? workSequence : sequence;
+        stalled = false;
+        restartTimer(now);
+        weightAtLastAssignment += extraWeight;
+    }
+
+    boolean hasFinished() {
+        return sequence > 0 && owed.isEmpty();
     }
 
     /** It has said that it cannot get on, so the time until now was not spent working. */
@@ -103,20 +122,6 @@ final class NodeProgress {
             givenAt.pollFirstEntry();
         }
         return 0;
-    }
-
-    void assigned(long weight, long now) {
-        if (assignedWeight == 0) {
-            firstAssignedAt = now;
-        }
-        assignedWeight += weight;
-        remainingWeight += weight;
-        restartTimer(now);
-    }
-
-    /** Puts off the time at which it is due, for work that is part of no split. */
-    void allowFor(long weight) {
-        weightAtLastAssignment += weight;
     }
 
     void restartTimer(long now) {

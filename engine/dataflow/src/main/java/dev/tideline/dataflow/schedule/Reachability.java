@@ -58,7 +58,7 @@ final class Reachability {
 
     /** Asks a quiet node for a sign of life, and gives it up if it has shown none for long. */
     void check(int node) {
-        long messages = jobRegistry.suspicion().messagesHeard(node);
+        long messages = jobRegistry.health().messagesHeard(node);
         Heard last = heard.get(node);
         Heard latest = new Heard(messages, clock.elapsed(), clock.now());
         if (last != null && last.messages() != messages) {
@@ -66,11 +66,11 @@ final class Reachability {
             return;
         }
         heard.putIfAbsent(node, latest);
-        jobRegistry.suspicion().pingUnlessWithin(node, checkInterval() * 3 / 4);
+        jobRegistry.health().pingUnlessWithin(node, checkInterval() * 3 / 4);
         if (last != null
                 && latest.awakeAt() - last.awakeAt()
-                        > Math.min(SECOND + 4 * jobRegistry.suspicion().loads().extraPatience(), deadline / 3)) {
-            jobRegistry.suspicion().lost(node);
+                        > Math.min(SECOND + 4 * jobRegistry.health().loads().extraPatience(), deadline / 3)) {
+            jobRegistry.health().lost(node);
         }
     }
 

@@ -15,7 +15,7 @@ import java.util.function.BiPredicate;
  * Work stealing at the end of a job. Portions are large, so that a pause of the coordinator idles nobody, and so a node
  * that loses speed is left with a long queue. Asking for part of it back wastes nothing, as a hedge would.
  */
-record Recalls(Outbox post, JobId job, List<Split> splits, RangeAffinity affinity) {
+record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity, Backlog backlog) {
     /** A younger job's portions hardly outlast the messages. */
     private static final long LEAST_JOB_AGE = 40 * MILLISECOND;
 
@@ -23,15 +23,15 @@ record Recalls(Outbox post, JobId job, List<Split> splits, RangeAffinity affinit
     private static final long ASK_AGAIN = 500 * MILLISECOND;
 
     /** For each idle node, asks one of those with most left for half of it. */
-    void forIdle(List<Integer> idle, Collection<NodeProgress> assignees, long now) {
+    void forIdle(List<Integer> idle, long now) {
         if (now < LEAST_JOB_AGE || idle.isEmpty()) {
             return;
         }
         BiPredicate<NodeProgress, Integer> wanted =
-                (owner, split) -> splits.get(split).replicas().stream().anyMatch(idle::contains)
+                (owner, split) -> attempts.replicas(split).stream().anyMatch(idle::contains)
                         && affinity.isWorthMoving(split, owner.remainingWeight());
-        assignees.stream()
-                .filter(node -> !node.straggling && node.remainingWeight() > 0 && now >= node.recallableAt)
+        attempts.assignees().stream()
+.filter(node -> !node.straggling && hasEnoughLeft(node) && now >= node.recallableAt)
                 .filter(node -> node.owed.stream().anyMatch(split -> wanted.test(node, split)))
                 .sorted(Comparator.comparingLong(NodeProgress::remainingWeight).reversed())
                 .limit(idle.size())
@@ -45,13 +45,18 @@ record Recalls(Outbox post, JobId job, List<Split> splits, RangeAffinity affinit
     }
 
     /** Others now have its splits too. Should it come back to life, it had better not race them. */
-    void fromStraggler(NodeProgress straggler, Collection<NodeProgress> assignees, long now) {
+    void fromStraggler(NodeProgress straggler, long now) {
         int[] covered = straggler.owed.stream()
-                .filter(split -> assignees.stream().anyMatch(other -> !other.straggling && other.owed.get(split)))
+                .filter(split -> attempts.isOwedBy(split, other -> !other.straggling))
                 .toArray();
         if (now >= LEAST_JOB_AGE && covered.length > 0) {
             post.send(straggler.node, new Message.Recall(job, covered, true));
         }
+    }
+
+    /** In a crowd, a node that has finished this job is not idle, and messages take time from other queries. */
+    private boolean hasEnoughLeft(NodeProgress owner) {
+        return owner.remainingWeight() > (owner.queries > 1 ? backlog.least(owner) : 0);
     }
 
     /** One that had nothing to give is left alone for a while. */

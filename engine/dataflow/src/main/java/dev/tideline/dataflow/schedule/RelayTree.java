@@ -1,5 +1,10 @@
 package dev.tideline.dataflow.schedule;
 
+import java.util.Set;
+import dev.tideline.dataflow.protocol.NodeLoad;
+import dev.tideline.dataflow.host.Tempo;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.health.NodeHealth;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -33,7 +38,10 @@ public final class RelayTree implements StageScheduler {
     /** A job this small touches too few nodes to repay the extra hop. */
     private static final int MOST_DIRECT_SPLITS = 32;
 
-    private static final int MOST_BRANCHES = 16;
+    /** Likewise within one cell, for runs of splits that share their replicas. */
+private static final int MOST_DIRECT_RANGES = 8;
+
+private static final int MOST_BRANCHES = 16;
     private static final int MOST_RELAYS_TRIED = 3;
     private static final long SLACK = 10 * MILLISECOND;
     private static final int MOST_UNHEEDED = 16;
@@ -96,20 +104,23 @@ public final class RelayTree implements StageScheduler {
         this.nodeCount = jobRegistry.host().nodeCount();
     }
 
-    static boolean suits(SplitSource splits, int nodeCount) {
-        return Cells.count(nodeCount) > 1
-                && splits.size() > MOST_DIRECT_SPLITS
-                && splits.byCell(nodeCount).size() > 1;
-    }
-
-    /** A gateway keeps to the same relays, whose connections are warm. */
-    public static int usualRelay(int cell, int gateway) {
-        return cell * Cells.NODES_PER_CELL + (gateway + 1) % Cells.NODES_PER_CELL;
+    /** A job in one other cell, such as a redo, goes to that cell's relay too, so the gateway need not talk to its nodes. */
+    static boolean suits(SplitSource splits, Host host, boolean forRelay) {
+        int nodeCount = host.nodeCount();
+        if (Cells.count(nodeCount) == 1 || splits.size() <= MOST_DIRECT_RANGES) {
+            return false;
+        }
+        Set<Integer> cells = splits.byCell(nodeCount).keySet();
+        return cells.size() > 1
+                ? splits.size() > MOST_DIRECT_SPLITS
+                : !forRelay
+                        && splits.rangeCount() > MOST_DIRECT_RANGES
+                        && !cells.contains(Cells.of(host.self(), nodeCount));
     }
 
     /** How often a relay of this age speaks, if only to show that it is awake. */
-    public static long reportInterval(long ageNanos) {
-        return Math.clamp(ageNanos / 8, 8 * MILLISECOND, 200 * MILLISECOND);
+    public static long reportInterval(long ageNanos, Host host) {
+        return Math.clamp(ageNanos / 8, Tempo.of(host).reportNanos(), 200 * MILLISECOND);
     }
 
     @Override
@@ -185,6 +196,7 @@ public final class RelayTree implements StageScheduler {
     private void receive(Branch branch, Message.Relayed relayed) {
         branch.heardAt = clock.now();
         branch.oldestAttemptNanos = relayed.oldestAttemptNanos();
+jobRegistry.health().cells().note(branch.cell, branch.relay, relayed.usualLoad().orElse(NodeLoad.NONE));
         client.attempted(relayed.counts());
         noteDelays(branch, relayed.delays());
         if (relayed.counts().tasks() > 0) {
@@ -247,7 +259,7 @@ public final class RelayTree implements StageScheduler {
         remove(id);
         for (Branch rival : branches.values()) {
             if (rival.cell == branch.cell && rival.replaced && rival.attempt < branch.attempt) {
-                jobRegistry.suspicion().overtaken(rival.relay);
+                jobRegistry.health().overtaken(rival.relay);
             }
         }
         if (ledger.isComplete()) {
@@ -269,14 +281,8 @@ public final class RelayTree implements StageScheduler {
         }
         long now = clock.now();
         for (Branch branch : List.copyOf(branches.values())) {
-            long patience = job.policy().hedging()
-                    ? (2 * reportInterval(now - branch.startedAt) + SLACK) << Math.min(branch.attempt, 5)
-                    : SECOND;
-            boolean gone = (now - branch.heardAt > patience
-                            && !branch.replaced
-                            && isWorthDoubling(branch, now - branch.heardAt - patience))
-                    || jobRegistry.suspicion().isDown(branch.relay);
-            boolean deaf = branch.unheeded > MOST_UNHEEDED
+            boolean gone = now - branch.heardAt > patience(branch, now) || jobRegistry.health().isDown(branch.relay);
+boolean deaf = branch.unheeded > MOST_UNHEEDED
                     && now - branch.unheededSince > SECOND << Math.min(branch.attempt, 5);
             if ((gone || deaf) && !branch.replaced) {
                 replace(branch);
@@ -285,12 +291,11 @@ public final class RelayTree implements StageScheduler {
         scheduleTick();
     }
 
-    /** A second relay has the same nodes do all the work again, so there is no idle helper. */
-    private boolean isWorthDoubling(Branch branch, long silentNanos) {
-        return jobRegistry
-                .suspicion()
-                .hedgeBudget()
-                .trySpend(new HedgeBudget.Suspect(branch.relay, branch.splits.size(), silentNanos, 0, 0), () -> false);
+    private long patience(Branch branch, long now) {
+        long usual = job.policy().hedging()
+                ? (2 * reportInterval(now - branch.startedAt, jobRegistry.host()) + SLACK) << Math.min(branch.attempt, 5)
+                : SECOND;
+        return Math.max(usual, client.leastPatienceNanos()) + jobRegistry.health().cells().extraPatience(branch.cell);
     }
 
     private void replace(Branch branch) {
@@ -325,6 +330,7 @@ public final class RelayTree implements StageScheduler {
                         shuffled.neededBy(branch.splits.spelledWork()),
                         rollCall,
                         client.queryAgeNanos(),
+client.leastPatienceNanos(),
                         List.copyOf(new TreeSet<>(client.shunned())),
                         unfit()));
     }
@@ -333,21 +339,25 @@ public final class RelayTree implements StageScheduler {
         return List.copyOf(new TreeSet<>(client.unfit()));
     }
 
-    /** If three fail it, this node does the job itself. A relay for several cells is not also its own cell's. */
+    /** If three fail it, this node does the job itself. Otherwise no node relays to itself. */
     private int chooseRelay(int cell, int attempt) {
-        FailureDetector suspicion = jobRegistry.suspicion();
-        int self = jobRegistry.host().self();
-        for (int offset = 0; attempt < MOST_RELAYS_TRIED && offset < Cells.NODES_PER_CELL; offset++) {
-            int node = usualRelay(cell, query.gateway() + 5 * attempt + offset + (cellsPerBranch > 1 ? 15 : 0));
-            if (!jobRegistry.host().isLeaving(node)
-                    && !suspicion.isDown(node)
-                    && !suspicion.isSlow(node)
-                    && !client.shunned().contains(node)
-                    && !client.unfit().contains(node)) {
-                return node;
-            }
+        NodeHealth health = jobRegistry.health();
+        Host host = jobRegistry.host();
+        if (attempt >= MOST_RELAYS_TRIED) {
+            return host.self();
         }
-        return self;
+        return new Grid(nodeCount, query.gateway())
+                .relays(cell).stream()
+                        .filter(node -> node != host.self())
+                        .skip(attempt)
+                        .filter(node -> !host.isLeaving(node)
+                                && !health.isDown(node)
+                                && !health.isSlow(node)
+                                && !client.shunned().contains(node)
+                                && !client.unfit().contains(node)
+                                && branches.values().stream().noneMatch(rival -> rival.relay == node))
+                        .findFirst()
+                        .orElse(host.self());
     }
 
     private Branch remove(JobId id) {

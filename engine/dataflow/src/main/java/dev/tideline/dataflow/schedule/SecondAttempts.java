@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.dataflow.health.PeerLoads;
 import dev.tideline.dataflow.protocol.Counts;
 import java.util.ArrayList;
 import java.util.List;

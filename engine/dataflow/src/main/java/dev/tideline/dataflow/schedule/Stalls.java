@@ -1,5 +1,8 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.dataflow.host.Tempo;
+import dev.tideline.dataflow.health.HedgeBudget;
+import dev.tideline.dataflow.health.NodeHealth;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -62,9 +65,10 @@ public final class Stalls {
 
     private static final long HEDGE_AFTER = 5 * MILLISECOND;
 
-    private final FailureDetector suspicion;
+    private final NodeHealth health;
 
-    private final QueryId query;
+    private final long slackNanos;
+private final QueryId query;
     private final boolean hedging;
     private final Client client;
     private final Set<Integer> beingAsked = new HashSet<>();
@@ -73,9 +77,10 @@ public final class Stalls {
     private long firstSilenceAt = Long.MAX_VALUE;
     private boolean stopped;
 
-    public Stalls(FailureDetector suspicion, QueryId query, boolean hedging, Client client) {
+    public Stalls(JobRegistry jobRegistry, QueryId query, boolean hedging, Client client) {
         this.query = query;
-        this.suspicion = suspicion;
+        this.health = jobRegistry.health();
+this.slackNanos = Tempo.of(jobRegistry.host()).slackNanos();
 
         this.hedging = hedging;
         this.client = client;
@@ -94,17 +99,17 @@ public final class Stalls {
                 .toList());
         unserved(
                 late.stream()
-                        .filter(piece -> gone || suspicion.isDown(piece.node()))
+                        .filter(piece -> gone || health.isDown(piece.node()))
                         .toList(),
                 true,
                 gone ? "gone" : "down");
-        late.stream().filter(piece -> !gone && !suspicion.isDown(piece.node())).forEach(piece -> ask(piece.node()));
+        late.stream().filter(piece -> !gone && !health.isDown(piece.node())).forEach(piece -> ask(piece.node()));
         return gone || late.stream().anyMatch(piece -> piece.beingRemade() || !answered.contains(piece.node()));
     }
 
     /** Does not wait for holders that are already known to be slow, if one of them has any of the late pieces. */
     void giveUpIfThrottled(List<Long> late) {
-        Set<Integer> slow = hedging ? suspicion.throttledFor(client.queryAgeNanos()) : Set.of();
+        Set<Integer> slow = hedging ? health.throttledFor(client.queryAgeNanos()) : Set.of();
         List<TaskOutput.Location> theirs = slow.isEmpty() ? List.of() : pieces(piece -> slow.contains(piece.node()));
         if (theirs.stream().anyMatch(piece -> late.contains(piece.id()))) {
             unserved(theirs, false, "throttled");
@@ -113,8 +118,8 @@ public final class Stalls {
 
     /** The average reducer has stood idle this much longer for want of the holder's rows. */
     void starved(int holder, long nanos) {
-        suspicion.pingUnlessWithin(holder, PING_INTERVAL);
-        if (suspicion.isStandingStill(holder)) {
+        health.pingUnlessWithin(holder, PING_INTERVAL);
+        if (health.isStandingStill(holder)) {
             // Silence is judged by ask, with more patience.
             return;
         }
@@ -123,14 +128,14 @@ public final class Stalls {
         // The less that it holds, the less it costs to give it up.
         double timesFairShare = bytes.getOrDefault(holder, 0L)
                 / bytes.values().stream().mapToLong(each -> each).average().orElse(1);
-        double patience = LEAST_STARVATION + timesFairShare * now / AGE_PER_STARVATION;
+        double patience = LEAST_STARVATION + 2 * slackNanos + timesFairShare * now / AGE_PER_STARVATION;
         long excuse = nanos * TIMES_FAIR_BLAME / Math.max(2 * TIMES_FAIR_BLAME, bytes.size());
         starvations.replaceAll((other, its) -> other == holder ? its : new Starvation(its.nanos() - excuse, its.at()));
         Starvation before = starvations.getOrDefault(holder, new Starvation(0, now));
         long total = Math.max(0, before.nanos() - (now - before.at()) / TIME_PER_FORGIVEN) + nanos;
         starvations.put(holder, new Starvation(total, now));
         if (hedging
-                && total > Math.max(patience, suspicion.excusedNanos(now) / 2)
+                && total > Math.max(patience, health.excusedNanos(now) / 2)
                 && isWorthRemaking(holder, total, (long) patience)) {
             starvations.remove(holder);
             unserved(pieces(piece -> piece.node() == holder), false, "starving reducers");
@@ -154,11 +159,11 @@ public final class Stalls {
         }
         // Patience grows with the trouble, or a lossy network would have remade pieces remade without end.
         long now = client.queryAgeNanos();
-        long excused = Math.max(now / 16, suspicion.excusedNanos(now));
-        long usual = HEDGE_AFTER + Math.max(excused / 8, excused - suspicion.watchedSilence(holder));
-        long longest = SECOND + suspicion.loads().extraPatience();
+        long excused = Math.max(now / 16, health.excusedNanos(now));
+        long usual = HEDGE_AFTER + slackNanos + Math.max(excused / 8, excused - health.watchedSilence(holder));
+        long longest = SECOND + health.loads().extraPatience();
         long patience = hedging ? Math.min(usual + Math.max(0, now - firstSilenceAt), longest) : longest;
-        suspicion.challenge(holder, patience, query, prompt -> {
+        health.challenge(holder, patience, query, prompt -> {
             beingAsked.remove(holder);
             if (prompt) {
                 answered.add(holder);
@@ -173,10 +178,10 @@ public final class Stalls {
     /** Its pieces would be made again all over the cluster, so there is no idle helper. Reducers go on complaining if it is refused. */
     private boolean isWorthRemaking(int holder, long lateNanos, long usualNanos) {
         int pieces = pieces(piece -> piece.node() == holder).size();
-        return suspicion
+        return health
                 .hedgeBudget()
                 .trySpend(
-                        new HedgeBudget.Suspect(holder, pieces, suspicion.silence(holder), lateNanos, usualNanos),
+                        new HedgeBudget.Suspect(holder, pieces, health.silence(holder), lateNanos, usualNanos),
                         () -> false);
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.shuffle;
 
+import dev.tideline.dataflow.host.Tempo;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -86,7 +87,8 @@ public final class Fetcher {
     private final FetchRequests requests;
     private final Host host;
     private final QueryId query;
-    private final long giveUpNanos;
+    private final long firstPatience;
+private final long giveUpNanos;
     private final TaskInput input;
     private final Client client;
     private final Map<Key, Transfer> transfers = new LinkedHashMap<>();
@@ -114,6 +116,7 @@ public final class Fetcher {
         this.requests = requests;
         this.host = requests.post().host();
         this.query = query;
+this.firstPatience = FIRST_PATIENCE + Tempo.of(host).slackNanos();
         this.giveUpNanos = Math.clamp(queryAgeNanos / 2, LEAST_GIVE_UP, MOST_GIVE_UP);
         this.input = input;
         this.client = client;
@@ -122,7 +125,7 @@ public final class Fetcher {
     /** Starts, or carries on with a new list of the pieces that make up each input. */
     public void need(Map<Integer, List<Location>> locations) {
         if (needed == null) {
-            checkAfter(FIRST_PATIENCE);
+            checkAfter(firstPatience);
             watchForLag(0);
             after(PROBE_AFTER, Fetcher::probeLinks);
         }
@@ -311,7 +314,7 @@ public final class Fetcher {
     }
 
     private void watchForLag(long age) {
-        long delay = Math.clamp(age / 4, FIRST_PATIENCE, ASK_AGAIN);
+        long delay = Math.clamp(age / 4, firstPatience, ASK_AGAIN);
         after(delay, fetcher -> {
             fetcher.open.forEach(fetcher::noteIfLagging);
             fetcher.watchForLag(age + delay);
@@ -380,7 +383,7 @@ public final class Fetcher {
                             .filter(transfer -> transfer.cursor == Part.GONE)
                             .toList(),
                     true);
-            if (2 * outstanding.size() <= transfers.size() || waited > 4 * FIRST_PATIENCE) {
+            if (2 * outstanding.size() <= transfers.size() || waited > 4 * firstPatience) {
                 report(unanswered(), false);
             }
         }
@@ -394,7 +397,7 @@ public final class Fetcher {
     /** Those whose holders have had time to answer. A long transfer that is making headway is not stalled. */
     private List<Transfer> unanswered() {
         return open.stream()
-                .filter(request -> host.nanos() - request.sentAt() >= FIRST_PATIENCE / 2)
+                .filter(request -> host.nanos() - request.sentAt() >= firstPatience / 2)
                 .flatMap(request -> request.transfers().stream())
                 .filter(transfer -> !transfer.dropped)
                 .toList();

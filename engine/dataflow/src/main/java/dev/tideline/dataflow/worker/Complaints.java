@@ -6,7 +6,7 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Setback;
-import dev.tideline.dataflow.schedule.FailureDetector;
+import dev.tideline.dataflow.health.NodeHealth;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +64,6 @@ final class Complaints {
     }
 
     private long gap() {
-        return FailureDetector.calmInterval(queryAgeNanos.getAsLong());
+        return NodeHealth.calmInterval(queryAgeNanos.getAsLong());
     }
 }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.dataflow.host.Tempo;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -227,7 +228,7 @@ final class Driver {
         if (first != null && (next == null || isDue(first))) {
             taskQueue.deliver(first);
             first = null;
-            earlyInterval = Math.clamp(3 * earlyInterval, 4 * MILLISECOND, MOST_EARLY_INTERVAL);
+            earlyInterval = Math.clamp(3 * earlyInterval, Tempo.of(host).earlyNanos(), MOST_EARLY_INTERVAL);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
@@ -36,12 +37,13 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** The middle of the merge tree: has the splits of a cell, or of a few, done under a ledger of its own, and passes them up merged. */
-final class Relay implements StageScheduler.Client {
+final class Relay implements JobRegistry.Relaying {
 
     private static final long COMPLAIN_AGAIN = 100 * Durations.MILLISECOND;
 
     private final Outbox post;
     private final Host host;
+    private final NodeHealth health;
     private final JobId id;
     private final Job job;
     private final MemoryBudget budget;
@@ -51,6 +53,7 @@ final class Relay implements StageScheduler.Client {
     private final StageScheduler coordinator;
     private final long startedAt;
     private final long queryStartedAt;
+private final long leastPatienceNanos;
     private final Map<Long, Long> complainedAt = new HashMap<>();
     private final Set<Integer> shunned;
     private final Set<Integer> unfit;
@@ -72,7 +75,9 @@ final class Relay implements StageScheduler.Client {
             JobRegistry jobRegistry, Message.Delegate delegate, Job job, SplitSource splits, MemoryBudget budget) {
         this.post = jobRegistry.post();
         this.host = post.host();
-        this.id = delegate.job();
+        this.health = jobRegistry.health();
+this.leastPatienceNanos = delegate.leastPatienceNanos();
+this.id = delegate.job();
         this.job = job;
         this.budget = budget;
         this.memory = budget.revocable(() -> post.decideSoon(id.query(), this::passUp));
@@ -108,7 +113,7 @@ final class Relay implements StageScheduler.Client {
     void start(boolean rollCall) {
         proceed(rollCall);
         coordinator.start();
-        post.decideAfter(RelayTree.reportInterval(0), id.query(), this::tick);
+        post.decideAfter(RelayTree.reportInterval(0, host), id.query(), this::tick);
     }
 
     void proceed(boolean rollCall) {
@@ -118,7 +123,11 @@ final class Relay implements StageScheduler.Client {
         }
     }
 
+    /** Most news is of other cells' pieces, and this cell's workers need not hear it. */
     void reroute(Message.Reroute news) {
+        if (news.shuffled().equals(shuffled) && unfit.equals(Set.copyOf(news.unfit()))) {
+            return;
+        }
         unfit.clear();
         unfit.addAll(news.unfit());
         reroute(news.shuffled());
@@ -194,7 +203,12 @@ final class Relay implements StageScheduler.Client {
     }
 
     @Override
-    public Set<Integer> shunned() {
+public long leastPatienceNanos() {
+return leastPatienceNanos;
+}
+
+@Override
+public Set<Integer> shunned() {
         return shunned;
     }
 
@@ -257,7 +271,7 @@ final class Relay implements StageScheduler.Client {
             report(List.of(), false);
         }
         passUp();
-        post.decideAfter(RelayTree.reportInterval(host.nanos() - startedAt), id.query(), this::tick);
+        post.decideAfter(RelayTree.reportInterval(host.nanos() - startedAt, host), id.query(), this::tick);
     }
 
     private void passUp() {
@@ -350,6 +364,7 @@ final class Relay implements StageScheduler.Client {
                 counts,
                 delays,
                 coordinator.oldestAttemptNanos(),
+health.loads().ofMost().unlessLight(),
                 congested(),
                 last));
         counts = Counts.NONE;

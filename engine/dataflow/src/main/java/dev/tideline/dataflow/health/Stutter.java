@@ -1,4 +1,4 @@
-package dev.tideline.dataflow.schedule;
+package dev.tideline.dataflow.health;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
@@ -92,6 +92,11 @@ final class Stutter {
 
     boolean hasPaused() {
         return pauses > 0;
+    }
+
+    /** Whether a silence that goes on, or begins now, would follow its last pause. */
+    boolean maySoonStutter(long unanswered, long now) {
+        return followsPause(silence(unanswered, now), now);
     }
 
     boolean isStuttering(long unanswered, long now) {

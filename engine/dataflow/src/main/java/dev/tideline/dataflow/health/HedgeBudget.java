@@ -1,15 +1,15 @@
-package dev.tideline.dataflow.schedule;
+package dev.tideline.dataflow.health;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import java.util.function.BooleanSupplier;
 
 /**
- * Decides on all work that this node would have done twice because some node seems slow: splits, relays and shuffled
+ * Decides on all work that this node would have done twice because some node seems slow: splits and shuffled
  * pieces, of all its queries. While the cluster has time to spare that is free. In a busy cluster it takes time from other
  * queries, which makes more nodes seem slow. Lives on the control thread.
  */
-final class HedgeBudget {
+public final class HedgeBudget {
     /** Second attempts for each first attempt. */
     private static final double SHARE = 0.05;
 
@@ -23,7 +23,7 @@ final class HedgeBudget {
      * @param lateNanos for how long it has been seen to be late
      * @param usualNanos how long its peers needed for the like
      */
-    record Suspect(int node, int splits, long silentNanos, long lateNanos, long usualNanos) {}
+    public record Suspect(int node, int splits, long silentNanos, long lateNanos, long usualNanos) {}
 
     private final PeerLoads loads;
     private double saved;
@@ -32,7 +32,7 @@ final class HedgeBudget {
         this.loads = loads;
     }
 
-    void earn(int firstAttempts) {
+    public void earn(int firstAttempts) {
         saved = Math.min(MAX_SAVED, saved + SHARE * firstAttempts);
     }
 
@@ -41,7 +41,7 @@ final class HedgeBudget {
      *
      * @param hasIdleHelper whether some node that could do the work has time to spare
      */
-    boolean trySpend(Suspect suspect, BooleanSupplier hasIdleHelper) {
+    public boolean trySpend(Suspect suspect, BooleanSupplier hasIdleHelper) {
         if (loads.haveSpareTime() || standsOut(suspect)) {
             return true;
         }

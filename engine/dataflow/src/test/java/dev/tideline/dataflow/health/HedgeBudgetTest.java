@@ -1,11 +1,11 @@
-package dev.tideline.dataflow.schedule;
+package dev.tideline.dataflow.health;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.dataflow.protocol.NodeLoad;
-import dev.tideline.dataflow.schedule.HedgeBudget.Suspect;
+import dev.tideline.dataflow.health.HedgeBudget.Suspect;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

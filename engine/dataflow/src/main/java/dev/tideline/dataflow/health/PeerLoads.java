@@ -1,4 +1,4 @@
-package dev.tideline.dataflow.schedule;
+package dev.tideline.dataflow.health;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
@@ -12,7 +12,7 @@ import java.util.function.ToLongFunction;
  * How busy the nodes that this one has lately heard from are. A node is slow only if it is slower than they are: when all
  * are busy, none is slow. No call costs more in a larger cluster. Lives on the control thread.
  */
-final class PeerLoads {
+public final class PeerLoads {
 
     /** Lag is a mean, and the longest waits of a node that is no worse than its peers are many times that. */
     private static final int PATIENCE_PER_LAG = 16;
@@ -32,6 +32,7 @@ final class PeerLoads {
     private final LinkedHashMap<Integer, Heard> peers = new LinkedHashMap<>();
 
     private NodeLoad usual = NodeLoad.NONE;
+    private NodeLoad ofMost = NodeLoad.NONE;
     private long summarizedAt;
 
     PeerLoads(LongSupplier clock, LongSupplier ownLag) {
@@ -40,7 +41,7 @@ final class PeerLoads {
         this.summarizedAt = clock.getAsLong() - SUMMARY_LIFE;
     }
 
-    void note(int node, NodeLoad load) {
+    public void note(int node, NodeLoad load) {
         peers.putLast(node, new Heard(load, clock.getAsLong()));
         if (peers.size() > MAX_PEERS) {
             peers.pollFirstEntry();
@@ -48,34 +49,47 @@ final class PeerLoads {
     }
 
     /** Whether this node and most of its peers have time to spare. */
-    boolean haveSpareTime() {
+    public boolean haveSpareTime() {
         return usual().isLight();
     }
 
-    boolean hasSpareTime(int node) {
+    public boolean hasSpareTime(int node) {
         return of(node).isLight();
     }
 
     /** For how much longer than usual a healthy node may now be silent. Zero unless this node or most of its peers lag. */
-    long extraPatience() {
-        return PATIENCE_PER_LAG * Math.max(0, usual().lagNanos() - NodeLoad.SPARE_LAG);
+    public long extraPatience() {
+        return patienceFor(usual());
+    }
+
+    /** That of the median peer, whatever this node's own. */
+    public NodeLoad ofMost() {
+        usual();
+        return ofMost;
+    }
+
+    static long patienceFor(NodeLoad load) {
+        return PATIENCE_PER_LAG * Math.max(0, load.lagNanos() - NodeLoad.SPARE_LAG);
     }
 
     /** Whether it says that it lags far more than its peers do. */
     boolean lagsAlone(int node) {
-        long most = LEAST_SLOW_LAG + TIMES_USUAL_LAG * usual().lagNanos();
-        return of(node).lagNanos() > most;
+        return lagsMore(of(node));
+    }
+
+    boolean lagsMore(NodeLoad load) {
+        return load.lagNanos() > LEAST_SLOW_LAG + TIMES_USUAL_LAG * usual().lagNanos();
     }
 
     /** This node's own lag counts in full, since it delays every answer that it waits for. */
-    private NodeLoad usual() {
+    NodeLoad usual() {
         long now = clock.getAsLong();
         if (now - summarizedAt >= SUMMARY_LIFE) {
             while (!peers.isEmpty() && now - peers.sequencedValues().getFirst().at() > MEMORY) {
                 peers.pollFirstEntry();
             }
-            usual = new NodeLoad(
-                    (int) median(NodeLoad::queries), Math.max(ownLag.getAsLong(), median(NodeLoad::lagNanos)));
+            ofMost = new NodeLoad((int) median(NodeLoad::queries), median(NodeLoad::lagNanos));
+            usual = new NodeLoad(ofMost.queries(), Math.max(ownLag.getAsLong(), ofMost.lagNanos()));
             summarizedAt = now;
         }
         return usual;

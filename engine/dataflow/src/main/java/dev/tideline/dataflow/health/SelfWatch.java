@@ -1,4 +1,4 @@
-package dev.tideline.dataflow.schedule;
+package dev.tideline.dataflow.health;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 

@@ -1,0 +1,58 @@
+package dev.tideline.dataflow.health;
+
+import static dev.tideline.dataflow.host.Durations.MILLISECOND;
+import static dev.tideline.dataflow.host.Durations.SECOND;
+
+import dev.tideline.dataflow.protocol.NodeLoad;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/** How busy each cell's usual node is, as its relays last said. A relay is slow only if it is slower than its cell. */
+public final class CellLoads {
+    private static final long MEMORY = 5 * SECOND;
+    private static final long LEAST_BUSY_PATIENCE = 50 * MILLISECOND;
+
+    /** A second relay's work waits behind that of every query in the cell. */
+    private static final long PATIENCE_PER_QUERY = 10 * MILLISECOND;
+
+    private record Heard(NodeLoad load, long at) {}
+
+    private final LongSupplier clock;
+    private final PeerLoads peers;
+    private final Map<Integer, Heard> cells = new HashMap<>();
+
+    CellLoads(LongSupplier clock, PeerLoads peers) {
+        this.clock = clock;
+        this.peers = peers;
+    }
+
+    public void note(int cell, int relay, NodeLoad load) {
+        cells.put(cell, new Heard(load, clock.getAsLong()));
+        peers.note(relay, load);
+    }
+
+    /**
+     * For how much longer than usual its relay may be silent. A second relay has the same nodes do all the work again, so
+     * in a busy cell it would make the next relay later still.
+     */
+    public long extraPatience(int cell) {
+        NodeLoad load = of(cell);
+        return load.isLight() && peers.haveSpareTime()
+                ? 0
+                : LEAST_BUSY_PATIENCE
+                        + PATIENCE_PER_QUERY * load.queries()
+                        + Math.max(peers.extraPatience(), PeerLoads.patienceFor(load));
+    }
+
+    /** Whether it is far busier than most, so that work which can run anywhere should not run there. */
+    public boolean isBehind(int cell) {
+        NodeLoad load = of(cell);
+        return !load.isLight() && (load.queries() > 2 * peers.usual().queries() || peers.lagsMore(load));
+    }
+
+    private NodeLoad of(int cell) {
+        Heard heard = cells.get(cell);
+        return heard == null || clock.getAsLong() - heard.at() > MEMORY ? peers.usual() : heard.load();
+    }
+}

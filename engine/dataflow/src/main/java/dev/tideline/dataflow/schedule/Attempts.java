@@ -1,0 +1,136 @@
+package dev.tideline.dataflow.schedule;
+
+import dev.tideline.dataflow.protocol.Split;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Where each split of one job stands. Splits go by their place on the agenda. Nothing here sends, waits or judges.
+ *
+ * <pre>
+ *   in the {@link Backlog} --give--> owed --settle, and the ledger takes it--> counted
+ *                                    ^  |
+ *                               give |  | settle in vain, release, writeOff, hedge (which leaves it owed too)
+ *                                    |  v
+ *                                  uncovered
+ * </pre>
+ */
+final class Attempts {
+    final Ledger ledger;
+    final List<Split> splits;
+    final long[] weights;
+
+    /** How often each was given back as failed. */
+    final int[] failures;
+
+    /** How often each was dropped for want of memory. That is no failure, but the next replica should be tried. */
+    final int[] crowdings;
+
+    /** How often each was given up, since its input could not be fetched. */
+    final int[] unfetched;
+
+    private final TreeMap<Integer, NodeProgress> assignees = new TreeMap<>();
+    private final BitSet uncovered = new BitSet();
+
+    Attempts(List<Split> splits, boolean idempotent) {
+        this.splits = new ArrayList<>(splits);
+        this.ledger = new Ledger(splits.size(), idempotent);
+        this.weights = splits.stream()
+                .mapToLong(split -> Math.max(1, split.work().weight()))
+                .toArray();
+        this.failures = new int[splits.size()];
+        this.crowdings = new int[splits.size()];
+        this.unfetched = new int[splits.size()];
+        splits.forEach(this::enlistReplicas);
+    }
+
+    /** Every replica of any split, by number. */
+    Collection<NodeProgress> assignees() {
+        return assignees.values();
+    }
+
+    boolean involves(int node) {
+        return assignees.containsKey(node);
+    }
+
+    NodeProgress of(int node) {
+        return Objects.requireNonNull(assignees.get(node));
+    }
+
+    List<Integer> replicas(int split) {
+        return splits.get(split).replicas();
+    }
+
+    /** The same work, which more nodes can now do. */
+    void widen(int split, Split wider) {
+        splits.set(split, wider);
+        enlistReplicas(wider);
+    }
+
+    /** The splits that may need another attempt. Do not change it. */
+    BitSet uncovered() {
+        return uncovered;
+    }
+
+    void uncover(int split) {
+        uncovered.set(split);
+    }
+
+    /** It is counted, or in good hands. */
+    void covered(int split) {
+        uncovered.clear(split);
+    }
+
+    /** The node has delivered these, and the ledger has had its say. */
+    void settle(NodeProgress sender, int[] delivered) {
+        for (int split : delivered) {
+            sender.owed.clear(split);
+            uncovered.set(split, !ledger.isCounted(split));
+        }
+    }
+
+    /** The node will not do this split. Returns whether it owed it. The caller finds it another place. */
+    boolean release(NodeProgress sender, int split) {
+        boolean wasOwed = sender.owed.get(split);
+        sender.owed.clear(split);
+        return wasOwed;
+    }
+
+    /** What the node owes is also to be given to others. */
+    void hedge(NodeProgress straggler, long wasDueAt) {
+        straggler.straggling = true;
+        straggler.wasDueAt = wasDueAt;
+        uncovered.or(straggler.owed);
+    }
+
+    /** Stops waiting for what a node owes. Should it deliver after all, the ledger decides. */
+    void writeOff(NodeProgress node) {
+        uncovered.or(node.owed);
+        node.forgetDebts();
+        node.knowsJob = false;
+        node.straggling = false;
+    }
+
+    boolean isOwedBy(int split, Predicate<NodeProgress> such) {
+        return replicas(split).stream().map(this::of).anyMatch(node -> node.owed.get(split) && such.test(node));
+    }
+
+    long weightOwedBy(NodeProgress node) {
+        return node.owed.stream().mapToLong(split -> weights[split]).sum();
+    }
+
+    /** Whether no node has any of the splits that are left. */
+    boolean areAllUncovered() {
+        return uncovered.cardinality() == ledger.missing()
+                && assignees().stream().allMatch(each -> each.owed.isEmpty());
+    }
+
+    private void enlistReplicas(Split split) {
+        split.replicas().forEach(node -> assignees.computeIfAbsent(node, NodeProgress::new));
+    }
+}

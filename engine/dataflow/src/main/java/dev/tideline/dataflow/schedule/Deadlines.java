@@ -1,0 +1,139 @@
+package dev.tideline.dataflow.schedule;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.Split;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** When a job must fail, since some split has no replica that will do it. */
+final class Deadlines {
+    private static final int MAX_FAILURES = 500;
+
+    final Reachability reachability;
+    final StoreFailures storeFailures;
+    private final JobRegistry jobRegistry;
+    private final Job job;
+    private final Attempts attempts;
+    private final AwakeClock clock;
+    private final Consumer<SqlException> fail;
+    private final Outages outages = new Outages();
+
+    /** By node, the error of each that has neither room for the job nor a disk. */
+    private final Map<Integer, String> shortages = new TreeMap<>();
+
+    Deadlines(JobRegistry jobRegistry, Job job, Attempts attempts, AwakeClock clock, Consumer<SqlException> fail) {
+        this.jobRegistry = jobRegistry;
+        this.job = job;
+        this.attempts = attempts;
+        this.clock = clock;
+        this.fail = fail;
+        this.reachability = new Reachability(jobRegistry, job, clock);
+        this.storeFailures = new StoreFailures(job.policy().deadlineNanos());
+    }
+
+    /** Returns whether the split may be tried again. */
+    boolean failed(int split) {
+        if (++attempts.failures[split] > MAX_FAILURES) {
+            failFor(split);
+            return false;
+        }
+        return true;
+    }
+
+    void notStored(int split, int node) {
+        reachability.refused(split, node);
+        storeFailures.failed(node, clock.now());
+        attempts.failures[split]++;
+        List<Integer> live = attempts.replicas(split).stream()
+                .filter(replica -> !jobRegistry.health().isDown(replica))
+                .toList();
+        if (!attempts.ledger.isCounted(split) && storeFailures.isHopeless(live)) {
+            failFor(split);
+        }
+    }
+
+    /** It is the client's error only once every node that could do a split has met it. */
+    void cannotSpill(NodeProgress sender, String shortage, int gateway) {
+        shortages.put(sender.node, shortage);
+        for (int split : sender.owed.stream().toArray()) {
+            reachability.refused(split, sender.node);
+            if (shortages.keySet().containsAll(attempts.replicas(split))) {
+                attempts.widen(split, attempts.splits.get(split).alsoOn(gateway));
+            }
+            if (!attempts.ledger.isCounted(split) && shortages.keySet().containsAll(attempts.replicas(split))) {
+                fail.accept(new SqlException(SqlState.RESOURCE_LIMIT, shortage));
+            }
+        }
+    }
+
+    /**
+     * Returns whether all the splits that are left are out of reach, though their deadline has not passed.
+     *
+     * @param isCongested nothing is tried again meanwhile, so the wait counts, but is not judged
+     */
+    boolean check(boolean isCongested) {
+        attempts.assignees().forEach(node -> reachability.check(node.node));
+        // A refused split may never be seen uncovered, if each replica takes a while to refuse it.
+        BitSet doubtful = (BitSet) attempts.uncovered().clone();
+        reachability.refusedSplits().stream()
+                .filter(split -> !attempts.ledger.isCounted(split))
+                .forEach(doubtful::set);
+        if (doubtful.isEmpty()) {
+            outages.update(List.of(), clock.elapsed());
+            return false;
+        }
+        MovedCopies moved = new MovedCopies(job, jobRegistry.host().latestSnapshot());
+        List<Split> unreachable = new ArrayList<>();
+        Split overdue = null;
+        for (int number : doubtful.stream().toArray()) {
+            Split split = moved.widen(attempts.splits.get(number));
+            attempts.widen(number, split);
+            boolean isOverdue = split.replicas().stream().allMatch(node -> reachability.isPastDeadline(number, node));
+            overdue = isOverdue ? split : overdue;
+            if (isOverdue
+                    || split.replicas().stream()
+                            .allMatch(node ->
+                                    jobRegistry.health().isDown(node) || reachability.hasRefused(number, node))) {
+                unreachable.add(split);
+            }
+        }
+        outages.update(unreachable, clock.elapsed());
+        if (isCongested) {
+            return false;
+        }
+        if (overdue != null || outages.isAnyOutOfTime()) {
+            fail.accept(errorFor(overdue == null ? List.of() : overdue.replicas(), unreachable));
+            return false;
+        }
+        return unreachable.size() == attempts.ledger.missing();
+    }
+
+    /** For how long the job has been waiting for the partitions that are out of reach, by their holders. */
+    Map<Set<Integer>, Long> outOfReachNanos() {
+        return outages.nanos(clock.elapsed());
+    }
+
+    /** An earlier run of the query has used up the rest of these holders' deadline. */
+    void giveUpIfOutOfReach(Set<Integer> holders) {
+        outages.runOutOfTime(holders);
+    }
+
+    private SqlException errorFor(List<Integer> overdueReplicas, List<Split> unreachable) {
+        return overdueReplicas.stream()
+                .filter(shortages::containsKey)
+                .findFirst()
+                .map(node -> new SqlException(SqlState.RESOURCE_LIMIT, shortages.get(node)))
+                .orElseGet(() -> reachability.error(unreachable));
+    }
+
+    private void failFor(int split) {
+        fail.accept(reachability.error(List.of(attempts.splits.get(split))));
+    }
+}
