@@ -39,7 +39,12 @@ public record Grid(int nodeCount, int gateway) {
                 .toList();
     }
 
-    /** The cell in which a district has this stripe's seat. */
+    /** Whether it is the gateway, or relays for it at some level while all is well. */
+boolean isOfRelaysColumn(int node) {
+return node == gateway || node == at(Cells.of(node, nodeCount), 0);
+}
+
+/** The cell in which a district has this stripe's seat. */
     public int cellOf(int district, int stripe) {
         int first = district * cellsPerDistrict();
         int cells = Math.min(cellsPerDistrict(), Cells.count(nodeCount) - first);

@@ -18,6 +18,7 @@ record Ranking(
         NodeHealth health,
         Deadlines deadlines,
         StageScheduler.Client client,
+Grid grid,
         boolean sparesCoordinators) {
 
     int of(NodeProgress candidate) {
@@ -32,7 +33,7 @@ record Ranking(
                 && health.isSlow(node)
                 && (!job.prefersFirstReplica() || health.isStandingStill(node));
         boolean spared = sparesCoordinators
-                && (node == id.coordinator() || node == id.query().gateway());
+                && (node == id.coordinator() || grid.isOfRelaysColumn(node));
         return slow
                         || spared
                         || candidate.crowdedOut

@@ -14,7 +14,7 @@ enum Phase {
     KILLED,
     /** Forty clients while data loads, and machines lose power. */
     CROWD,
-    /** Four hundred clients. */
+    /** Four hundred clients, or as many as are asked for. */
     THRONG,
     DISK,
     SLOW_DISK;

@@ -53,11 +53,12 @@ public final class ScaleCommand {
             @Option(names = "--per-kind", defaultValue = "200") int perKind,
             @Option(names = "--seconds", defaultValue = "240", description = "The most that each phase may take.")
                     int seconds,
-            @Parameters(paramLabel = "PHASE", arity = "1..*", description = "${COMPLETION-CANDIDATES}")
+            @Option(names = "--clients", defaultValue = "400", description = "Of a throng.") int clients,
+@Parameters(paramLabel = "PHASE", arity = "1..*", description = "${COMPLETION-CANDIDATES}")
                     List<Phase> phases)
             throws Exception {
         ScaleDriver scaleDriver = new ScaleDriver(
-                new Machines(hosts), ExpectedAnswers.read(answers), new RunRecords(out), perKind, seconds);
+                new Machines(hosts), ExpectedAnswers.read(answers), new RunRecords(out), perKind, seconds, clients);
         for (Phase phase : phases) {
             scaleDriver.run(phase);
         }

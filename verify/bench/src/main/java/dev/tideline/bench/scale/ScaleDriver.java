@@ -18,9 +18,10 @@ import java.util.stream.Collectors;
  * The client machine's part: it runs one phase, checks every answer, and prints a few lines.
  *
  * @param seconds the longest that a phase may go on starting queries
+ * @param clients of a throng
  */
-record ScaleDriver(Machines machines, ExpectedAnswers answers, RunRecords records, int perKind, int seconds) {
-    static final String HEALTHY = Condition.parse("healthy").settings(0);
+record ScaleDriver(Machines machines, ExpectedAnswers answers, RunRecords records, int perKind, int seconds, int clients) {
+static final String HEALTHY = Condition.parse("healthy").settings(0);
     private static final String FAILING = Condition.parse("failing").settings(0.01);
 
     /** More than any phase gets through. */
@@ -45,11 +46,12 @@ record ScaleDriver(Machines machines, ExpectedAnswers answers, RunRecords record
             case CPU, NETWORK, MOVING, KILLED -> eachKind(phase, FAILING);
             case CROWD -> new PowerLoss(this).measure();
             case THRONG -> {
-                List<Attempt> attempts = measure(phase.label(), analysts(HEALTHY, mix()), 400, seconds)
+                List<Attempt> attempts = measure(phase.label(), analysts(HEALTHY, mix()), clients, seconds)
                         .attempts();
                 double last = attempts.stream().mapToDouble(Attempt::end).max().orElseThrow();
                 records.put("throng_per_hour", Attempt.count(attempts, Outcome.RIGHT) * 3600 / last);
                 System.out.printf("  %,.0f right answers an hour%n", records.get("throng_per_hour"));
+printTails(Attempt.timings(attempts));
             }
             case DISK, SLOW_DISK -> disk(phase);
         }
@@ -92,15 +94,19 @@ record ScaleDriver(Machines machines, ExpectedAnswers answers, RunRecords record
                 timings.worst());
         Usage usage = Usage.read(machines).since(before);
         StringBuilder line =
-                new StringBuilder("  each query, mean/most of " + usage.byNode().size() + " nodes:");
+                new StringBuilder("  each query, mean/median/most of " + usage.byNode().size() + " nodes:");
         for (Usage.Counter counter : Usage.Counter.values()) {
             double mean = usage.mean(counter) / attempts.size();
             double most = (double) usage.most(counter) / attempts.size();
             records.put(name + "_mean_" + counter.column(), mean);
             records.put(name + "_most_" + counter.column(), most);
-            line.append((most < 1000 ? " %s %.1f/%.1f" : " %s %.0f/%.0f").formatted(counter.column(), mean, most));
+            line.append((most < 1000 ? " %s %.1f/%.1f/%.1f" : " %s %.0f/%.0f/%.0f").formatted(counter.column(), mean, (double) usage.median(counter) / attempts.size(), most));
         }
         System.out.println(line);
+if (clients == 1) {
+int gateway = machines.gateways(1).getFirst();
+System.out.printf("  at the gateway: messages %.1f, process_ms %.1f%n", (double) usage.of(gateway, Usage.Counter.MESSAGES) / attempts.size(), (double) usage.of(gateway, Usage.Counter.PROCESS_MS) / attempts.size());
+}
         return new Measured(attempts, usage);
     }
 
@@ -108,8 +114,10 @@ record ScaleDriver(Machines machines, ExpectedAnswers answers, RunRecords record
     private void eachKind(Phase phase, String settings) throws Exception {
         List<Template.Instance> queries =
                 answers.like(answers.workload().drawEachKind(perKind, new Random(answers.seed())));
-        Timings timings =
-                measure(phase.label(), analysts(settings, queries), 1, seconds).timings();
+        printTails(measure(phase.label(), analysts(settings, queries), 1, seconds).timings());
+}
+
+private static void printTails(Timings timings) {
         System.out.println("  p99 (queries): "
                 + timings.byKind().entrySet().stream()
                         .map(kind -> "%s %.0f (%d)"

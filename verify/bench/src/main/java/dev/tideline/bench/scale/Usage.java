@@ -56,7 +56,11 @@ record Usage(Map<Integer, long[]> byNode) {
                 .orElse(0);
     }
 
-    long most(Counter counter) {
+    long median(Counter counter) {
+return byNode.keySet().stream().mapToLong(node -> of(node, counter)).sorted().skip(byNode.size() / 2).findFirst().orElse(0);
+}
+
+long most(Counter counter) {
         return byNode.keySet().stream()
                 .mapToLong(node -> of(node, counter))
                 .max()
