@@ -81,7 +81,7 @@ record Combiners(List<Split> splits, int stripes, IntUnaryOperator lotOfHolder) 
                 }
                 long weight = Reducers.WEIGHT_PER_ROW * volume.rows() / stripes;
                 SplitData work = new Buckets(from * Buckets.WIDTH, to * Buckets.WIDTH, share, weight, 2);
-                splits.add(new Split(work, seats.replicas(district.getKey(), stripe)));
+                splits.add(new Split(work, seats.combiner(district.getKey(), stripe)));
             }
         }
         return Optional.of(new Combiners(splits, stripes, seats.grid()::districtOf));

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.gateway;
 
+import dev.tideline.dataflow.schedule.Branching;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.SqlException;
@@ -88,7 +89,8 @@ public final class Pass {
     /** Into how many stripes its inputs have been combined on the grid, if any were. */
 private int stripes;
 
-    private int beingCombined;
+    private boolean isOnGrid;
+private int beingCombined;
     private long shuffledBytes;
     private long gatheredBytes;
     private boolean rollCall;
@@ -145,8 +147,12 @@ private int stripes;
                     case Shuffle _
                     when sharded.isPresent() ->
                         query.homes().atHomes(sharded.get().work());
-                    case Shuffle _ ->
-                        new Reducers(query, shuffled, pipeline.divisibleInputs()).splits(output, stripes, atHomes);
+                    case Shuffle _ -> {
+Reducers reducers = new Reducers(query, shuffled, pipeline.divisibleInputs());
+Optional<List<Split>> seated = atHomes ? Optional.empty() : reducers.onGrid(output, stripes);
+isOnGrid = seated.isPresent();
+yield seated.orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHomes));
+}
                 };
     }
 
@@ -581,7 +587,12 @@ private long locatedAsOf;
         }
 
         @Override
-        public Set<Integer> shunned() {
+public Branching branching() {
+return isOnGrid ? Branching.BY_COLUMN : Branching.BY_CELL;
+}
+
+@Override
+public Set<Integer> shunned() {
             Set<Integer> failed = query.failedHolders().nodes();
             if (failed.isEmpty() && !isGatewayBusy()) {
                 return shunned;

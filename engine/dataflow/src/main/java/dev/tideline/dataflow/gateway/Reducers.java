@@ -65,25 +65,29 @@ final class Reducers {
         });
     }
 
-    /** @param stripes how the inputs are already cut on the grid, or zero. No reducer need lie across two stripes. */
-List<Split> splits(OutputSpec output, int stripes, boolean atHomes) {
-long mostBytes = query.sizes().memory().mostReducerBytes();
-// Every node's result may reach the gateway at the same moment.
-boolean sendsRows = output.route() instanceof OutputSpec.Route.Send && output.form() instanceof OutputForm.Rows;
-long mostEach = sendsRows ? mostBytes / 3 : mostBytes;
-Optional<Operation.Tile> tiles = markedTiles(output);
+    /** Empty unless the inputs are already cut into so many stripes on the grid, and fit its seats. */
+Optional<List<Split>> onGrid(OutputSpec output, int stripes) {
 GridSeats grid = new GridSeats(query, query.grid(), stripes);
-if (stripes > 0 && !atHomes && tiles.isEmpty() && bytes / grid.size() <= mostEach) {
-List<Buckets> work = cut(grid.size() * query.host().cores(), stripes, mostEach);
-if (work.size() > 1) {
-return withRows(grid.place(work));
+if (stripes == 0 || markedTiles(output).isPresent() || bytes / grid.size() > mostBytesEach(output)) {
+return Optional.empty();
 }
+List<Buckets> work = cut(grid.size() * query.host().cores(), stripes, mostBytesEach(output));
+return work.size() > 1 ? Optional.of(withRows(grid.reducers(work))) : Optional.empty();
 }
+
+/** @param stripes how the inputs are already cut, so that no reducer need lie across two stripes */
+List<Split> splits(OutputSpec output, int stripes, boolean atHomes) {
 ReducerPlacement seats = atHomes ? query.homes() : ReducerPlacement.inCluster(query, rows);
 int cores = seats.size() * query.host().cores();
-List<Buckets> work = tiles.map(marked -> cutBetween(marked, cores, mostBytes))
-.orElseGet(() -> cut(cores, Math.max(1, stripes), mostEach));
+List<Buckets> work = markedTiles(output).map(tiles -> cutBetween(tiles, cores, query.sizes().memory().mostReducerBytes()))
+.orElseGet(() -> cut(cores, stripes, mostBytesEach(output)));
 return atHomes ? seats.atHomes(work) : withRows(seats.place(work));
+}
+
+/** Every node's result may reach the gateway at the same moment. */
+private long mostBytesEach(OutputSpec output) {
+boolean sendsRows = output.route() instanceof OutputSpec.Route.Send && output.form() instanceof OutputForm.Rows;
+return query.sizes().memory().mostReducerBytes() / (sendsRows ? 3 : 1);
 }
 
 /** One key, or none, leaves most ranges without a row. */

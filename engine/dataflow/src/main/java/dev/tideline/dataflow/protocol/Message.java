@@ -129,14 +129,14 @@ public sealed interface Message {
     /** An error that any attempt would meet, so the query fails. */
     record Failed(JobId job, SqlState state, String message) implements ToCoordinator {}
 
-    /** Asks a relay to coordinate the splits of one cell, or of a few, and to merge their pieces on the way up. */
+    /** Asks a relay to coordinate the splits of one cell, a few cells or a column, and to merge their pieces on the way up. */
     record Delegate(
             JobId job,
             byte[] definition,
             SplitListing splits,
             ShuffleInputs shuffled,
-            boolean rollCall,
-            long queryAgeNanos,
+            boolean isOfColumn,
+boolean rollCall, long queryAgeNanos,
 long leastPatienceNanos,
 List<Integer> shunned,
             List<Integer> unfit)

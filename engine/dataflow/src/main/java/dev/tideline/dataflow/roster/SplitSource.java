@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.roster;
 
+import java.util.function.IntUnaryOperator;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.SegmentPage;
@@ -119,11 +120,12 @@ public final class SplitSource {
  return bundles.size();
 }
 
-public SortedMap<Integer, SplitSource> byCell(int nodeCount) {
+/** @param groupOfNode such as its cell. A run of splits goes by one of its replicas. */
+public SortedMap<Integer, SplitSource> groupedBy(IntUnaryOperator groupOfNode) {
         SortedMap<Integer, SplitSource> cells = new TreeMap<>();
         for (SplitRange bundle : bundles) {
             cells.computeIfAbsent(
-                            Cells.of(bundle.lead, nodeCount), _ -> new SplitSource(cut, new ArrayList<>(), counted))
+                            groupOfNode.applyAsInt(bundle.lead), _ -> new SplitSource(cut, new ArrayList<>(), counted))
                     .bundles
                     .add(bundle);
         }

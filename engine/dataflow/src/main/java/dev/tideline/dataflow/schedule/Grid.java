@@ -39,7 +39,14 @@ public record Grid(int nodeCount, int gateway) {
                 .toList();
     }
 
-    /** Whether it is the gateway, or relays for it at some level while all is well. */
+    /** The nodes with this place in their cells, from the gateway's cell on. */
+List<Integer> column(int place) {
+int cells = Cells.count(nodeCount);
+return IntStream.range(0, cells).map(row -> (Cells.of(gateway, nodeCount) + row) % cells * Cells.NODES_PER_CELL + place)
+.filter(node -> node != gateway).boxed().toList();
+}
+
+/** Whether it is the gateway, or relays for it at some level while all is well. */
 boolean isOfRelaysColumn(int node) {
 return node == gateway || node == at(Cells.of(node, nodeCount), 0);
 }
@@ -51,14 +58,18 @@ return node == gateway || node == at(Cells.of(node, nodeCount), 0);
         return first + (Cells.of(gateway, nodeCount) + stripe / SEATS_PER_CELL) % cells;
     }
 
-    /** The stripe's seat, then its stand-ins, then the rest of its cell. A stand-in takes one seat, and moves no other. */
+    public int seat(int district, int stripe) {
+return at(cellOf(district, stripe), FIRST_SEAT + stripe % SEATS_PER_CELL);
+}
+
+/** The stripe's seat, then its stand-ins, then the rest of its cell. A stand-in takes one seat, and moves no other. */
     public List<Integer> seatAndStandIns(int district, int stripe) {
         int cell = cellOf(district, stripe);
         int seat = stripe % SEATS_PER_CELL;
         int relay = at(cell, at(cell, 0) == gateway ? 1 : 0);
         return IntStream.concat(
                         IntStream.concat(
-                                IntStream.of(at(cell, FIRST_SEAT + seat), at(cell, 2), at(cell, 1)),
+                                IntStream.of(seat(district, stripe), at(cell, 2), at(cell, 1)),
                                 IntStream.range((cell + 1) * Cells.NODES_PER_CELL, Cells.end(cell, nodeCount))),
                         IntStream.range(1, SEATS_PER_CELL)
                                 .map(next -> at(cell, FIRST_SEAT + (seat + next) % SEATS_PER_CELL)))

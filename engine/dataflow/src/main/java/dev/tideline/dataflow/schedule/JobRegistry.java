@@ -51,13 +51,11 @@ public final class JobRegistry {
     /** A coordinator, not yet started, that goes through relays if the splits span several cells. */
     public StageScheduler coordinate(
             QueryId query, Job job, byte[] definition, SplitSource splits, StageScheduler.Client client) {
-        return RelayTree.suits(splits, host(), client instanceof Relaying)
-                ? new RelayTree(this, query, job, definition, splits, client)
-                : new Scheduler(this, query, job, definition, splits.agenda(), client);
+        List<Branching.Limb> limbs = client.branching().of(splits, new Grid(host().nodeCount(), query.gateway()));
+return !limbs.isEmpty() ? new RelayTree(this, query, job, definition, splits.size(), limbs, client) : new Scheduler(this, query, job, definition, splits.agenda(), client);
     }
 
-    /** A client that is itself a relay. */
-    public interface Relaying extends StageScheduler.Client {}
+    
 
     public void receive(int from, Message.ToCoordinator message) {
         StageScheduler coordinator = coordinators.get(message.job());

@@ -35,19 +35,12 @@ import java.util.stream.IntStream;
  * cells are many, there is a further level of relays, each for a few cells. A relay that falls silent is doubled.
  */
 public final class RelayTree implements StageScheduler {
-    /** A job this small touches too few nodes to repay the extra hop. */
-    private static final int MOST_DIRECT_SPLITS = 32;
-
-    /** Likewise within one cell, for runs of splits that share their replicas. */
-private static final int MOST_DIRECT_RANGES = 8;
-
-private static final int MOST_BRANCHES = 16;
     private static final int MOST_RELAYS_TRIED = 3;
     private static final long SLACK = 10 * MILLISECOND;
     private static final int MOST_UNHEEDED = 16;
 
     private static final class Branch {
-        final int cell;
+        final Branching.Limb limb;
         final int relay;
         final int attempt;
         final SplitSource splits;
@@ -66,8 +59,8 @@ private static final int MOST_BRANCHES = 16;
         boolean replaced;
         boolean stranded;
 
-        Branch(int cell, int relay, int attempt, SplitSource splits, long now) {
-            this.cell = cell;
+        Branch(Branching.Limb limb, int relay, int attempt, SplitSource splits, long now) {
+            this.limb = limb;
             this.relay = relay;
             this.attempt = attempt;
             this.splits = splits;
@@ -80,42 +73,28 @@ private static final int MOST_BRANCHES = 16;
     private final QueryId query;
     private final Job job;
     private final byte[] definition;
-    private final SplitSource splits;
-    private final int splitCount;
+    private final List<Branching.Limb> limbs;
+private final int splitCount;
     private final Client client;
     private final Ledger ledger;
     private final AwakeClock clock;
     private final int nodeCount;
     private final Map<JobId, Branch> branches = new LinkedHashMap<>();
-    private int cellsPerBranch;
+    
     private boolean rollCall;
     private boolean stopped;
 
-    RelayTree(JobRegistry jobRegistry, QueryId query, Job job, byte[] definition, SplitSource splits, Client client) {
+    RelayTree(JobRegistry jobRegistry, QueryId query, Job job, byte[] definition, int splitCount, List<Branching.Limb> limbs, Client client) {
         this.jobRegistry = jobRegistry;
         this.query = query;
         this.job = job;
         this.definition = definition;
-        this.splits = splits;
-        this.client = client;
-        this.splitCount = splits.size();
+        this.limbs = limbs;
+this.client = client;
+        this.splitCount = splitCount;
         this.ledger = new Ledger(splitCount, job.idempotent());
         this.clock = new AwakeClock(jobRegistry.host(), 0);
         this.nodeCount = jobRegistry.host().nodeCount();
-    }
-
-    /** A job in one other cell, such as a redo, goes to that cell's relay too, so the gateway need not talk to its nodes. */
-    static boolean suits(SplitSource splits, Host host, boolean forRelay) {
-        int nodeCount = host.nodeCount();
-        if (Cells.count(nodeCount) == 1 || splits.size() <= MOST_DIRECT_RANGES) {
-            return false;
-        }
-        Set<Integer> cells = splits.byCell(nodeCount).keySet();
-        return cells.size() > 1
-                ? splits.size() > MOST_DIRECT_SPLITS
-                : !forRelay
-                        && splits.rangeCount() > MOST_DIRECT_RANGES
-                        && !cells.contains(Cells.of(host.self(), nodeCount));
     }
 
     /** How often a relay of this age speaks, if only to show that it is awake. */
@@ -125,17 +104,9 @@ private static final int MOST_BRANCHES = 16;
 
     @Override
     public void start() {
-        SortedMap<Integer, SplitSource> byCell = splits.byCell(nodeCount);
-        cellsPerBranch = byCell.size() <= MOST_BRANCHES ? 1 : (int) Math.ceil(Math.sqrt(byCell.size()));
         ShuffleInputs shuffled = client.shuffled();
-        for (List<Integer> cells : byCell.keySet().stream()
-                .gather(Gatherers.windowFixed(cellsPerBranch))
-                .toList()) {
-            SplitSource theirs =
-                    SplitSource.union(cells.stream().map(byCell::get).toList());
-            delegate(cells.get(query.gateway() % cells.size()), 0, theirs, shuffled);
-        }
-        scheduleTick();
+limbs.forEach(limb -> delegate(limb, 0, limb.splits(), shuffled));
+scheduleTick();
     }
 
     @Override
@@ -196,7 +167,7 @@ private static final int MOST_BRANCHES = 16;
     private void receive(Branch branch, Message.Relayed relayed) {
         branch.heardAt = clock.now();
         branch.oldestAttemptNanos = relayed.oldestAttemptNanos();
-jobRegistry.health().cells().note(branch.cell, branch.relay, relayed.usualLoad().orElse(NodeLoad.NONE));
+jobRegistry.health().cells().note(cellOf(branch), branch.relay, relayed.usualLoad().orElse(NodeLoad.NONE));
         client.attempted(relayed.counts());
         noteDelays(branch, relayed.delays());
         if (relayed.counts().tasks() > 0) {
@@ -251,14 +222,14 @@ jobRegistry.health().cells().note(branch.cell, branch.relay, relayed.usualLoad()
     private boolean hasHopefulRival(Branch branch) {
         return branch.replaced
                 && branches.values().stream()
-                        .noneMatch(rival -> rival.cell == branch.cell && rival.stranded && !rival.replaced);
+                        .noneMatch(rival -> rival.limb == branch.limb && rival.stranded && !rival.replaced);
     }
 
     private void finish(JobId id, Branch branch) {
         noteDelays(branch, List.of());
         remove(id);
         for (Branch rival : branches.values()) {
-            if (rival.cell == branch.cell && rival.replaced && rival.attempt < branch.attempt) {
+            if (rival.limb == branch.limb && rival.replaced && rival.attempt < branch.attempt) {
                 jobRegistry.health().overtaken(rival.relay);
             }
         }
@@ -295,7 +266,7 @@ boolean deaf = branch.unheeded > MOST_UNHEEDED
         long usual = job.policy().hedging()
                 ? (2 * reportInterval(now - branch.startedAt, jobRegistry.host()) + SLACK) << Math.min(branch.attempt, 5)
                 : SECOND;
-        return Math.max(usual, client.leastPatienceNanos()) + jobRegistry.health().cells().extraPatience(branch.cell);
+        return Math.max(usual, client.leastPatienceNanos()) + jobRegistry.health().cells().extraPatience(cellOf(branch));
     }
 
     private void replace(Branch branch) {
@@ -304,17 +275,16 @@ boolean deaf = branch.unheeded > MOST_UNHEEDED
         if (missing.size() > 0) {
             boolean hedge = job.policy().hedging() && branches.containsValue(branch);
             client.attempted(new Counts(0, hedge ? 0 : 1, hedge ? 1 : 0, 0));
-            delegate(
-                    branch.cell,
+            delegate(branch.limb,
                     Math.max(branch.attempt + 1, branch.stranded ? MOST_RELAYS_TRIED : 0),
                     missing,
                     client.shuffled());
         }
     }
 
-    private void delegate(int cell, int attempt, SplitSource theirs, ShuffleInputs shuffled) {
+    private void delegate(Branching.Limb limb, int attempt, SplitSource theirs, ShuffleInputs shuffled) {
         JobId id = jobRegistry.register(query, this);
-        Branch branch = new Branch(cell, chooseRelay(cell, attempt), attempt, theirs, clock.now());
+        Branch branch = new Branch(limb, chooseRelay(limb, attempt), attempt, theirs, clock.now());
         branches.put(id, branch);
         send(id, branch, shuffled);
     }
@@ -328,7 +298,7 @@ boolean deaf = branch.unheeded > MOST_UNHEEDED
                         definition,
                         branch.splits.listing(branch.lacking::get),
                         shuffled.neededBy(branch.splits.spelledWork()),
-                        rollCall,
+branch.limb.isColumn(), rollCall,
                         client.queryAgeNanos(),
 client.leastPatienceNanos(),
                         List.copyOf(new TreeSet<>(client.shunned())),
@@ -340,14 +310,13 @@ client.leastPatienceNanos(),
     }
 
     /** If three fail it, this node does the job itself. Otherwise no node relays to itself. */
-    private int chooseRelay(int cell, int attempt) {
+    private int chooseRelay(Branching.Limb limb, int attempt) {
         NodeHealth health = jobRegistry.health();
         Host host = jobRegistry.host();
         if (attempt >= MOST_RELAYS_TRIED) {
             return host.self();
         }
-        return new Grid(nodeCount, query.gateway())
-                .relays(cell).stream()
+        return limb.relays().stream()
                         .filter(node -> node != host.self())
                         .skip(attempt)
                         .filter(node -> !host.isLeaving(node)
@@ -360,7 +329,11 @@ client.leastPatienceNanos(),
                         .orElse(host.self());
     }
 
-    private Branch remove(JobId id) {
+    private int cellOf(Branch branch) {
+return Cells.of(branch.limb.relays().getFirst(), nodeCount);
+}
+
+private Branch remove(JobId id) {
         jobRegistry.unregister(id);
         return branches.remove(id);
     }

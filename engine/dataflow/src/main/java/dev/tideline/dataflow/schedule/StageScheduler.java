@@ -60,7 +60,11 @@ public interface StageScheduler {
             return 0;
         }
 
-        /** Nodes to use only as a last resort. */
+        default Branching branching() {
+return Branching.BY_CELL;
+}
+
+/** Nodes to use only as a last resort. */
         default Set<Integer> shunned() {
             return Set.of();
         }

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.dataflow.schedule.Branching;
 import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
@@ -37,14 +38,15 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** The middle of the merge tree: has the splits of a cell, or of a few, done under a ledger of its own, and passes them up merged. */
-final class Relay implements JobRegistry.Relaying {
+final class Relay implements StageScheduler.Client {
 
     private static final long COMPLAIN_AGAIN = 100 * Durations.MILLISECOND;
 
     private final Outbox post;
     private final Host host;
     private final NodeHealth health;
-    private final JobId id;
+    private final Branching branching;
+private final JobId id;
     private final Job job;
     private final MemoryBudget budget;
     /** For pieces that are gathered or being merged. They cannot spill, but can be passed up at any time. */
@@ -77,6 +79,7 @@ private final long leastPatienceNanos;
         this.host = post.host();
         this.health = jobRegistry.health();
 this.leastPatienceNanos = delegate.leastPatienceNanos();
+this.branching = delegate.isOfColumn() ? Branching.NONE : Branching.IF_SEVERAL_CELLS;
 this.id = delegate.job();
         this.job = job;
         this.budget = budget;
@@ -205,6 +208,11 @@ this.id = delegate.job();
     @Override
 public long leastPatienceNanos() {
 return leastPatienceNanos;
+}
+
+@Override
+public Branching branching() {
+return branching;
 }
 
 @Override
