@@ -13,6 +13,7 @@ import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.chunk.ChunkFormat;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.Engine;
@@ -117,6 +118,7 @@ public final class Node {
         listener.foundWith(catalog::found);
         catalog.onFork(() -> Runtime.getRuntime().halt(1));
         Transport transport = catalog.transport();
+        ChunkFormat.loadCompression();
         ChunkCache cache = new ChunkCache(options.cacheBytes());
         Storage storage = new Storage(storageFolder, transport, catalog, cache, StorageOptions.forHeap(workingBytes));
         MemoryBudget budget = new MemoryBudget(options.queryBytes(), cache::fitInto);

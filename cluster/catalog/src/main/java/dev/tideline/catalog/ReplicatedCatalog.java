@@ -3,6 +3,7 @@ package dev.tideline.catalog;
 import dev.tideline.catalog.copy.CatchUp;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.copy.QuorumReads;
+import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.copy.SharedReads;
 import dev.tideline.catalog.copy.Spread;
 import dev.tideline.catalog.copy.Tree;
@@ -24,6 +25,7 @@ import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.OldDefinitions;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Revisions;
+import dev.tideline.catalog.state.Screening;
 import dev.tideline.catalog.state.Vouching;
 import dev.tideline.columns.wire.Versions;
 import dev.tideline.transport.Address;
@@ -73,6 +75,8 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     private final Liveness liveness;
     private final Voter voter;
     private final Proposals proposals;
+    private final CommitGroups groups =
+            new CommitGroups(this::log, command -> Screening.mayShareAnEntry(command, local()));
     private final Succession succession;
     private final Thread upkeep =
             Thread.ofPlatform().name("catalog-upkeep").daemon().unstarted(this::keepUp);
@@ -287,6 +291,10 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
 
     @Override
     public Outcome submit(Command command) {
+        return groups.submit(command);
+    }
+
+    private Outcome log(Command command) {
         return new Submission(copy, fresh, proposals, tree().hasFarNodes() ? WRITE_PATIENCE_AMONG_MANY : WRITE_PATIENCE)
                 .submit(command);
     }
@@ -299,6 +307,11 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
     @Override
     public Lineage lineage() {
         return copy.history().lineage();
+    }
+
+    @Override
+    public RecentDeletions recentDeletions() {
+        return copy.recentDeletions();
     }
 
     @Override

@@ -3,28 +3,41 @@ package dev.tideline.storage;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.segment.PartitionRuns;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.cluster.Leases;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
 import dev.tideline.storage.cluster.Uploads;
+import dev.tideline.storage.deletes.FingerprintCalls;
+import dev.tideline.storage.deletes.PendingDeletes;
+import dev.tideline.storage.deletes.Rewrites;
 import dev.tideline.storage.disk.Intake;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.LoadMemory;
+import dev.tideline.storage.ingest.StagedFiles;
 import dev.tideline.storage.ingest.Staging;
 import dev.tideline.storage.ingest.WorkerUploads;
 import dev.tideline.storage.placement.Placement;
+import dev.tideline.storage.shipping.BorrowedSegments;
 import dev.tideline.storage.shipping.Replicas;
 import dev.tideline.storage.shipping.Replicator;
 import dev.tideline.storage.upkeep.CompactionPolicy;
 import dev.tideline.storage.upkeep.Compactor;
 import dev.tideline.storage.upkeep.Drains;
+import dev.tideline.storage.upkeep.FreshRewrites;
+import dev.tideline.storage.upkeep.FreshUpkeep;
 import dev.tideline.storage.upkeep.Maintenance;
 import dev.tideline.storage.upkeep.Mover;
 import dev.tideline.storage.upkeep.Preloader;
 import dev.tideline.storage.upkeep.Reconciler;
+import dev.tideline.storage.upkeep.Rewriter;
 import dev.tideline.storage.upkeep.Rollbacks;
 import dev.tideline.storage.upkeep.Salvage;
 import dev.tideline.storage.upkeep.Scrubber;
@@ -38,6 +51,7 @@ import dev.tideline.transport.Transport;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One node's part in keeping the cluster's rows. Queries {@link #pinSnapshot pin a snapshot} and
@@ -49,6 +63,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private static final String SEGMENTS = "segments";
     private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
+    private static final int FINGERPRINT_THREADS = 2;
+    private static final int BORROWING_THREADS = 8;
     private static final int SHIPPING_THREADS = 8 + 2 * Runtime.getRuntime().availableProcessors();
 
     private final Catalog catalog;
@@ -59,8 +75,12 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final PeerHealth peers;
     private final Pins pins;
     private final Uploads uploads;
+    private final Leases leases;
+    private final StagedFiles stagedFiles;
     private final Replicas replicas;
     private final Replicator replicator;
+    private final FingerprintCalls fingerprints;
+    private final BorrowedSegments borrowed;
     private final WorkerUploads workerUploads;
     private final TilingPolicy tiling;
     private final Scrubber scrubber;
@@ -76,16 +96,23 @@ public final class Storage implements SegmentSource, AutoCloseable {
         peers = new PeerHealth(catalog);
         pins = new Pins(transport, catalog, peers);
         uploads = new Uploads(catalog, peers, pins);
+        leases = new Leases(catalog, peers, uploads, background.pool("lease", 1));
+        stagedFiles = new StagedFiles(catalog);
         Intake intake = new Intake(store, scratch, background.pool("sync", SYNC_THREADS));
         replicas = new Replicas(
                 transport, store, intake, () -> catalog.isUp(catalog.self()), background.pool("disk", DISK_THREADS));
         replicator = new Replicator(catalog, replicas, peers);
+        fingerprints = new FingerprintCalls(
+                catalog::self, transport, peers, store, background.pool("fingerprint", FINGERPRINT_THREADS));
+        Rewrites rewrites = new Rewrites(catalog, fingerprints);
         workerUploads =
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
+        borrowed = new BorrowedSegments(
+                catalog, peers, store, replicas, cache, scratch, background.pool("borrow", BORROWING_THREADS));
         SpareCapacity spare = SpareCapacity.ofThisNode();
         scrubber = new Scrubber(store, spare, peers);
         tiling = new TilingPolicy(options.fewestStretches(), options.segmentBytes());
-        Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch);
+        Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch, rewrites);
         reconciler = new Reconciler(catalog, peers, uploads, store);
         Withdrawals withdrawals = new Withdrawals(catalog, peers, store);
         Sweeper sweeper = new Sweeper(
@@ -94,22 +121,35 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 catalog,
                 peers,
                 new Mover(catalog, peers, uploads, store, replicator, spare),
-                new Compactor(catalog, peers, uploads, store, replicator, memory),
+                new Compactor(catalog, peers, uploads, store, replicator, memory, rewrites),
                 options.segmentBytes());
 
-        background.everyBeat("watch", peers::beat, spare::sample);
+        FreshRewrites fresh = new FreshRewrites(
+                rewrites,
+                catalog,
+                peers,
+                store,
+                replicas,
+                memory,
+                () -> new Staging(catalog, uploads, replicator, replicas, memory));
+        background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
+        background.everyBeat("staged", whenServing(stagedFiles::repair));
+        background.everyBeat("watch", peers::beat, leases::endIfOver, spare::sample);
         background.everyBeat("scrub", scrubber::scrub);
         background.everyBeat("preload", new Preloader(store, cache)::preload);
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
         background.everyBeat(
                 "withdraw", whenServing(withdrawals::reportOwnDamage), whenServing(withdrawals::reportGoneNodes));
-        background.everyBeat("sweep", whenServing(sweeper::sweep));
+        background.everyBeat("sweep", borrowed::returnIdle, whenServing(sweeper::sweep));
         background.everyBeat("pins", pins::pollIfWanted);
         background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));
         background.everyBeat(
                 "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory, scratch)::search));
         background.everyBeat("tiler", whenServing(tiler::tend));
+        background.everyBeat(
+                "rewriter",
+                whenServing(new Rewriter(catalog, peers, uploads, store, replicator, memory, scratch)::tend));
     }
 
     /** Whether there are segment files in a folder, before a storage is started on it. */
@@ -139,7 +179,12 @@ public final class Storage implements SegmentSource, AutoCloseable {
 
     @Override
     public SegmentReader open(long id, long checksum) {
-        return store.open(id, checksum);
+        return borrowed.open(id, checksum).orElseGet(() -> store.open(id, checksum));
+    }
+
+    @Override
+    public CompletableFuture<PartitionRuns> borrow(Table table, long id, long checksum, List<Integer> holders) {
+        return borrowed.borrow(table, id, checksum, holders);
     }
 
     /** The latest snapshot, with its files kept from deletion. Blocks, and fails with 58000 if the catalog cannot be read. */
@@ -156,7 +201,14 @@ public final class Storage implements SegmentSource, AutoCloseable {
     /** Begins a transaction's changes. That costs nothing until it makes one. */
     public WriteSet begin() {
         Staging staging = new Staging(catalog, uploads, replicator, replicas, memory);
-        return new WriteSet(catalog, staging, memory, scratch);
+        return new WriteSet(
+                catalog,
+                staging,
+                leases,
+                stagedFiles,
+                memory,
+                scratch,
+                new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict));
     }
 
     /** For the segments that this node makes as a worker of any node's statement. */
@@ -198,7 +250,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 survey.merges().stream()
                                 .mapToInt(merge -> merge.segments().size())
                                 .sum()
-                        + toTile,
+                        + toTile
+                        + (int) Rewriter.due(table, peers::isUp).count()
+                        + table.pages(Segment.FRESH).stream()
+                                .mapToInt(SegmentPage::size)
+                                .sum(),
                 survey.moves().size(),
                 (int) underReplicated);
     }

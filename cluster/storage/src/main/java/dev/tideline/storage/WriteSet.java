@@ -6,6 +6,7 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Footprint;
 import dev.tideline.catalog.state.Load;
+import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Revisions;
@@ -15,16 +16,23 @@ import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.catalog.state.Upload;
 import dev.tideline.catalog.state.Vouching;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.cluster.Leases;
+import dev.tideline.storage.deletes.PendingDeletes;
+import dev.tideline.storage.ingest.FreshPolicy;
 import dev.tideline.storage.ingest.LoadMemory;
+import dev.tideline.storage.ingest.StagedFiles;
 import dev.tideline.storage.ingest.Staging;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,8 +40,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
 
@@ -50,6 +60,11 @@ public final class WriteSet implements AutoCloseable {
     /** Each further attempt takes another holder's restart, within the time of one commit. */
     private static final int MOST_COMMIT_ATTEMPTS = 8;
 
+    /** Likewise another rewrite of rows that it deletes. A row is rewritten only a few times. */
+    private static final int MOST_RELOCATIONS = 1000;
+
+    private static final long PAUSE_POLL_NANOS = 10_000_000;
+
     /** A moment to roll back to. */
     public record Mark(int steps, PMap<String, RowChecksum> staged) {}
 
@@ -58,14 +73,19 @@ public final class WriteSet implements AutoCloseable {
 
     private final Catalog catalog;
     private final Staging staging;
+    private final Leases leases;
+    private final StagedFiles stagedFiles;
     private final LoadMemory memory;
     private final Path scratch;
+    private final PendingDeletes deletes;
     private final List<TransactionStep> steps = new ArrayList<>();
     private final Map<Long, Write> open = new LinkedHashMap<>();
 
     /** Every table that has been given rows, by id. */
     private final Map<Long, Table> written = new HashMap<>();
 
+    /** Null until a segment has been staged. */
+    private StagedFiles.Watch watch;
     /** Null unless the transaction is a client's. */
     private Rights rights;
 
@@ -78,8 +98,18 @@ public final class WriteSet implements AutoCloseable {
     /** Of the rows in the steps' segments, by table, unless a later step has dropped it. */
     private PMap<String, RowChecksum> staged = HashTreePMap.empty();
 
-    WriteSet(Catalog catalog, Staging staging, LoadMemory memory, Path scratch) {
+    WriteSet(
+            Catalog catalog,
+            Staging staging,
+            Leases leases,
+            StagedFiles stagedFiles,
+            LoadMemory memory,
+            Path scratch,
+            PendingDeletes deletes) {
+        this.leases = leases;
+        this.stagedFiles = stagedFiles;
         this.catalog = catalog;
+        this.deletes = deletes;
         this.staging = staging;
         this.memory = memory;
         this.scratch = scratch;
@@ -105,28 +135,39 @@ public final class WriteSet implements AutoCloseable {
      * 40001 if another transaction has made its commit impossible.
      */
     public CatalogState over(CatalogState committed) {
+        followRepairs();
+        deletes.follow(steps, committed);
         Preview last = preview.get();
         Preview from = last != null && last.base() == committed ? last : new Preview(committed, 0, committed);
         try {
-            CatalogState state = from.state().preview(steps.subList(from.steps(), steps.size()));
+            CatalogState state = from.state().preview(steps.subList(from.steps(), steps.size()), asker());
             preview = new WeakReference<>(new Preview(committed, steps.size(), state));
+            deletes.soundIn(committed);
             return state;
         } catch (Refusal refusal) {
-            throw conflict(refusal.getMessage());
+            throw refusal.state() == SqlState.NO_PRIVILEGE ? refusal : conflict(refusal.getMessage());
         }
     }
 
     /** Adds a CREATE, a DROP or a change of users, or throws what the catalog would refuse it with. */
     public void define(Command command, CatalogState committed) {
+        if (command instanceof Command.ChangeObjects) {
+            // Waiting rows are known by their table's name and columns, which may be about to change.
+            stage(_ -> true);
+            closeWrites();
+        }
         CatalogState before = over(committed);
         Define step = Define.of(command, before, staging::nextObjectId);
         long bytes = definitionBytes + Footprint.of(step);
         Budget.seenFromHere(committed).checkTransaction(definitions + 1, bytes);
-        CatalogState after = before.preview(List.of(step));
+        CatalogState after = before.preview(List.of(step), asker());
         steps.add(step);
         definitions++;
         definitionBytes = bytes;
         preview = new WeakReference<>(new Preview(committed, steps.size(), after));
+        if (command instanceof Command.ChangeObjects(ObjectChange.Rename _)) {
+            staged = renamed(staged, before, after);
+        }
         if (command instanceof Command.DropTable drop) {
             staged = staged.minusAll(drop.names());
             for (long table : List.copyOf(open.keySet())) {
@@ -137,8 +178,31 @@ public final class WriteSet implements AutoCloseable {
         }
     }
 
+    private Rights asker() {
+        return rights == null ? Rights.OPERATOR : rights;
+    }
+
+    private static PMap<String, RowChecksum> renamed(
+            PMap<String, RowChecksum> sums, CatalogState before, CatalogState after) {
+        Map<String, RowChecksum> renamed = new HashMap<>();
+        sums.forEach((name, rows) -> renamed.merge(
+                before.table(name)
+                        .flatMap(old -> after.table(old.table().id()))
+                        .map(now -> now.table().name())
+                        .orElse(name),
+                rows,
+                RowChecksum::plus));
+        return HashTreePMap.from(renamed);
+    }
+
     /** Where to put rows for a table. */
     public Write write(TableSnapshot content) {
+        if (open.get(content.table().id()) instanceof Write earlier
+                && !earlier.table().equals(content.table())) {
+            // Another transaction has altered the table, and one file cannot hold rows of two shapes.
+            stage(List.of(earlier));
+            open.remove(content.table().id()).close();
+        }
         if (open.size() == MOST_OPEN_WRITES && !open.containsKey(content.table().id())) {
             stage(_ -> true);
             closeWrites();
@@ -159,7 +223,24 @@ public final class WriteSet implements AutoCloseable {
     public void append(Table table, List<Segment> segments, RowChecksum rows) {
         written.put(table.id(), table);
         steps.add(new Append(table.id(), segments));
+        if (!segments.isEmpty()) {
+            watch = watch == null ? stagedFiles.watch(staging) : watch;
+            watch.add(table, segments);
+        }
         staged = plus(staged, table, rows);
+    }
+
+    /** Call before taking the snapshot of a statement that may {@link #delete}. */
+    public void prepareToDelete() {
+        deletes.keepFiles();
+    }
+
+    /** Takes rows that a statement found {@link #over} this state. Even with none, a load id counts the table as changed. */
+    public void delete(Table table, List<DeletedRows> rows, CatalogState committed) {
+        steps.add(deletes.add(table, rows, committed));
+        staged = staged.plus(
+                table.name(),
+                staged.getOrDefault(table.name(), RowChecksum.EMPTY).plus(PendingDeletes.checksum(rows)));
     }
 
     /** Of the rows that a commit would save, by the name of each table that would get any. */
@@ -212,6 +293,11 @@ public final class WriteSet implements AutoCloseable {
         List<TransactionStep> undone = steps.subList(mark.steps(), steps.size());
         definitions -= (int) undone.stream().filter(Define.class::isInstance).count();
         definitionBytes -= undone.stream().mapToLong(Footprint::of).sum();
+        for (TransactionStep step : undone) {
+            if (watch != null && step instanceof Append append) {
+                watch.forget(append.segments());
+            }
+        }
         undone.clear();
         preview.clear();
         staged = mark.staged();
@@ -235,13 +321,25 @@ public final class WriteSet implements AutoCloseable {
             if (steps.isEmpty()) {
                 return new Outcome.Saved(catalog.local().version(), 0, false);
             }
+            letUpkeepCatchUp();
+            followRepairs();
+            if (open.values().stream().anyMatch(write -> write.unstaged().rows() > 0)) {
+                staging.useLeaseIfAny(leases);
+            }
             Set<Long> justShipped = stage(List.copyOf(open.values()));
-            for (int attempt = 1; ; attempt++) {
+            followDeletedRows();
+            for (int attempt = 1, relocations = 0; ; attempt++) {
                 Command commit = vouchedCommit(justShipped, load);
                 Outcome outcome = submit(commit);
+                if (outcome instanceof Outcome.Refused refused
+                        && refused.state() == SqlState.CONCURRENT_CHANGE
+                        && relocations++ < MOST_RELOCATIONS
+                        && followDeletedRows()) {
+                    continue;
+                }
                 if (!(outcome instanceof Outcome.Refused)
                         || Vouching.doubtedHolder(commit, catalog.local()).isEmpty()
-                        || attempt == MOST_COMMIT_ATTEMPTS) {
+                        || attempt - relocations >= MOST_COMMIT_ATTEMPTS) {
                     return outcome;
                 }
             }
@@ -255,6 +353,11 @@ public final class WriteSet implements AutoCloseable {
     public void close() {
         rollBackTo(new Mark(0, HashTreePMap.empty()));
         written.clear();
+        if (watch != null) {
+            watch.close();
+            watch = null;
+        }
+        deletes.close();
         staging.close();
     }
 
@@ -263,6 +366,33 @@ public final class WriteSet implements AutoCloseable {
                 SqlState.CONCURRENT_CHANGE,
                 "This transaction conflicts with another, which committed first: %s. Nothing was saved. Repeat it."
                         .formatted(why));
+    }
+
+    /** Returns whether any had moved. */
+    private boolean followDeletedRows() {
+        CatalogState latest = catalog.local();
+        boolean moved = deletes.haveMoved(steps, latest);
+        if (moved) {
+            over(latest);
+        }
+        return moved;
+    }
+
+    /** More fresh segments would slow every query of their table, so it is their writers that wait. */
+    private void letUpkeepCatchUp() {
+        FreshPolicy policy = FreshPolicy.of(memory);
+        long startNanos = System.nanoTime();
+        for (long table : written.keySet()) {
+            while (catalog.local()
+                            .table(table)
+                            .map(policy::pause)
+                            .orElse(Duration.ZERO)
+                            .toNanos()
+                    > System.nanoTime() - startNanos) {
+                Cancellation.checkBeforeWaiting();
+                LockSupport.parkNanos(PAUSE_POLL_NANOS);
+            }
+        }
     }
 
     private Outcome submit(Command commit) {
@@ -308,7 +438,7 @@ public final class WriteSet implements AutoCloseable {
         return new Command.CommitTransaction(staging.upload(), List.copyOf(steps), null, vouchedAt, load);
     }
 
-    /** A transaction can be open for hours, and nothing repairs a segment before it is committed. */
+    /** A transaction can be open for hours, and {@link StagedFiles} may not have caught up with the latest loss. */
     private void restoreLostCopies(Set<Long> justShipped, IntPredicate counts) {
         List<Segment> older = new ArrayList<>();
         Map<Long, Table> owners = new HashMap<>();
@@ -323,12 +453,19 @@ public final class WriteSet implements AutoCloseable {
             }
         }
         Map<Long, Segment> restored = staging.restore(older, owners::get, counts);
+        replaceSegments(segment -> restored.getOrDefault(segment.id(), segment));
+    }
+
+    private void followRepairs() {
+        if (watch != null && watch.takeNews()) {
+            replaceSegments(watch::latest);
+            preview.clear();
+        }
+    }
+
+    private void replaceSegments(UnaryOperator<Segment> successor) {
         steps.replaceAll(step -> step instanceof Append(long table, List<Segment> segments)
-                ? new Append(
-                        table,
-                        segments.stream()
-                                .map(segment -> restored.getOrDefault(segment.id(), segment))
-                                .toList())
+                ? new Append(table, segments.stream().map(successor).toList())
                 : step);
     }
 }

@@ -10,8 +10,10 @@ import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.plan.certificate.Certificate;
+import dev.tideline.plan.estimate.Samples;
 import dev.tideline.plan.explain.Explain;
 import dev.tideline.plan.rewrite.Horizons;
+import dev.tideline.plan.rewrite.RewriteOptions;
 import dev.tideline.server.queue.QueryCost;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.session.Database.Caller;
@@ -19,6 +21,7 @@ import dev.tideline.server.session.Settings;
 import dev.tideline.server.system.QueryLog;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.sql.bind.Repeatable;
+import dev.tideline.storage.Storage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -34,8 +37,10 @@ final class Queries {
     private final QueryLog log;
     private final QueryQueue queue;
     private final IdleQueries idle = new IdleQueries();
+    private final TableSamples samples;
 
-    Queries(Engine engine, SystemTables system, QueryLog log, QueryQueue queue) {
+    Queries(Engine engine, Storage storage, SystemTables system, QueryLog log, QueryQueue queue) {
+        this.samples = new TableSamples(storage, new TableSampler(engine));
         this.engine = engine;
         this.system = system;
         this.log = log;
@@ -43,12 +48,12 @@ final class Queries {
     }
 
     /** With the rows of any system tables in it. */
-    Plan filledIn(Plan plan, StatementSnapshot view, Caller caller) {
+    Plan filledIn(Plan plan, StatementSnapshot view) {
         Set<String> scanned = tablesOf(plan);
         view.stageRowsOf(scanned);
         // Only a plan that reads one is walked here, since filling in takes locks and must not run out of stack midway.
         return scanned.stream().anyMatch(name -> SystemTables.find(name).isPresent())
-                ? system.fillIn(plan, view::state, caller.account())
+                ? system.fillIn(plan, view.names().viewer())
                 : plan;
     }
 
@@ -75,8 +80,9 @@ final class Queries {
             List<String> hints,
             StatementSnapshot view,
             Caller caller) {
-        QueryOptions options =
-                options(caller.settings(), false, target.map(table -> new QueryOptions.Target(table, 0)));
+        QueryOptions options = options(
+                        caller.settings(), view, false, target.map(table -> new QueryOptions.Target(table, 0)))
+                .plannedBy(samplesFor(certificate.plan(), view));
         return new Explain(
                 certificate,
                 engine.plan(certificate, view.taken(), options),
@@ -107,7 +113,9 @@ final class Queries {
                         && plan.inputs().stream().allMatch(Queries::isValues);
     }
 
-    private static QueryOptions options(Settings settings, boolean measured, Optional<QueryOptions.Target> target) {
+    /** Bounds come from the statistics of whole segments, so they would tell of rows that a view hides. */
+    private static QueryOptions options(
+            Settings settings, StatementSnapshot view, boolean measured, Optional<QueryOptions.Target> target) {
         return new QueryOptions(
                 settings.allBarriers(),
                 settings.hedging(),
@@ -115,15 +123,21 @@ final class Queries {
                 settings.partitionDeadline(),
                 measured,
                 target,
-                settings.showsBounds(),
+                settings.showsBounds() && !view.names().hidesRows(),
                 settings.reuse());
     }
 
     private QueryPlans certify(Plan plan, StatementSnapshot view, Caller caller, boolean measured) {
-        Plan filled = filledIn(plan, view, caller);
+        Plan filled = filledIn(plan, view);
         Snapshot snapshot = view.taken();
         boolean allBarriers = caller.settings().allBarriers();
-        return DeepStack.call(() -> QueryPlans.of(filled, snapshot, Repeatable::of, allBarriers, measured));
+        RewriteOptions seen = RewriteOptions.of(samplesFor(filled, view), queue.nodeCount());
+        return DeepStack.call(() -> QueryPlans.of(filled, snapshot, seen, Repeatable::of, allBarriers, measured));
+    }
+
+    /** An estimate from a sample could tell a view's reader about the rows that the view hides. */
+    private Samples samplesFor(Plan plan, StatementSnapshot view) {
+        return view.names().hidesRows() ? Samples.NONE : samples.forPlanning(plan, view.taken());
     }
 
     private Execution start(
@@ -145,17 +159,19 @@ final class Queries {
                     caller.settings().waitsForMemory() ? execution::roomFor : MemoryAdmission.AT_ONCE;
             Plan bounded = Horizons.set(plan, steps -> {
                 QueryPlans trial = certify(steps, view, caller, false);
-                QueryOptions plain = options(caller.settings(), false, Optional.empty());
+                QueryOptions plain = options(caller.settings(), view, false, Optional.empty());
                 return execution.onlyRow(engine.start(
                         execution.id(), trial.certificate(), snapshot, plain, admission, trial.fallback()));
             });
             QueryPlans certified = bounded == plan ? whole : certify(bounded, view, caller, measured);
             Certificate certificate = certified.certificate();
             QueryOptions options = options(
-                    caller.settings(),
-                    measured,
-                    into.map(table ->
-                            new QueryOptions.Target(table, view.changes().openUpload())));
+                            caller.settings(),
+                            view,
+                            measured,
+                            into.map(table -> new QueryOptions.Target(
+                                    table, view.changes().openUpload())))
+                    .plannedBy(samplesFor(certificate.plan(), view));
             execution.follow(
                     plan.columns(),
                     certificate,

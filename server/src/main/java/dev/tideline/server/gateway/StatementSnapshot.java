@@ -5,18 +5,15 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Rights;
-import dev.tideline.catalog.state.StoredView;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Snapshot;
-import dev.tideline.columns.table.Table;
-import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Request;
-import dev.tideline.server.system.PostgresCatalog;
 import dev.tideline.server.system.SavedAggregate;
-import dev.tideline.server.system.StoredViews;
 import dev.tideline.server.system.SystemTables;
+import dev.tideline.server.system.Viewer;
 import dev.tideline.sql.Planner;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
@@ -27,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The one snapshot that a statement sees, with its transaction's changes on top. It is taken when the first table is
@@ -38,11 +36,14 @@ final class StatementSnapshot implements AutoCloseable {
     private final Catalog catalog;
     private final Storage storage;
     private final Interruption interruption;
-    private final String user;
+    private final StatementNames names;
     private final Rights rights;
     private final WriteSet changes;
     private final Zone timeZone;
     private final Instant now;
+    /** Whether its transaction took one a moment ago. */
+    private final boolean followsASnapshot;
+
     private final Function<CatalogState, HeldCatalogs.Hold> holding;
     private HeldCatalogs.Hold hold = HeldCatalogs.Hold.NONE;
     private PinnedSnapshot pinned;
@@ -58,7 +59,9 @@ final class StatementSnapshot implements AutoCloseable {
             Instant now,
             Caller caller,
             Rights rights,
+            boolean followsASnapshot,
             Function<CatalogState, HeldCatalogs.Hold> holding) {
+        this.followsASnapshot = followsASnapshot;
         this.rights = rights;
         this.holding = holding;
         this.now = now;
@@ -67,7 +70,11 @@ final class StatementSnapshot implements AutoCloseable {
         this.catalog = catalog;
         this.storage = storage;
         this.interruption = caller.interruption();
-        this.user = caller.account().name();
+        boolean mayBeOld = committed != null;
+        this.names = new StatementNames(
+                new Viewer(this::state, caller.account(), caller.settings().searchPath()),
+                () -> mayBeOld ? Optional.of(catalog.local().directory()) : Optional.empty(),
+                (table, privilege) -> changes.require(rights.needing(table, privilege)));
         this.timeZone = caller.settings().timeZone();
     }
 
@@ -75,7 +82,7 @@ final class StatementSnapshot implements AutoCloseable {
     static PinnedSnapshot pin(Storage storage, Interruption interruption, Rights rights) {
         PinnedSnapshot pinned = interruption.whileWatching(storage::pinSnapshot);
         try {
-            rights.check(pinned.state().users());
+            rights.check(pinned.state());
             return pinned;
         } catch (Refusal refusal) {
             pinned.close();
@@ -85,35 +92,47 @@ final class StatementSnapshot implements AutoCloseable {
 
     Planner.Context context(Request request) {
         return new Planner.Context(
-                name -> SystemTables.find(name).or(() -> table(name)),
-                name -> SystemTables.find(name).isPresent()
-                        ? Optional.empty()
-                        : PostgresCatalog.view(name)
-                                .or(() -> storedView(name).map(view -> StoredViews.forPlanner(view, state()))),
+                names,
                 this::aggregate,
                 request.parameters(),
-                user,
+                names.viewer().account().name(),
                 now,
                 interruption.statementStart(),
                 ThreadLocalRandom.current().nextLong(),
                 timeZone);
     }
 
-    Optional<Table> table(String name) {
-        return state().table(name).map(TableSnapshot::table);
-    }
-
-    Optional<StoredView> storedView(String name) {
-        return Optional.ofNullable(state().views().get(name));
+    StatementNames names() {
+        return names;
     }
 
     /** For a load, which reads no rows and which every node may be starting at once. It keeps no files from deletion. */
     void takeUnhurried() {
         if (committed == null) {
             CatalogState fresh = interruption.whileWatching(catalog::readUnhurried);
-            rights.check(fresh.users());
+            rights.check(fresh);
             hold = holding.apply(fresh);
             committed = fresh;
+        }
+    }
+
+    /**
+     * For a statement that reads no rows, as each of a driver's batch: a round trip to the voters would take longer than all
+     * its work. Just after the transaction has taken a snapshot, this node's copy will do, since the commit checks the table
+     * and the rights again. Empty if it will not, or if the work fails, as it may for want of the latest change.
+     */
+    <T> Optional<T> tryWithLocalCopy(Supplier<T> work) {
+        if (committed != null || !followsASnapshot || changes.isEmpty()) {
+            return Optional.empty();
+        }
+        try {
+            committed = catalog.local();
+            rights.check(committed);
+            return Optional.of(work.get());
+        } catch (SqlException _) {
+            return Optional.empty();
+        } finally {
+            committed = null;
         }
     }
 

@@ -14,7 +14,6 @@ import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.User;
 import dev.tideline.catalog.state.Users;
-import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -31,7 +30,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,8 +45,6 @@ public final class SystemTables {
     }
 
     private record Replica(Table table, Segment segment, int node) {}
-
-    private record TableColumn(Table table, int ordinal, Column column) {}
 
     private static final List<SystemTable<?>> OWN = Stream.<SystemTable<?>>of(
                     new SystemTable<Node>("system.nodes", (system, _) -> system.nodes())
@@ -137,7 +133,9 @@ public final class SystemTables {
                             .column(
                                     "partition_id",
                                     INTEGER,
-                                    replica -> replica.segment().partition())
+                                    replica -> replica.segment().isFresh()
+                                            ? null
+                                            : replica.segment().partition())
                             .column(
                                     "segment",
                                     BIGINT,
@@ -150,14 +148,16 @@ public final class SystemTables {
                             .column(
                                     "bytes",
                                     BIGINT,
-                                    replica -> replica.segment().bytes()),
+                                    replica -> replica.segment().bytes())
+                            .about(replica -> replica.table().name()),
                     new SystemTable<TableHealth>(
                                     "system.storage", (system, state) -> system.storage.health(state.get()).stream())
                             .column("table_name", TEXT, TableHealth::table)
                             .column("segments", INTEGER, TableHealth::segments)
                             .column("to_compact", INTEGER, TableHealth::toCompact)
                             .column("to_move", INTEGER, TableHealth::toMove)
-                            .column("under_replicated", INTEGER, TableHealth::underReplicated),
+                            .column("under_replicated", INTEGER, TableHealth::underReplicated)
+                            .about(TableHealth::table),
                     new SystemTable<TableSnapshot>("system.tables", (_, state) -> tables(state.get()))
                             .column(
                                     "table_name",
@@ -169,10 +169,12 @@ public final class SystemTables {
                                     INTEGER,
                                     content -> content.table().partitions())
                             .column("row_count", BIGINT, TableSnapshot::rows)
-                            .column("bytes", BIGINT, TableSnapshot::bytes),
+                            .column("bytes", BIGINT, TableSnapshot::bytes)
+                            .about(content -> content.table().name()),
                     new SystemTable<StoredView>("system.views", (_, state) -> views(state.get()))
                             .column("view_name", TEXT, StoredView::name)
-                            .column("definition", TEXT, StoredView::query),
+                            .column("definition", TEXT, StoredView::query)
+                            .about(StoredView::name),
                     new SystemTable<StoredViews.OldView>("system.old_views", (_, state) -> StoredViews.old(state.get()))
                             .column("view_name", TEXT, old -> old.view().name())
                             .column("dialect", INTEGER, old -> old.view().dialect())
@@ -183,7 +185,8 @@ public final class SystemTables {
                             .column(
                                     "problem",
                                     TEXT,
-                                    old -> old.outcome() instanceof ViewUpgrade.Lost lost ? lost.reason() : null),
+                                    old -> old.outcome() instanceof ViewUpgrade.Lost lost ? lost.reason() : null)
+                            .about(old -> old.view().name()),
                     new SystemTable<SavedAggregate>("system.aggregates", (_, state) -> aggregates(state.get()))
                             .column(
                                     "name",
@@ -191,38 +194,10 @@ public final class SystemTables {
                                     saved -> saved.function().definition().name())
                             .column("proved", BOOLEAN, SavedAggregate::isProved)
                             .column("verdict", TEXT, SavedAggregate::verdict)
-                            .column("definition", TEXT, SavedAggregate::text),
-                    new SystemTable<TableColumn>("system.columns", (_, state) -> columns(state.get()))
-                            .column("table_name", TEXT, entry -> entry.table().name())
-                            .column("ordinal_position", INTEGER, entry -> entry.ordinal() + 1)
-                            .column("column_name", TEXT, entry -> entry.column().name())
-                            .column(
-                                    "data_type",
-                                    TEXT,
-                                    entry -> entry.column().longest() > 0
-                                            ? "CHARACTER VARYING("
-                                                    + entry.column().longest() + ")"
-                                            : entry.column().type().toString())
-                            .column(
-                                    "kind",
-                                    TEXT,
-                                    entry -> entry.column().type().kind().name())
-                            .column(
-                                    "digits",
-                                    INTEGER,
-                                    entry -> entry.column().type().precision())
-                            .column(
-                                    "decimals",
-                                    INTEGER,
-                                    entry -> entry.column().type().scale())
-                            .column("nullable", BOOLEAN, entry -> entry.column().nullable())
-                            .column(
-                                    "refuses_rounding",
-                                    BOOLEAN,
-                                    entry -> entry.column().refusesRounding()))
+                            .column("definition", TEXT, SavedAggregate::text))
             .toList();
 
-    private static final Map<String, SystemTable<?>> ALL = Stream.concat(OWN.stream(), PostgresCatalog.tables())
+    private static final Map<String, SystemTable<?>> ALL = Stream.concat(OWN.stream(), ObjectTables.all())
             .collect(Collectors.toMap(SystemTable::name, Function.identity()));
 
     private final Catalog catalog;
@@ -242,14 +217,14 @@ public final class SystemTables {
     }
 
     /** Replaces every scan of a system table with its rows. Two scans of one table see the same rows. */
-    public Plan fillIn(Plan plan, Supplier<CatalogState> state, Account account) {
+    public Plan fillIn(Plan plan, Viewer viewer) {
         Map<String, List<List<Object>>> contents = new HashMap<>();
         return Plans.transformUp(plan, step -> {
             if (!(step instanceof Plan.Scan scan && ALL.containsKey(scan.table().name()))) {
                 return step;
             }
             List<List<Object>> rows = contents.computeIfAbsent(
-                    scan.table().name(), name -> ALL.get(name).rows(this, state, account));
+                    scan.table().name(), name -> ALL.get(name).rows(this, viewer));
             return new Plan.Rows(
                     scan.columns(),
                     IntStream.range(0, rows.size())
@@ -262,25 +237,8 @@ public final class SystemTables {
         });
     }
 
-    static Stream<PostgresCatalog.Relation> relations(CatalogState state) {
-        return Stream.of(
-                        tables(state)
-                                .map(TableSnapshot::table)
-                                .map(table ->
-                                        new PostgresCatalog.Relation("public", table.name(), false, table.columns())),
-                        views(state)
-                                .map(view -> new PostgresCatalog.Relation(
-                                        "public",
-                                        view.name(),
-                                        true,
-                                        view.columns().stream()
-                                                .map(Column::orNull)
-                                                .toList())),
-                        ALL.values().stream()
-                                .map(SystemTable::definition)
-                                .map(table -> new PostgresCatalog.Relation(
-                                        "system", table.name().substring("system.".length()), true, table.columns())))
-                .flatMap(Function.identity());
+    static Stream<Table> definitions() {
+        return ALL.values().stream().map(SystemTable::definition);
     }
 
     private static Stream<Allowance> allowances(Users all) {
@@ -318,23 +276,6 @@ public final class SystemTables {
 
     private static Stream<StoredView> views(CatalogState state) {
         return state.views().values().stream();
-    }
-
-    private static Stream<TableColumn> columns(CatalogState state) {
-        return Stream.concat(
-                        tables(state).map(TableSnapshot::table),
-                        views(state)
-                                .map(view -> new Table(
-                                        -1,
-                                        view.name(),
-                                        view.columns().stream()
-                                                .map(Column::orNull)
-                                                .toList(),
-                                        List.of(),
-                                        1)))
-                .flatMap(table -> IntStream.range(0, table.columns().size())
-                        .mapToObj(ordinal ->
-                                new TableColumn(table, ordinal, table.columns().get(ordinal))));
     }
 
     private static String keyText(Table table) {

@@ -25,8 +25,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.pcollections.PSortedMap;
 
@@ -38,19 +41,20 @@ final class CommandRules {
     private final long version;
 
     private final long clockMillis;
+    private final List<Deletion> deletions = new ArrayList<>();
     private long identity;
     private List<Member> members;
     private Tables tables;
     private Views views;
     private Users users;
+    private Registry registry;
     private PSortedMap<String, byte[]> aggregates;
     private PSortedMap<Long, Upload> uploads;
     private LoadIds loads;
     private SavedLoads savedLoads;
 
-    private CommandRules(CatalogState before, long clockMillis) {
-        this(before, before.version() + 1, clockMillis);
-    }
+    /** Whose command it is. The cluster's own commands are as the operator's of an earlier release. */
+    private Rights rights = Rights.OPERATOR;
 
     private CommandRules(CatalogState before, long version, long clockMillis) {
         this.version = version;
@@ -60,6 +64,7 @@ final class CommandRules {
         this.tables = before.tables;
         this.views = before.views;
         this.users = before.users();
+        this.registry = before.registry;
         this.aggregates = before.aggregates();
         this.uploads = before.uploads();
         this.loads = before.loads.forgetBefore(this.clockMillis - LOAD_IDS_KEPT.toMillis());
@@ -67,12 +72,27 @@ final class CommandRules {
     }
 
     static CatalogState.Step apply(CatalogState before, Command command, long clockMillis) {
+        long version = before.version() + 1;
+        if (!(command instanceof Command.Together(List<Command> commands)) || commands == null) {
+            return apply(before, command, version, clockMillis);
+        }
+        CatalogState state = new CommandRules(before, version, clockMillis).state();
+        List<Outcome> outcomes = new ArrayList<>();
+        for (Command each : commands) {
+            CatalogState.Step step = apply(state, Command.Together.admits(each) ? each : command, version, clockMillis);
+            state = step.state();
+            outcomes.add(step.outcome());
+        }
+        return new CatalogState.Step(state, new Outcome.Each(outcomes), List.of());
+    }
+
+    private static CatalogState.Step apply(CatalogState before, Command command, long version, long clockMillis) {
         try {
             WellFormed.check(command);
-            CommandRules commandRules = new CommandRules(before, clockMillis);
+            CommandRules commandRules = new CommandRules(before, version, clockMillis);
             return commandRules.finish(commandRules.run(command));
         } catch (Refusal refusal) {
-            return new CommandRules(before, clockMillis).finish(refusal.outcome());
+            return new CommandRules(before, version, clockMillis).finish(refusal.outcome());
         } catch (RuntimeException bug) {
             if (isThisNodesTrouble(bug)) {
                 throw bug;
@@ -80,7 +100,8 @@ final class CommandRules {
             // A logged command is replayed for ever, so it must never stop a node. Should the bug be this node's alone,
             // its lineage will differ from the others'.
             String message = "a malformed command raised " + bug.getClass().getName();
-            return new CommandRules(before, clockMillis).finish(new Outcome.Refused(SqlState.INTERNAL, message));
+            return new CommandRules(before, version, clockMillis)
+                    .finish(new Outcome.Refused(SqlState.INTERNAL, message));
         }
     }
 
@@ -91,19 +112,31 @@ final class CommandRules {
                 || failure.getCause() != null && isThisNodesTrouble(failure.getCause());
     }
 
-    static CatalogState preview(CatalogState before, List<TransactionStep> steps) {
+    static CatalogState preview(CatalogState before, List<TransactionStep> steps, Rights rights) {
         CommandRules rules = new CommandRules(before, before.version(), before.clockMillis());
+        rules.rights = rights;
         steps.forEach(rules::take);
         return rules.state();
     }
 
     private CatalogState.Step finish(Outcome outcome) {
-        return new CatalogState.Step(state(), outcome);
+        return new CatalogState.Step(state(), outcome, deletions);
     }
 
     private CatalogState state() {
         return new CatalogState(
-                identity, version, clockMillis, members, tables, aggregates, uploads, loads, savedLoads, views, users);
+                identity,
+                version,
+                clockMillis,
+                members,
+                tables,
+                aggregates,
+                uploads,
+                loads,
+                savedLoads,
+                views,
+                users,
+                registry);
     }
 
     private Outcome run(Command command) {
@@ -121,7 +154,8 @@ final class CommandRules {
                 views = old.marked(views);
                 yield saved(0);
             }
-            case BeginUpload(int owner) -> begin(owner);
+            case BeginUpload(int owner, boolean isLease) -> begin(owner, isLease);
+            case Command.Together _ -> throw new Refusal(SqlState.INTERNAL, "only commits of rows can share an entry");
             case AbortUpload(long upload) -> abort(upload);
             case CommitLoad load when isKnown(load.loadId()) -> repeat(load.upload());
             case CommitLoad load -> load(load.upload(), load.table(), load.segments(), load.loadId());
@@ -129,6 +163,7 @@ final class CommandRules {
             case CreateAndLoad load ->
                 load(load.upload(), create(load.table(), version), load.segments(), load.loadId());
             case MergeSegments merge -> merge(merge);
+            case Command.DealSegments deal -> deal(deal);
             case ChangeReplicas change -> changeReplicas(change);
             case Join(String host, int port) -> join(host, port);
             case Found founding -> found(founding);
@@ -141,22 +176,27 @@ final class CommandRules {
             case ChangeVoter change -> changeVoter(change);
             case CreateAggregate(String name, byte[] definition) -> createAggregate(name, definition);
             case Command.ChangeUsers(Users.Change change) -> {
-                users = users.apply(change, version);
+                changeUsers(change, version);
+                yield saved(0);
+            }
+            case Command.ChangeObjects(ObjectChange change) -> {
+                changeObjects(change, version);
                 yield saved(0);
             }
             case DropAggregate(String name, boolean ifExists) -> dropAggregate(name, ifExists);
-            case Command.CreateView create -> createView(create);
+            case Command.CreateView create -> createView(create, version);
             case Command.DropView drop -> dropViews(drop);
             case Command.CommitTransaction commit
             when isRepeat(commit) || isKnown(commit.loadId()) -> repeat(commit.upload());
             case Command.CommitTransaction commit -> commit(commit);
-            case Command.OnBehalf(Rights rights, Command change) -> onBehalf(rights, change);
+            case Command.OnBehalf(Rights asker, Command change) -> onBehalf(asker, change);
         };
     }
 
-    private Outcome onBehalf(Rights rights, Command change) {
-        rights.check(users);
+    private Outcome onBehalf(Rights asker, Command change) {
         CatalogState before = state();
+        asker.check(before);
+        rights = asker;
         Outcome outcome = run(change);
         Budget.of(members).checkGrowth(before, state());
         return outcome;
@@ -174,7 +214,7 @@ final class CommandRules {
                         .toList());
         commit.steps().forEach(this::take);
         remember(commit.loadId());
-        commit.load().ifPresent(this::keep);
+        commit.load().ifPresent(load -> keep(load, commit.steps()));
         return saved(0);
     }
 
@@ -182,10 +222,24 @@ final class CommandRules {
         return commit.load().isPresent() && new LoadRules(commit.load().get(), commit.steps(), state()).isRepeat();
     }
 
-    private void keep(Load load) {
+    private void keep(Load load, List<TransactionStep> steps) {
+        for (TransactionStep step : steps) {
+            if (step instanceof Append append
+                    && !append.segments().isEmpty()
+                    && rights.heedsOwners()
+                    && tables.byId().get(append.table()) instanceof StoredTable target
+                    && !load.rows().containsKey(target.table().name())) {
+                throw new Refusal(
+                        SqlState.CONCURRENT_CHANGE,
+                        "a table was renamed to \"" + target.table().name() + "\"");
+            }
+        }
         new TreeMap<>(load.rows()).forEach((name, rows) -> {
-            require(tables.ids().containsKey(name), "a load's table is missing");
-            savedLoads = savedLoads.plus(load.id(), tables.ids().get(name), rows, load.user(), clockMillis);
+            if (!tables.ids().containsKey(name)) {
+                throw new Refusal(SqlState.CONCURRENT_CHANGE, "\"" + name + "\" was renamed");
+            }
+            savedLoads = savedLoads.plus(
+                    load.id(), tables.ids().get(name), rows, load.user(), clockMillis, Member.commonRevision(members));
         });
         Budget.of(members).checkShare(state(), load.user());
     }
@@ -195,6 +249,10 @@ final class CommandRules {
             case Append(long table, List<Segment> segments) -> {
                 requireTable(table);
                 tables = tables.append(table, segments);
+            }
+            case TransactionStep.Delete delete -> {
+                requireTable(delete.table());
+                tables = DeleteRules.apply(delete, tables, clockMillis, deletions::add);
             }
             case Define(Command command, long id, List<Premise> premises) -> {
                 premises.forEach(this::requireStillTrue);
@@ -215,18 +273,71 @@ final class CommandRules {
                 require(!tables.byId().containsKey(id), "a table's id is not its own");
                 create(create, id);
             }
-            case Command.ChangeUsers(Users.Change change) -> users = users.apply(change, id);
-            case DropTable _,
-                    Command.DeclareScale _,
-                    Command.CreateView _,
-                    Command.DropView _,
-                    CreateAggregate _,
-                    DropAggregate _ -> run(command);
+            case Command.ChangeUsers(Users.Change change) -> changeUsers(change, id);
+            case Command.ChangeObjects(ObjectChange change) -> changeObjects(change, id);
+            case Command.CreateView create -> createView(create, id == 0 ? version : id);
+            case DropTable _, Command.DeclareScale _, Command.DropView _, CreateAggregate _, DropAggregate _ ->
+                run(command);
             default -> require(false, "a transaction cannot hold this command");
         }
     }
 
+    private ObjectRules objectRules() {
+        return new ObjectRules(directory(), rights.id(), version);
+    }
+
+    private Directory directory() {
+        return new Directory(tables, views, registry, users);
+    }
+
+    private void changeObjects(ObjectChange change, long newId) {
+        Directory after = objectRules().apply(change, newId);
+        tables = after.tables;
+        registry = after.registry;
+        setViews(after.views);
+    }
+
+    private void changeUsers(Users.Change change, long newId) {
+        Users after = users.apply(change, newId, rights.heedsOwners());
+        if (change instanceof Users.Drop) {
+            Set<Long> dropped = new TreeSet<>(users.ids());
+            dropped.removeAll(after.ids());
+            registry = objectRules().withoutUsers(dropped).registry;
+            boolean mayHaveOldLoads = rights.heedsOwners() && !loads.isEmpty();
+            after = after.withDropped(
+                    mayHaveOldLoads
+                            ? Stream.concat(users.dropped().stream(), dropped.stream())
+                                    .toList()
+                            : List.of());
+        }
+        users = after;
+    }
+
+    /** The details of any that are gone go too. */
+    private void setViews(Views after) {
+        if (after.byName().size() < views.byName().size()) {
+            Set<Long> gone =
+                    views.byName().values().stream().map(StoredView::id).collect(Collectors.toSet());
+            after.byName().values().forEach(view -> gone.remove(view.id()));
+            registry = registry.without(gone);
+        }
+        views = after;
+    }
+
+    private void giveOwner(CatalogObject relation) {
+        if (rights.heedsOwners()) {
+            registry = registry.with(relation.id(), objectRules().detailsOfNew(relation));
+        }
+    }
+
+    private void checkDrop(List<String> relations) {
+        if (rights.heedsOwners()) {
+            objectRules().checkDrop(relations);
+        }
+    }
+
     private long create(CreateTable create, long id) {
+        giveOwner(new CatalogObject(CatalogObject.Kind.TABLE, id, create.name()));
         if (tables.ids().containsKey(create.name()) || views.byName().containsKey(create.name())) {
             throw new Refusal(SqlState.DUPLICATE_TABLE, "relation \"" + create.name() + "\" already exists");
         }
@@ -243,32 +354,47 @@ final class CommandRules {
     }
 
     private Outcome drop(List<String> names, boolean ifExists, boolean cascade) {
+        checkDrop(names);
         for (String name : names.stream().distinct().toList()) {
             Long table = tables.ids().get(name);
             if (table != null) {
                 tables = tables.drop(table);
+                registry = registry.without(List.of(table));
             } else if (views.byName().containsKey(name)) {
                 throw new Refusal(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table. Use DROP VIEW.");
             } else if (!ifExists) {
                 throw new Refusal(SqlState.UNDEFINED_TABLE, "table \"" + name + "\" does not exist");
             }
         }
-        views = views.dropRelations(names, cascade, version);
+        setViews(views.dropRelations(names, cascade, version));
         return saved(0);
     }
 
-    private Outcome createView(Command.CreateView create) {
+    private Outcome createView(Command.CreateView create, long newId) {
         String name = create.view().name();
         if (tables.ids().containsKey(name)) {
             throw new Refusal(
                     create.replace() ? SqlState.WRONG_OBJECT_TYPE : SqlState.DUPLICATE_TABLE,
                     "table \"" + name + "\" already exists");
         }
-        views = views.create(create, version);
+        StoredView view = create.view();
+        StoredView old = views.byName().get(name);
+        if (old == null || !create.replace()) {
+            giveOwner(new CatalogObject(CatalogObject.Kind.VIEW, newId, name));
+        }
+        if (rights.heedsOwners()) {
+            ViewSources.check(view, directory());
+            view = view.withId(
+                    old == null || !create.replace()
+                            ? newId
+                            : objectRules().owned(old.id()).id());
+        }
+        views = views.create(new Command.CreateView(view, create.replace(), create.checkedAt()), version);
         return saved(0);
     }
 
     private Outcome dropViews(Command.DropView drop) {
+        checkDrop(drop.names());
         for (String name : drop.names()) {
             if (tables.ids().containsKey(name)) {
                 throw new Refusal(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a view. Use DROP TABLE.");
@@ -277,7 +403,7 @@ final class CommandRules {
                 throw new Refusal(SqlState.UNDEFINED_TABLE, "view \"" + name + "\" does not exist");
             }
         }
-        views = views.dropRelations(drop.names(), drop.cascade(), version);
+        setViews(views.dropRelations(drop.names(), drop.cascade(), version));
         return saved(0);
     }
 
@@ -298,8 +424,8 @@ final class CommandRules {
         return saved(0);
     }
 
-    private Outcome begin(int owner) {
-        uploads = uploads.plus(version, new Upload(version, owner));
+    private Outcome begin(int owner, boolean isLease) {
+        uploads = uploads.plus(version, new Upload(version, owner, Map.of(), isLease));
         return saved(version);
     }
 
@@ -326,7 +452,7 @@ final class CommandRules {
     }
 
     private Outcome repeat(long upload) {
-        uploads = uploads.minus(upload);
+        useUp(upload);
         return new Outcome.Saved(version, 0, true);
     }
 
@@ -354,6 +480,13 @@ final class CommandRules {
                 command.table(),
                 command.merges().stream().map(Merge::merged).toList());
         tables = new SegmentRules(tables, members).merge(command);
+        return saved(command.table());
+    }
+
+    private Outcome deal(Command.DealSegments command) {
+        Vouching.check(command, uploads);
+        end(command.upload(), command.table(), command.children());
+        tables = new DealRules(tables, members).deal(command);
         return saved(command.table());
     }
 
@@ -388,7 +521,13 @@ final class CommandRules {
         if (!uploads.containsKey(upload)) {
             throw new Refusal(SqlState.UNREACHABLE, "the write was abandoned before it could commit");
         }
-        uploads = uploads.minus(upload);
+        useUp(upload);
+    }
+
+    private void useUp(long upload) {
+        if (uploads.get(upload) instanceof Upload open && !open.isLease()) {
+            uploads = uploads.minus(upload);
+        }
     }
 
     private Outcome changeReplicas(ChangeReplicas command) {

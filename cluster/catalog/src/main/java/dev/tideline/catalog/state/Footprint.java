@@ -5,6 +5,8 @@ import static java.util.function.Predicate.not;
 import dev.tideline.catalog.state.TransactionStep.Append;
 import dev.tideline.catalog.state.TransactionStep.Define;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.table.Alteration;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -21,6 +23,7 @@ public final class Footprint {
     private static final long OBJECT = 2048;
 
     private static final long COLUMN = 128;
+    private static final long GRANT = 32;
     private static final long PARTITION = 8;
     private static final long PAGE = 192;
     private static final long INDEXED_SEGMENT = 12;
@@ -30,6 +33,8 @@ public final class Footprint {
     private static final long LOAD_ID = 64;
     /** Likewise, with sixteen more for its checksum. */
     private static final long SAVED_LOAD = 128;
+    /** Sixteen bytes in a {@link LoadPack}, which a snapshot does not copy. */
+    private static final long SMALL_SAVED_LOAD = 24;
     /** Text is copied several times on its way to and from a snapshot. */
     private static final long CHARACTER = 8;
 
@@ -57,6 +62,8 @@ public final class Footprint {
                 OBJECT + texts(grant.names()) + CHARACTER * grant.roles().size();
             case Command.ChangeUsers(Users.Create create) ->
                 OBJECT + CHARACTER * create.roles().size();
+            case Command.ChangeUsers(Users.Join join) -> OBJECT + texts(join.names()) + texts(join.groups());
+            case Command.ChangeObjects _ -> OBJECT + CHARACTER * Entry.COMMANDS.encode(command).length;
             default -> OBJECT;
         };
     }
@@ -71,7 +78,13 @@ public final class Footprint {
     }
 
     static long of(Table table) {
-        return table(table.name(), table.columns(), table.partitions());
+        return table(table.name(), table.columns(), table.partitions())
+                + table.alterations().stream()
+                        .mapToLong(change ->
+                                change instanceof Alteration.Added added && added.value() instanceof String value
+                                        ? text(value)
+                                        : 0)
+                        .sum();
     }
 
     static long definitions(CatalogState state) {
@@ -80,7 +93,23 @@ public final class Footprint {
                 + state.aggregates().entrySet().stream()
                         .mapToLong(saved -> aggregate(saved.getKey(), saved.getValue()))
                         .sum()
-                + OBJECT * state.users().byName().size();
+                + OBJECT * state.users().byName().size()
+                + GRANT
+                        * state.users().byName().values().stream()
+                                .mapToLong(user -> user.groups().size())
+                                .sum()
+                + OBJECT * state.registry.schemas().size()
+                + state.registry.details().values().stream()
+                        .mapToLong(Footprint::of)
+                        .sum();
+    }
+
+    private static long of(Details details) {
+        return GRANT * (details.grants().size() + details.futureGrants().size())
+                + texts(List.copyOf(details.comments().values()))
+                + texts(details.defaults().values().stream()
+                        .map(Details.ColumnDefault::text)
+                        .toList());
     }
 
     static long segmentLists(CatalogState state) {
@@ -111,7 +140,7 @@ public final class Footprint {
         for (int partition = 0; before != after && partition < before.table().partitions(); partition++) {
             bytes += PARTITION + droppedPages(before.pages(partition), after.pages(partition));
         }
-        return bytes;
+        return bytes + droppedPages(before.pages(Segment.FRESH), after.pages(Segment.FRESH));
     }
 
     private static long droppedPages(List<SegmentPage> before, List<SegmentPage> after) {
@@ -145,11 +174,14 @@ public final class Footprint {
     /** Those that are not yet packed are few. */
     static long loadIds(CatalogState state) {
         return LOAD_ID * LoadIds.IDS_PER_PACK * state.loads.packs().size()
-                + SAVED_LOAD * state.savedLoads.packedItems();
+                + SAVED_LOAD * state.savedLoads.packedItems()
+                + SMALL_SAVED_LOAD * state.savedLoads.smallItems();
     }
 
     static long loadIds(CatalogState state, long user) {
-        return LOAD_ID * state.loads.packedKeysOf(user) + SAVED_LOAD * state.savedLoads.packedItemsOf(user);
+        return LOAD_ID * state.loads.packedKeysOf(user)
+                + SAVED_LOAD * state.savedLoads.packedItemsOf(user)
+                + SMALL_SAVED_LOAD * state.savedLoads.smallItemsOf(user);
     }
 
     /** A new view's premises repeat the views that it names, as often as it is made. What is dropped is repeated once. */
@@ -174,7 +206,12 @@ public final class Footprint {
                 + text(view.query())
                 + columns(view.columns())
                 + texts(view.relations())
-                + texts(view.aggregates());
+                + texts(view.aggregates())
+                + view.sources().stream()
+                        .mapToLong(source -> texts(source.columns().stream()
+                                .map(ViewSource.SourceColumn::name)
+                                .toList()))
+                        .sum();
     }
 
     private static long table(String name, List<Column> columns, int partitions) {

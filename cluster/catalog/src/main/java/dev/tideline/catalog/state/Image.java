@@ -16,7 +16,7 @@ import org.pcollections.TreePMap;
 
 /**
  * A whole {@link History}, for a snapshot file or a node that is far behind. It travels as parts: this record in slices,
- * an empty part, and then the tables' pages. Those are the arrays that are in use, so an image takes little memory.
+ * an empty part, and then the tables' pages and the packs of load ids. Those are the arrays that are in use, so an image takes little memory.
  */
 record Image(
         long identity,
@@ -32,7 +32,8 @@ record Image(
         List<Remembered> outcomes,
         Map<String, History.Unfinished> unfinished,
         Lineage.Saved lineage,
-        @Since(5) Optional<SavedLoads.Stored> savedLoads) {
+        @Since(5) Optional<SavedLoads.Stored> savedLoads,
+        @Since(6) Optional<Registry> registry) {
     private static final Codec<Image> CODEC = Codec.stored(Image.class);
 
     record TableImage(Table table, long arrivals, int pages) {}
@@ -51,6 +52,7 @@ record Image(
                 .byId()
                 .values()
                 .forEach(stored -> stored.snapshot().pages().forEach(page -> parts.add(page.encoded())));
+        history.state().savedLoads.smallPacks().forEach(pack -> parts.add(pack.bytes()));
         return parts;
     }
 
@@ -92,7 +94,8 @@ record Image(
                         .toList(),
                 history.unfinished,
                 history.lineage().saved(),
-                Optional.of(state.savedLoads.stored()));
+                Optional.of(state.savedLoads.stored()),
+                Optional.of(state.registry));
     }
 
     private History toHistory(Iterator<byte[]> parts) {
@@ -117,9 +120,10 @@ record Image(
                 TreePMap.from(aggregates),
                 TreePMap.from(uploads),
                 loads.restore(),
-                savedLoads.map(SavedLoads.Stored::restore).orElse(SavedLoads.EMPTY),
+                savedLoads.map(stored -> stored.restore(() -> next(parts))).orElse(SavedLoads.EMPTY),
                 views,
-                users);
+                users,
+                registry.orElse(Registry.EMPTY));
         return new History(state, remembered, TreePMap.from(unfinished), Lineage.restore(lineage, version));
     }
 }

@@ -8,6 +8,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
+import dev.tideline.storage.cluster.Leases;
 import dev.tideline.storage.cluster.Uploads;
 import dev.tideline.storage.disk.FileBytes;
 import dev.tideline.storage.placement.Placement;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -77,6 +79,23 @@ public final class Staging implements AutoCloseable {
         return ticket().upload();
     }
 
+    /** For a transaction that is committing. Unless it has an upload already, it takes a share in the node's lease. */
+    public void useLeaseIfAny(Leases leases) {
+        if (ticket == null) {
+            ticket = leases.share().orElse(null);
+        }
+    }
+
+    /** What makes another staging under the same upload, on any thread, for as long as that is in use. */
+    Supplier<Optional<Staging>> siblings() {
+        Uploads.Ticket shared = ticket();
+        return () -> {
+            Staging sibling = new Staging(catalog, uploads, replicator, replicas, memory);
+            sibling.ticket = shared;
+            return Optional.of(sibling).filter(_ -> shared.share());
+        };
+    }
+
     /** For a new table or user. */
     public long nextObjectId() {
         return ticket().nextObjectId();
@@ -90,9 +109,23 @@ public final class Staging implements AutoCloseable {
     public long add(Table table, int partition, long rowsBefore, long tableRows, EncodedSegment file) {
         long id = ticket().nextSegmentId();
         Placement placement = Placement.of(table.partitions(), catalog.local().members());
-        int shard = Shards.of(
-                rowsBefore, file.rows(), Shards.count(rowsBefore + file.rows(), tableRows, placement.nodes()));
+        // Each gateway keeps to a few nodes for its fresh segments, so its connections stay warm.
+        int shard = partition == Segment.FRESH
+                ? catalog.self()
+                : Shards.of(
+                        rowsBefore, file.rows(), Shards.count(rowsBefore + file.rows(), tableRows, placement.nodes()));
         enqueue(table, ReplicationFile.of(id, partition, file, COPIES, targets(placement, partition, shard)));
+        return id;
+    }
+
+    /** Takes a merge of fresh segments. Many nodes may borrow it, so these are spread over the whole cluster. */
+    public long addMerged(Table table, EncodedSegment file) {
+        long id = ticket().nextSegmentId();
+        Placement placement = Placement.of(table.partitions(), catalog.local().members());
+        enqueue(
+                table,
+                ReplicationFile.of(
+                        id, Segment.FRESH, file, COPIES, targets(placement, Segment.FRESH, Long.hashCode(id))));
         return id;
     }
 
@@ -208,9 +241,11 @@ public final class Staging implements AutoCloseable {
     }
 
     static SqlException tooFewReplicas(Table table, Segment segment) {
-        return new SqlException(
-                SqlState.UNREACHABLE, """
-                Partition %d of %s needs three replicas, but only nodes %s could store it; the others are \
-                unreachable or out of disk space. Nothing was saved.""".formatted(segment.partition(), table.name(), segment.replicas()));
+        return new SqlException(SqlState.UNREACHABLE, """
+                %s of %s needs three replicas, but only nodes %s could store it; the others are \
+                unreachable or out of disk space. Nothing was saved.""".formatted(
+                        segment.isFresh() ? "A fresh segment" : "Partition " + segment.partition(),
+                        table.name(),
+                        segment.replicas()));
     }
 }

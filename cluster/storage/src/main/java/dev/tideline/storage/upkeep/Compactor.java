@@ -3,9 +3,7 @@ package dev.tideline.storage.upkeep;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
-import dev.tideline.catalog.state.Command;
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.Column;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentReader;
@@ -15,6 +13,7 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Uploads;
+import dev.tideline.storage.deletes.Rewrites;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.shipping.ReplicationFile;
@@ -48,6 +47,7 @@ public final class Compactor {
     private final Uploads uploads;
     private final SegmentStore store;
     private final Replicator replicator;
+    private final Rewrites rewrites;
     private final LoadMemory memory;
 
     public Compactor(
@@ -56,7 +56,9 @@ public final class Compactor {
             Uploads uploads,
             SegmentStore store,
             Replicator replicator,
-            LoadMemory memory) {
+            LoadMemory memory,
+            Rewrites rewrites) {
+        this.rewrites = rewrites;
         this.peers = peers;
         this.catalog = catalog;
         this.uploads = uploads;
@@ -84,17 +86,13 @@ public final class Compactor {
                 });
             }
             List<Segment> shipped = replicator.ship(ticket.upload(), cargo);
-            List<Command.Merge> swaps = new ArrayList<>();
+            List<Rewrites.Rewrite> swaps = new ArrayList<>();
             for (int i = 0; i < shipped.size(); i++) {
                 if (shipped.get(i).replicas().size() >= COPIES) {
-                    List<Long> parts =
-                            started.get(i).segments().stream().map(Segment::id).toList();
-                    swaps.add(new Command.Merge(parts, shipped.get(i)));
+                    swaps.add(new Rewrites.Rewrite(started.get(i).segments(), List.of(shipped.get(i))));
                 }
             }
-            catalog.submit(new Command.MergeSegments(ticket.upload(), table.id(), swaps))
-                    .orThrow();
-            return !swaps.isEmpty();
+            return rewrites.merge(ticket.upload(), table.id(), swaps);
         }
     }
 
@@ -129,7 +127,6 @@ public final class Compactor {
                     .readAll()
                     .forEach(rows -> batches.add(OlderRows.complete(table, rows)));
         }
-        return Optional.of(
-                SegmentWriter.encode(table.columns().stream().map(Column::type).toList(), batches));
+        return Optional.of(SegmentWriter.encode(table, batches));
     }
 }

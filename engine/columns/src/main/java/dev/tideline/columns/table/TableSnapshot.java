@@ -3,12 +3,16 @@ package dev.tideline.columns.table;
 import dev.tideline.columns.Droppable;
 import dev.tideline.columns.table.SegmentPage.Placed;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -19,23 +23,27 @@ public final class TableSnapshot implements TableStatistics {
     /** Unpacked, a segment takes ten times the memory, so only a small table keeps its list for the next query. */
     private static final int MOST_KEPT_UNPACKED = 16_384;
 
-    private record Totals(int segments, long rows, long bytes, int pages, long pageBytes, long summaries) {}
-
     private final Table table;
+    /** The pages of each partition, and then those of the fresh segments. */
     private final List<List<SegmentPage>> partitions;
+
     private final long arrivals;
-    private final Droppable<Map<Integer, Summary>> summaries = new Droppable<>();
-    private final Droppable<Map<Integer, ZoneMaps>> pageMarks = new Droppable<>();
+    private final PageSums dealt;
+    private final PageSums fresh;
     private final Droppable<SegmentList> kept = new Droppable<>();
-    private volatile List<SegmentPage> pageList;
-    private volatile Totals totals;
 
     /** Takes the segments in the order in which their rows arrived. */
     public TableSnapshot(Table table, List<Segment> segments) {
-        this(table, appended(Collections.nCopies(table.partitions(), List.of()), 0, segments), segments.size());
+        this(table, appended(noPages(table), 0, segments), segments.size());
     }
 
     private TableSnapshot(Table table, List<List<SegmentPage>> partitions, long arrivals) {
+        this(table, partitions, sumsOfPartitions(partitions), arrivals);
+    }
+
+    private TableSnapshot(Table table, List<List<SegmentPage>> partitions, PageSums dealt, long arrivals) {
+        this.dealt = dealt;
+        this.fresh = new PageSums(List.of(partitions.getLast()));
         this.table = table;
         this.partitions = partitions;
         this.arrivals = arrivals;
@@ -46,8 +54,8 @@ public final class TableSnapshot implements TableStatistics {
         Map<Integer, List<SegmentPage>> found = new HashMap<>();
         pages.forEach(page ->
                 found.computeIfAbsent(page.partition(), _ -> new ArrayList<>()).add(page));
-        List<List<SegmentPage>> partitions = new ArrayList<>(Collections.nCopies(table.partitions(), List.of()));
-        found.forEach((partition, own) -> partitions.set(partition, List.copyOf(own)));
+        List<List<SegmentPage>> partitions = new ArrayList<>(noPages(table));
+        found.forEach((partition, own) -> partitions.set(slot(partitions, partition), List.copyOf(own)));
         return new TableSnapshot(table, partitions, arrivals);
     }
 
@@ -55,38 +63,31 @@ public final class TableSnapshot implements TableStatistics {
         return table;
     }
 
-    /** Later snapshots give the very same list for as long as the partition does not change. */
+    /**
+     * Of one partition, apart from its rows in fresh segments, whose pages {@link Segment#FRESH} gives. Later snapshots
+     * give the very same list for as long as it does not change.
+     */
     public List<SegmentPage> pages(int partition) {
-        return partitions.get(partition);
+        return partitions.get(slot(partitions, partition));
     }
 
     public Optional<SegmentPage> page(int partition, long digest) {
         return pagesIfAny(partition).filter(page -> page.digest() == digest).findFirst();
     }
 
-    /** By partition. */
+    /** By partition, and the fresh ones last. */
     public Stream<SegmentPage> pages() {
         return partitions.stream().flatMap(List::stream);
     }
 
-    /** The {@link #pages()}, numbered as in {@link #pageMarks}. */
+    /** The pages but for the fresh ones, numbered as in {@link #pageMarks}. */
     public List<SegmentPage> pageList() {
-        if (pageList == null) {
-            pageList = pages().toList();
-        }
-        return pageList;
+        return dealt.pages();
     }
 
-    /** All pages' bounds in one place, so that a filter can rule pages out without visiting each. */
+    /** Those pages' bounds in one place, so that a filter can rule pages out without visiting each. */
     public ZoneMaps pageMarks(int column) {
-        ColumnStatistics whole = statistics(column);
-        return pageMarks
-                .get(ConcurrentHashMap::new)
-                .computeIfAbsent(
-                        column,
-                        _ -> ZoneMaps.of(
-                                whole,
-                                pages().map(page -> page.statistics(column)).toArray(ColumnStatistics[]::new)));
+        return dealt.marks(column);
     }
 
     public SegmentList segments() {
@@ -108,22 +109,30 @@ public final class TableSnapshot implements TableStatistics {
                 .findFirst();
     }
 
+    /** Those of a partition that have one of these ids. */
+    public Stream<Segment> segments(int partition, Set<Long> ids) {
+        return pagesIfAny(partition)
+                .filter(page -> ids.stream().anyMatch(page::mayHave))
+                .flatMap(page -> page.segments().stream())
+                .filter(segment -> ids.contains(segment.id()));
+    }
+
     public int segmentCount() {
-        return totals().segments();
+        return (int) total(PageSums.Totals::segments);
     }
 
     public int pageCount() {
-        return totals().pages();
+        return (int) total(PageSums.Totals::pages);
     }
 
     /** What the list of segments takes, packed. */
     public long pageBytes() {
-        return totals().pageBytes();
+        return total(PageSums.Totals::pageBytes);
     }
 
     /** How many columns' summaries the pages keep beside those bytes. */
     public long summaryCount() {
-        return totals().summaries();
+        return total(PageSums.Totals::summaries);
     }
 
     /** How many segments have ever been appended. */
@@ -138,16 +147,16 @@ public final class TableSnapshot implements TableStatistics {
 
     @Override
     public long rows() {
-        return totals().rows();
+        return total(PageSums.Totals::rows);
     }
 
     /** Those of the {@link #rows} that are masked. */
     public long deletedRows() {
-        return pages().mapToLong(SegmentPage::deletedRows).sum();
+        return total(PageSums.Totals::deletedRows);
     }
 
     public long bytes() {
-        return totals().bytes();
+        return total(PageSums.Totals::bytes);
     }
 
     @Override
@@ -156,7 +165,7 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     public ColumnStatistics statistics(int partition, int column) {
-        return summarise(pages(partition).stream(), column).merged();
+        return PageSums.summarise(pages(partition).stream(), column).merged();
     }
 
     /** The bounds that lie within every segment's, or {@link ColumnStatistics#EMPTY}. They tell no segments apart. */
@@ -165,14 +174,26 @@ public final class TableSnapshot implements TableStatistics {
     }
 
     public TableSnapshot append(List<Segment> added) {
-        return new TableSnapshot(table, appended(partitions, arrivals, completed(added)), arrivals + added.size());
+        return with(
+                appended(partitions, arrivals, completed(added)),
+                added.stream().allMatch(Segment::isFresh),
+                arrivals + added.size());
     }
 
     /** Takes, by partition and then by id, what is to stand in a segment's place: one of its partition, or nothing. */
     public TableSnapshot replace(Map<Integer, Map<Long, Optional<Segment>>> changes) {
         List<List<SegmentPage>> changed = new ArrayList<>(partitions);
-        changes.forEach((partition, own) -> changed.set(partition, Pages.replace(pages(partition), completed(own))));
-        return new TableSnapshot(table, changed, arrivals);
+        changes.forEach((partition, own) ->
+                changed.set(slot(changed, partition), Pages.replace(pages(partition), completed(own))));
+        return with(changed, Set.of(Segment.FRESH).containsAll(changes.keySet()), arrivals);
+    }
+
+    /** Adds segments whose rows the table had already, in fresh ones. So they are no {@link #arrivals}. */
+    public TableSnapshot withDealt(List<Segment> children) {
+        List<Placed> placed = completed(children).stream()
+                .map(child -> new Placed(arrivals - 1, child))
+                .toList();
+        return new TableSnapshot(table, appended(partitions, placed), arrivals);
     }
 
     /** The same rows under another definition. If that has more columns, every page is packed again. */
@@ -207,56 +228,63 @@ public final class TableSnapshot implements TableStatistics {
 
     /** A query may be reading another table of this name, with more partitions: one since dropped, or not yet committed. */
     private Stream<SegmentPage> pagesIfAny(int partition) {
-        return partition < partitions.size() ? pages(partition).stream() : Stream.empty();
+        return partition < table.partitions() || partition == Segment.FRESH
+                ? pages(partition).stream()
+                : Stream.empty();
+    }
+
+    private static List<List<SegmentPage>> noPages(Table table) {
+        return Collections.nCopies(table.partitions() + 1, List.of());
+    }
+
+    private static int slot(List<List<SegmentPage>> pages, int partition) {
+        return partition == Segment.FRESH ? pages.size() - 1 : Objects.checkIndex(partition, pages.size() - 1);
     }
 
     private static List<List<SegmentPage>> appended(List<List<SegmentPage>> before, long place, List<Segment> added) {
+        return appended(
+                before,
+                IntStream.range(0, added.size())
+                        .mapToObj(index -> new Placed(place + index, added.get(index)))
+                        .toList());
+    }
+
+    private static List<List<SegmentPage>> appended(List<List<SegmentPage>> before, List<Placed> added) {
         if (added.isEmpty()) {
             return before;
         }
         Map<Integer, List<Placed>> byPartition = new HashMap<>();
-        for (Segment segment : added) {
+        for (Placed entry : added) {
             byPartition
-                    .computeIfAbsent(segment.partition(), _ -> new ArrayList<>())
-                    .add(new Placed(place++, segment));
+                    .computeIfAbsent(slot(before, entry.segment().partition()), _ -> new ArrayList<>())
+                    .add(entry);
         }
         List<List<SegmentPage>> after = new ArrayList<>(before);
-        byPartition.forEach((partition, own) -> after.set(partition, Pages.append(before.get(partition), own)));
+        byPartition.forEach((slot, own) -> after.set(slot, Pages.append(before.get(slot), own)));
         return after;
     }
 
     private SegmentList listSegments() {
-        return new SegmentList(pages().map(SegmentList.Slice::whole).toList());
+        BitSet all = new BitSet();
+        all.set(0, table.partitions());
+        return new SegmentList(pages().map(SegmentList.Slice::whole).toList(), all);
     }
 
     private Summary summary(int column) {
-        return summaries.get(ConcurrentHashMap::new).computeIfAbsent(column, _ -> summarise(pages(), column));
+        return pages(Segment.FRESH).isEmpty()
+                ? dealt.summary(column)
+                : dealt.summary(column).plus(fresh.summary(column));
     }
 
-    private static Summary summarise(Stream<SegmentPage> pages, int column) {
-        return pages.map(page -> page.summary(column)).reduce(Summary.NONE, Summary::plus);
+    private long total(ToLongFunction<PageSums.Totals> part) {
+        return part.applyAsLong(dealt.totals()) + part.applyAsLong(fresh.totals());
     }
 
-    private Totals totals() {
-        if (totals == null) {
-            int segments = 0;
-            long rows = 0;
-            long bytes = 0;
-            int pages = 0;
-            long pageBytes = 0;
-            long summarised = 0;
-            for (List<SegmentPage> partition : partitions) {
-                for (SegmentPage page : partition) {
-                    segments += page.size();
-                    rows += page.rows();
-                    bytes += page.bytes();
-                    pages++;
-                    summarised += page.summaryCount();
-                    pageBytes += page.encoded().length;
-                }
-            }
-            totals = new Totals(segments, rows, bytes, pages, pageBytes, summarised);
-        }
-        return totals;
+    private static PageSums sumsOfPartitions(List<List<SegmentPage>> pages) {
+        return new PageSums(pages.subList(0, pages.size() - 1));
+    }
+
+    private TableSnapshot with(List<List<SegmentPage>> changed, boolean onlyFresh, long arrivals) {
+        return new TableSnapshot(table, changed, onlyFresh ? dealt : sumsOfPartitions(changed), arrivals);
     }
 }

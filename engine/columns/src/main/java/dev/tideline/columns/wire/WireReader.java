@@ -13,16 +13,29 @@ public final class WireReader {
     private static final int MAX_DEPTH = 5000;
 
     private final byte[] bytes;
+    private final int end;
     private int position;
     private int depth;
     private int signature;
 
     public WireReader(byte[] bytes) {
+        this(bytes, 0, bytes.length);
+    }
+
+    /** Reads only a part of the array. */
+    public WireReader(byte[] bytes, int from, int to) {
         this.bytes = bytes;
+        this.position = from;
+        this.end = to;
+    }
+
+    /** Where in the array the next byte is. */
+    public int position() {
+        return position;
     }
 
     public int remaining() {
-        return bytes.length - position;
+        return end - position;
     }
 
     public int readByte() {
@@ -77,7 +90,11 @@ public final class WireReader {
     }
 
     public void readBytes(byte[] target, int length) {
-        System.arraycopy(bytes, take(length), target, 0, length);
+        readBytes(target, 0, length);
+    }
+
+    public void readBytes(byte[] target, int at, int length) {
+        System.arraycopy(bytes, take(length), target, at, length);
     }
 
     public byte[] readSizedBytes() {
@@ -142,15 +159,34 @@ public final class WireReader {
     }
 
     public Dictionary readDictionary() {
-        long[] lengths = readLongs(readCount());
-        int[] offsets = new int[lengths.length + 1];
-        for (int code = 0; code < lengths.length; code++) {
+        int[] offsets = readOffsets(readCount());
+        int size = offsets.length - 1;
+        return new Dictionary(readBytes(offsets[size]), offsets, size);
+    }
+
+    /** So many lengths, and then the strings. Unless they are the lesser part of the bytes being read, they are not copied. */
+    Dictionary readStringsInPlace(int count) {
+        int[] offsets = readOffsets(count);
+        if (offsets[count] < bytes.length - bytes.length / 3) {
+            return new Dictionary(readBytes(offsets[count]), offsets, count);
+        }
+        int from = take(offsets[count]);
+        for (int code = 0; code <= count; code++) {
+            offsets[code] += from;
+        }
+        return new Dictionary(bytes, offsets, count);
+    }
+
+    private int[] readOffsets(int count) {
+        long[] lengths = readLongs(count);
+        int[] offsets = new int[count + 1];
+        for (int code = 0; code < count; code++) {
             if (lengths[code] < 0 || lengths[code] > remaining() - offsets[code]) {
                 throw new MalformedException("A string has an impossible length");
             }
             offsets[code + 1] = offsets[code] + (int) lengths[code];
         }
-        return new Dictionary(readBytes(offsets[lengths.length]), offsets, lengths.length);
+        return offsets;
     }
 
     int readTag() {

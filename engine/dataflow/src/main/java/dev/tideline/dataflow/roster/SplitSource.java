@@ -10,6 +10,7 @@ import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitListing;
 import dev.tideline.dataflow.protocol.SplitSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -153,6 +154,13 @@ public SortedMap<Integer, SplitSource> groupedBy(IntUnaryOperator groupOfNode) {
     /** For a scan, says which splits are of which partition, without making them. */
     public void forEachPartition(Stretch stretch) {
         bundles.forEach(bundle -> stretch.accept(bundle.partition(), bundle.first, bundle.first + bundle.size));
+    }
+
+    /** For a scan, the partition of each split, by its number. */
+    public int[] partitionOfEachSplit() {
+        int[] partitions = new int[size()];
+        forEachPartition((partition, from, to) -> Arrays.fill(partitions, from, to, partition));
+        return partitions;
     }
 
     /** All the work that is not a scan of stored segments. */

@@ -5,11 +5,14 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.plan.estimate.Pruning;
+import dev.tideline.plan.physical.Operation;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -122,6 +125,15 @@ final class Reachability {
                 partitions.add(scan.partition());
             }
         }
+        String fresh = "";
+        if (partitions.remove(Segment.FRESH) && job.fragment().source().operation() instanceof Operation.Scan read) {
+            Pruning.partitions(read.scan(), read.condition()).stream().forEach(partitions::add);
+            fresh = " The latest rows of these partitions are in fresh segments on those nodes.";
+        } else if (!job.fresh().isEmpty()) {
+            SortedSet<Integer> holders = new TreeSet<>();
+            job.fresh().values().forEach(files -> files.forEach(file -> holders.addAll(file.holders())));
+            fresh = " They must also reach fresh segments, on nodes %s.".formatted(holders);
+        }
         String named = partitions.stream()
                 .limit(MOST_PARTITIONS_NAMED)
                 .map(String::valueOf)
@@ -143,9 +155,9 @@ final class Reachability {
         }
         return new SqlException(
                 SqlState.UNREACHABLE,
-                ("%s: no replica delivered within %d ms (tried nodes %s). "
+                ("%s: no replica delivered within %d ms (tried nodes %s).%s "
                                 + "Rows already delivered are correct, but the result is incomplete. "
                                 + "Retry when a replica is back, or raise tideline.partition_deadline.")
-                        .formatted(subject, deadline / MILLISECOND, nodes));
+                        .formatted(subject, deadline / MILLISECOND, nodes, fresh));
     }
 }

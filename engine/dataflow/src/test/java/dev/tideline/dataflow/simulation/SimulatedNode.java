@@ -9,9 +9,12 @@ import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.FullHeapException;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillFile;
+import dev.tideline.columns.segment.PartitionRuns;
 import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.Engine;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Sizes;
@@ -23,7 +26,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
 
 /** One machine, and the faults that it can suffer. */
@@ -184,6 +189,16 @@ public final class SimulatedNode {
         return process == null ? 0 : process.controlThread.pay(cluster.overheads.nanosPerHandshake());
     }
 
+    private boolean lends(long segment, SimulatedNode asker) {
+        boolean isCutOff = isMute()
+                || isDeaf()
+                || asker.isMute()
+                || asker.isDeaf()
+                || cutLinks.get(asker.number)
+                || asker.cutLinks.get(number);
+        return process != null && !diskLost && !lostSegments.test(segment) && (asker == this || !isCutOff);
+    }
+
     boolean isMute() {
         return cluster.now() < muteUntil;
     }
@@ -216,12 +231,12 @@ public final class SimulatedNode {
         }
     }
 
-    private final class Process implements Host {
+    private final class Process implements Host, SegmentSource {
         final MemoryBudget budget = new MemoryBudget(cluster.memoryBytes);
         final ControlThread controlThread = new ControlThread(cluster, SimulatedNode.this, this::whenAwake);
         final Engine engine = new Engine(
                 this,
-                this::open,
+                this,
                 (_, made) -> cluster.storage().store(this, cannotStore || isMute() || isDeaf(), made),
                 budget);
         private final ArrayDeque<Runnable> waiting = new ArrayDeque<>();
@@ -448,7 +463,27 @@ public final class SimulatedNode {
             whenAwake(Math.max(delay, payFor(message)), () -> cluster.transmit(SimulatedNode.this, node, message));
         }
 
-        private SegmentReader open(long id, long checksum) {
+        /** Asks all the holders at once, and fails when none of them will ever answer. */
+        @Override
+        public CompletableFuture<PartitionRuns> borrow(Table table, long id, long checksum, List<Integer> holders) {
+            CompletableFuture<PartitionRuns> runs = new CompletableFuture<>();
+            AtomicInteger asked = new AtomicInteger(holders.size());
+            for (int holder : holders) {
+                SimulatedNode lender = cluster.node(holder);
+                long delay = Math.max(0, lender.pausedUntil - cluster.now()) + lender.slowness * MILLISECOND;
+                controlAfter(delay, () -> {
+                    if (lender.lends(id, SimulatedNode.this)) {
+                        runs.complete(PartitionRuns.of(cluster.dataset.reader(id), table));
+                    } else if (asked.decrementAndGet() == 0) {
+                        runs.completeExceptionally(new SegmentUnavailableException("No holder gave it"));
+                    }
+                });
+            }
+            return runs;
+        }
+
+        @Override
+        public SegmentReader open(long id, long checksum) {
             owedNanos += cluster.costs == null ? 0 : cluster.costs.nanosPerMorsel();
             traffic.countScan(cluster.costs == null ? 0 : cluster.costs.nanosPerMorsel());
             if (diskLost || lostSegments.test(id)) {
