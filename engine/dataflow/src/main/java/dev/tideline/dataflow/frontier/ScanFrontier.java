@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.frontier;
 
-import dev.tideline.columns.Type;
 import dev.tideline.columns.table.ColumnStatistics;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.SegmentPage;
@@ -60,7 +59,7 @@ final class ScanFrontier {
         List<Expression> parts = scan.table().partitionKey().stream()
                 .filter(scan.ordinals()::contains)
                 .map(ordinal -> columns.get(scan.ordinals().indexOf(ordinal)))
-                .filter(column -> !column.type().equals(Type.INTERVAL))
+                .filter(column -> column.type().isItsOwnKey())
                 .toList();
         boolean isWhole = parts.size() == scan.table().partitionKey().size();
         this.key = isWhole && scan.table().partitions() > 1 ? parts : List.of();
