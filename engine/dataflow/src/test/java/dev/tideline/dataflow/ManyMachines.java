@@ -4,9 +4,9 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Cells;
-import dev.tideline.columns.Column;
 import dev.tideline.columns.table.Table;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.host.Memory;
@@ -167,7 +167,8 @@ final class ManyMachines {
             }
             cluster.runUntil(() -> false, MILLISECOND);
             assertThat(cluster.now() - began).isLessThan(120 * SECOND);
-            for (Client client : running.keySet().stream().filter(Client::isOver).toList()) {
+            for (Client client :
+                    running.keySet().stream().filter(Client::isOver).toList()) {
                 assertThat(client.error()).isNull();
                 Set<List<Object>> rows = new HashSet<>(client.rows());
                 assertThat(rows).isNotEmpty().isEqualTo(answers.computeIfAbsent(running.remove(client), _ -> rows));
@@ -180,7 +181,12 @@ final class ManyMachines {
         List<Traffic> traffic =
                 cluster.nodes().stream().map(SimulatedNode::takeTraffic).toList();
         return new Outcome(
-                millis.stream().sorted().toList(), perHour, hedges, new TreeMap<>(messages), traffic, traffic.getLast());
+                millis.stream().sorted().toList(),
+                perHour,
+                hedges,
+                new TreeMap<>(messages),
+                traffic,
+                traffic.getLast());
     }
 
     private void collectLater(SimulatedNode node, long nanos, SplittableRandom random) {

@@ -1,23 +1,23 @@
 package dev.tideline.dataflow.gateway;
 
-import java.util.function.IntUnaryOperator;
-import java.util.BitSet;
-import dev.tideline.dataflow.schedule.Grid;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
+import dev.tideline.dataflow.schedule.Grid;
 import dev.tideline.plan.physical.Distribution;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The first hop of a wide shuffle. If every reducer fetched from every holder, messages would cost more than rows.
@@ -52,8 +52,10 @@ record Combiners(List<Split> splits, int stripes, IntUnaryOperator lotOfHolder) 
         Grid grid = query.grid();
         long districts = nodes.stream().map(grid::districtOf).distinct().count();
         int seats = grid.seatsPerDistrict();
-        long needed = Math.ceilDiv(bytes * 5 / 4 / districts, query.sizes().memory().mostReducerBytes());
-        long worthwhile = (long) (bytes / holders / (FETCH_BYTES_PER_REDUCER_ROW * query.sizes().leastReducerRows()));
+        long needed =
+                Math.ceilDiv(bytes * 5 / 4 / districts, query.sizes().memory().mostReducerBytes());
+        long worthwhile = (long)
+                (bytes / holders / (FETCH_BYTES_PER_REDUCER_ROW * query.sizes().leastReducerRows()));
         long wanted = needed > seats
                 ? Math.ceilDiv(needed, seats) * seats
                 : Math.clamp(worthwhile, Math.max(1, needed), seats);
@@ -104,7 +106,8 @@ record Combiners(List<Split> splits, int stripes, IntUnaryOperator lotOfHolder) 
                 shard,
                 (first, next) ->
                         new Buckets(first.from(), next.to(), first.share(), first.weight() + next.weight(), 2)));
-        return Optional.of(new Combiners(homes.atHomes(List.copyOf(stretches.values())), 0, node -> Cells.of(node, query.nodeCount())));
+        return Optional.of(new Combiners(
+                homes.atHomes(List.copyOf(stretches.values())), 0, node -> Cells.of(node, query.nodeCount())));
     }
 
     /** What combiners do with pieces that were made in this way. */

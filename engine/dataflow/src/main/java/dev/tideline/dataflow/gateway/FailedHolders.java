@@ -16,7 +16,7 @@ import java.util.Set;
  */
 final class FailedHolders {
     private static final long LEAST_MEMORY = 100 * MILLISECOND;
-private static final int MAX_REMEMBERED = 16;
+    private static final int MAX_REMEMBERED = 16;
 
     /** For each, the least age of the query at which it gets another chance. The latest is last. */
     private final LinkedHashMap<Integer, Long> until = new LinkedHashMap<>();
@@ -72,8 +72,8 @@ private static final int MAX_REMEMBERED = 16;
 
     Set<Integer> nodes() {
         until.entrySet()
-                .removeIf(entry -> entry.getValue() < query.ageNanos()
-                        && !query.health().isSlow(entry.getKey()));
+                .removeIf(entry ->
+                        entry.getValue() < query.ageNanos() && !query.health().isSlow(entry.getKey()));
         return until.keySet();
     }
 }

@@ -96,19 +96,19 @@ final class MapOutput {
         for (int index = 0; index < holdings.size(); index++) {
             int lot = lotOf.applyAsInt(index);
             holdings.get(index).locate(lot, located);
-}
-return located;
+        }
+        return located;
     }
 
     private void locate(int lot, List<TaskOutput.Location> located) {
-if (remade == null) {
-located.add(held().located(lot, isBeingRemade()));
-} else {
-remade.forEach(part -> part.locate(lot, located));
-}
-}
+        if (remade == null) {
+            located.add(held().located(lot, isBeingRemade()));
+        } else {
+            remade.forEach(part -> part.locate(lot, located));
+        }
+    }
 
-TaskOutput.Held held() {
+    TaskOutput.Held held() {
         return piece.held();
     }
 
@@ -127,10 +127,10 @@ TaskOutput.Held held() {
     }
 
     boolean isCurrent() {
-return remade == null;
-}
+        return remade == null;
+    }
 
-boolean isBeingRemade() {
+    boolean isBeingRemade() {
         return remade == null && !waitingForRemake.isEmpty();
     }
 
@@ -152,13 +152,13 @@ boolean isBeingRemade() {
         }
         waitingForRemake.add(whenDone);
         if (waitingForRemake.size() == 1) {
-pass.query().relocated();
+            pass.query().relocated();
             pass.query().redoBudget().spend(lost ? 0 : held().bytes());
             List<MapOutput> parts = new ArrayList<>();
             pass.redo(
                     piece.splits(), held().node(), lost, part -> of(pass, part).ifPresent(parts::add), () -> {
                         remade = joined(parts);
-pass.query().relocated();
+                        pass.query().relocated();
                         remade.forEach(this::backOffIfFutile);
                         waitingForRemake.forEach(Runnable::run);
                     });

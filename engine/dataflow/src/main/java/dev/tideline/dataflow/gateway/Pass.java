@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.dataflow.schedule.Branching;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.SqlException;
@@ -16,6 +15,7 @@ import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.roster.ScanSplits;
+import dev.tideline.dataflow.schedule.Branching;
 import dev.tideline.dataflow.schedule.StageScheduler;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
@@ -87,10 +87,10 @@ public final class Pass {
     private long freeRedos;
     private int outputPieces;
     /** Into how many stripes its inputs have been combined on the grid, if any were. */
-private int stripes;
+    private int stripes;
 
     private boolean isOnGrid;
-private int beingCombined;
+    private int beingCombined;
     private long shuffledBytes;
     private long gatheredBytes;
     private boolean rollCall;
@@ -154,11 +154,11 @@ private int beingCombined;
                     when sharded.isPresent() ->
                         query.homes().atHomes(sharded.get().work());
                     case Shuffle _ -> {
-Reducers reducers = new Reducers(query, shuffled, pipeline.divisibleInputs());
-Optional<List<Split>> seated = atHomes ? Optional.empty() : reducers.onGrid(output, stripes);
-isOnGrid = seated.isPresent();
-yield seated.orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHomes));
-}
+                        Reducers reducers = new Reducers(query, shuffled, pipeline.divisibleInputs());
+                        Optional<List<Split>> seated = atHomes ? Optional.empty() : reducers.onGrid(output, stripes);
+                        isOnGrid = seated.isPresent();
+                        yield seated.orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHomes));
+                    }
                 };
     }
 
@@ -170,7 +170,8 @@ yield seated.orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHom
         this.shuffled.put(Job.UNPLANNED, holdings);
         this.madeAs.put(Job.UNPLANNED, madeAs);
         this.freeRedos = Integer.MAX_VALUE;
-        this.lotOf = index -> combiners.lotOfHolder().applyAsInt(holdings.get(index).held().node());
+        this.lotOf = index ->
+                combiners.lotOfHolder().applyAsInt(holdings.get(index).held().node());
         this.chooseSplits = combiners::splits;
         this.sharded = Optional.empty();
     }
@@ -185,8 +186,8 @@ yield seated.orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHom
         };
         beingCombined = madeAs.size() + 1;
         // All inputs are cut alike, so that a reducer finds them in one column.
-int wanted = madeAs.keySet().stream().mapToInt(this::stripesFor).max().orElse(0);
-madeAs.keySet().forEach(input -> combineIfWide(input, stripesFor(input) > 0 ? wanted : 0, oneLess));
+        int wanted = madeAs.keySet().stream().mapToInt(this::stripesFor).max().orElse(0);
+        madeAs.keySet().forEach(input -> combineIfWide(input, stripesFor(input) > 0 ? wanted : 0, oneLess));
         oneLess.run();
     }
 
@@ -299,10 +300,13 @@ madeAs.keySet().forEach(input -> combineIfWide(input, stripesFor(input) > 0 ? wa
     }
 
     private int stripesFor(int input) {
-return inPlace.containsKey(input) ? 0 : Combiners.stripesFor(query, shuffled.get(input), madeAs.get(input).form());
-}
+        return inPlace.containsKey(input)
+                ? 0
+                : Combiners.stripesFor(
+                        query, shuffled.get(input), madeAs.get(input).form());
+    }
 
-private void combineIfWide(int input, int wanted, Runnable whenDone) {
+    private void combineIfWide(int input, int wanted, Runnable whenDone) {
         List<MapOutput> holdings = shuffled.get(input);
         Optional<Combiners> combiners = inPlace.containsKey(input)
                 ? Optional.empty()
@@ -440,10 +444,10 @@ private void combineIfWide(int input, int wanted, Runnable whenDone) {
         private final Recomputation recomputation;
         final PassProgress tally;
 
-/** Null until it is asked for, which is at every assignment and complaint. */
-private ShuffleInputs located;
+        /** Null until it is asked for, which is at every assignment and complaint. */
+        private ShuffleInputs located;
 
-private long locatedAsOf;
+        private long locatedAsOf;
 
         Attempt(
                 List<Split> splits,
@@ -593,12 +597,12 @@ private long locatedAsOf;
         }
 
         @Override
-public Branching branching() {
-return isOnGrid ? Branching.BY_COLUMN : Branching.BY_CELL;
-}
+        public Branching branching() {
+            return isOnGrid ? Branching.BY_COLUMN : Branching.BY_CELL;
+        }
 
-@Override
-public Set<Integer> shunned() {
+        @Override
+        public Set<Integer> shunned() {
             Set<Integer> failed = query.failedHolders().nodes();
             if (failed.isEmpty() && !isGatewayBusy()) {
                 return shunned;
@@ -613,14 +617,14 @@ public Set<Integer> shunned() {
 
         @Override
         public ShuffleInputs shuffled() {
-if (located == null || locatedAsOf != query.relocations()) {
-located = locate();
-locatedAsOf = query.relocations();
-}
-return located;
-}
+            if (located == null || locatedAsOf != query.relocations()) {
+                located = locate();
+                locatedAsOf = query.relocations();
+            }
+            return located;
+        }
 
-private ShuffleInputs locate() {
+        private ShuffleInputs locate() {
             Map<Integer, List<TaskOutput.Location>> located = new TreeMap<>();
             inputs().forEach((input, holdings) -> located.put(input, MapOutput.locate(holdings, lotOf)));
             Map<Integer, List<Integer>> keys = new TreeMap<>();

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.dataflow.schedule.Grid;
 import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.FullHeapException;
 import dev.tideline.columns.Heap;
@@ -11,6 +10,7 @@ import dev.tideline.columns.SpillFile;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.spill.SpillLostException;
+import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Sizes;
@@ -25,7 +25,7 @@ import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.roster.SplitSource;
-import dev.tideline.dataflow.health.NodeHealth;
+import dev.tideline.dataflow.schedule.Grid;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.schedule.StageScheduler;
 import dev.tideline.dataflow.shuffle.FetchRequests;
@@ -83,7 +83,7 @@ public final class Query {
     private final long startedAt;
     private long progressedAt;
     private long stirredAt;
-private long relocations;
+    private long relocations;
     private Consumer<RuntimeException> recovery = _ -> {};
     private Runnable lastRows = () -> {};
     private ReducerPlacement homes;
@@ -331,19 +331,19 @@ private long relocations;
     }
 
     Grid grid() {
-return new Grid(nodeCount(), host().self());
-}
+        return new Grid(nodeCount(), host().self());
+    }
 
-/** Grows whenever a held piece begins to be made again, or has been. */
-long relocations() {
-return relocations;
-}
+    /** Grows whenever a held piece begins to be made again, or has been. */
+    long relocations() {
+        return relocations;
+    }
 
-void relocated() {
-relocations++;
-}
+    void relocated() {
+        relocations++;
+    }
 
-RedoBudget redoBudget() {
+    RedoBudget redoBudget() {
         return redoBudget;
     }
 

@@ -1,16 +1,16 @@
 package dev.tideline.dataflow.gateway;
 
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.TaskOutput;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -26,17 +26,17 @@ final class Recomputation {
 
     private record Listed(int place, MapOutput holding) {}
 
-private final Query query;
+    private final Query query;
     private final Supplier<Stream<MapOutput>> holdings;
     private final Runnable sendNewList;
     private final Runnable reroute = this::reroute;
     private final List<MapOutput> awaited = new ArrayList<>();
-private final Set<Integer> warned = new HashSet<>();
+    private final Set<Integer> warned = new HashSet<>();
     /** Where each piece is among the holdings, and the piece itself. Made at the first complaint, and again if it is outdated. */
-private final Map<Long, Listed> byId = new HashMap<>();
+    private final Map<Long, Listed> byId = new HashMap<>();
 
-private long listedAsOf = -1;
-private long reroutedAt;
+    private long listedAsOf = -1;
+    private long reroutedAt;
     private long rerouteDueAt = NEVER;
 
     Recomputation(Query query, Supplier<Stream<MapOutput>> holdings, Runnable sendNewList) {
@@ -50,7 +50,8 @@ private long reroutedAt;
      * Reducers go on complaining while they wait, and it takes a second verdict.
      */
     void remakeIfConfirmed(List<Long> pieces, boolean lost) {
-        List<Integer> holders = find(Set.of(pieces.getFirst())).stream().map(MapOutput::held)
+        List<Integer> holders = find(Set.of(pieces.getFirst())).stream()
+                .map(MapOutput::held)
                 .map(TaskOutput.Held::node)
                 .toList();
         if (holders.isEmpty() || query.health().isDown(holders.getFirst()) || !warned.add(holders.getFirst())) {
@@ -113,7 +114,7 @@ private long reroutedAt;
                 .filter(node -> query.redoBudget().allows(node, query.ageNanos()))
                 .collect(Collectors.toSet());
         Set<Integer> failed = query.failedHolders().nodes();
-Set<Long> doomed = needed.all()
+        Set<Long> doomed = needed.all()
                 .filter(piece -> piece.beingRemade()
                         || query.health().isDown(piece.node())
                         || throttled.contains(piece.node())
@@ -127,24 +128,28 @@ Set<Long> doomed = needed.all()
     }
 
     /** Those of the pieces that have not been replaced. */
-private List<MapOutput> find(Set<Long> ids) {
-if (listedAsOf != query.relocations() && !byId.keySet().containsAll(ids)) {
-listedAsOf = query.relocations();
-byId.clear();
-holdings.get().forEach(holding -> byId.put(holding.held().id(), new Listed(byId.size(), holding)));
-}
-return ids.stream().map(byId::get).filter(listed -> listed != null && listed.holding().isCurrent())
-.sorted(Comparator.comparingInt(Listed::place)).map(Listed::holding).toList();
-}
+    private List<MapOutput> find(Set<Long> ids) {
+        if (listedAsOf != query.relocations() && !byId.keySet().containsAll(ids)) {
+            listedAsOf = query.relocations();
+            byId.clear();
+            holdings.get().forEach(holding -> byId.put(holding.held().id(), new Listed(byId.size(), holding)));
+        }
+        return ids.stream()
+                .map(byId::get)
+                .filter(listed -> listed != null && listed.holding().isCurrent())
+                .sorted(Comparator.comparingInt(Listed::place))
+                .map(Listed::holding)
+                .toList();
+    }
 
-private boolean isLost(MapOutput holding) {
+    private boolean isLost(MapOutput holding) {
         return query.health().isDown(holding.held().node());
     }
 
     /** If it takes long the reducers are told, so that they keep what they have fetched and go on waiting. */
     private void remake(MapOutput holding, boolean lost) {
         if (holding.remake(lost, reroute)) {
-awaited.add(holding);
+            awaited.add(holding);
             query.decideAfter(ANNOUNCE_AFTER, () -> {
                 if (holding.isBeingRemade()) {
                     reroute();
@@ -167,7 +172,7 @@ awaited.add(holding);
     private void reroute() {
         long gap = Math.min(query.ageNanos() / 8, RESEND_LIST_AFTER);
         awaited.removeIf(holding -> !holding.isBeingRemade());
-boolean isLast = awaited.isEmpty();
+        boolean isLast = awaited.isEmpty();
         long dueAt = Math.max(query.ageNanos(), reroutedAt + (isLast ? gap / 8 : gap));
         if (dueAt >= rerouteDueAt) {
             return;

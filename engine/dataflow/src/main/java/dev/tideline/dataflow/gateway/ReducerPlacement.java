@@ -1,11 +1,10 @@
 package dev.tideline.dataflow.gateway;
 
-import dev.tideline.dataflow.schedule.Grid;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
-import dev.tideline.dataflow.schedule.RelayTree;
+import dev.tideline.dataflow.schedule.Grid;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

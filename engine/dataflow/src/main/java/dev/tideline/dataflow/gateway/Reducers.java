@@ -66,36 +66,41 @@ final class Reducers {
     }
 
     /** Empty unless the inputs are already cut into so many stripes on the grid, and fit its seats. */
-Optional<List<Split>> onGrid(OutputSpec output, int stripes) {
-GridSeats grid = new GridSeats(query, query.grid(), stripes);
-if (stripes == 0 || markedTiles(output).isPresent() || bytes / grid.size() > mostBytesEach(output)) {
-return Optional.empty();
-}
-List<Buckets> work = cut(grid.size() * query.host().cores(), stripes, mostBytesEach(output));
-return work.size() > 1 ? Optional.of(withRows(grid.reducers(work))) : Optional.empty();
-}
+    Optional<List<Split>> onGrid(OutputSpec output, int stripes) {
+        GridSeats grid = new GridSeats(query, query.grid(), stripes);
+        if (stripes == 0 || markedTiles(output).isPresent() || bytes / grid.size() > mostBytesEach(output)) {
+            return Optional.empty();
+        }
+        List<Buckets> work = cut(grid.size() * query.host().cores(), stripes, mostBytesEach(output));
+        return work.size() > 1 ? Optional.of(withRows(grid.reducers(work))) : Optional.empty();
+    }
 
-/** @param stripes how the inputs are already cut, so that no reducer need lie across two stripes */
-List<Split> splits(OutputSpec output, int stripes, boolean atHomes) {
-ReducerPlacement seats = atHomes ? query.homes() : ReducerPlacement.inCluster(query, rows);
-int cores = seats.size() * query.host().cores();
-List<Buckets> work = markedTiles(output).map(tiles -> cutBetween(tiles, cores, query.sizes().memory().mostReducerBytes()))
-.orElseGet(() -> cut(cores, stripes, mostBytesEach(output)));
-return atHomes ? seats.atHomes(work) : withRows(seats.place(work));
-}
+    /** @param stripes how the inputs are already cut, so that no reducer need lie across two stripes */
+    List<Split> splits(OutputSpec output, int stripes, boolean atHomes) {
+        ReducerPlacement seats = atHomes ? query.homes() : ReducerPlacement.inCluster(query, rows);
+        int cores = seats.size() * query.host().cores();
+        List<Buckets> work = markedTiles(output)
+                .map(tiles -> cutBetween(tiles, cores, query.sizes().memory().mostReducerBytes()))
+                .orElseGet(() -> cut(cores, stripes, mostBytesEach(output)));
+        return atHomes ? seats.atHomes(work) : withRows(seats.place(work));
+    }
 
-/** Every node's result may reach the gateway at the same moment. */
-private long mostBytesEach(OutputSpec output) {
-boolean sendsRows = output.route() instanceof OutputSpec.Route.Send && output.form() instanceof OutputForm.Rows;
-return query.sizes().memory().mostReducerBytes() / (sendsRows ? 3 : 1);
-}
+    /** Every node's result may reach the gateway at the same moment. */
+    private long mostBytesEach(OutputSpec output) {
+        boolean sendsRows = output.route() instanceof OutputSpec.Route.Send && output.form() instanceof OutputForm.Rows;
+        return query.sizes().memory().mostReducerBytes() / (sendsRows ? 3 : 1);
+    }
 
-/** One key, or none, leaves most ranges without a row. */
-private List<Split> withRows(List<Split> splits) {
-return splits.size() == 1 ? splits : splits.stream().filter(split -> mayHaveRows((Buckets) split.work())).toList();
-}
+    /** One key, or none, leaves most ranges without a row. */
+    private List<Split> withRows(List<Split> splits) {
+        return splits.size() == 1
+                ? splits
+                : splits.stream()
+                        .filter(split -> mayHaveRows((Buckets) split.work()))
+                        .toList();
+    }
 
-private static Optional<Operation.Tile> markedTiles(OutputSpec output) {
+    private static Optional<Operation.Tile> markedTiles(OutputSpec output) {
         return output.route() instanceof OutputSpec.Route.Store store
                 ? store.write().tiles().filter(Operation.Tile::isMarked)
                 : Optional.empty();
@@ -129,7 +134,7 @@ private static Optional<Operation.Tile> markedTiles(OutputSpec output) {
                 ? Math.ceilDiv(needed, cores) * cores
                 : Math.clamp(rows / query.sizes().leastReducerRows(), Math.max(1, needed), cores);
         wanted = Math.max(wanted, stripes);
-wanted -= wanted > stripes && wanted - wanted % stripes >= needed ? wanted % stripes : 0;
+        wanted -= wanted > stripes && wanted - wanted % stripes >= needed ? wanted % stripes : 0;
         double fairBytes = (double) bytes / wanted;
         double usualBucket = IntStream.range(0, Buckets.COUNT)
                 .mapToDouble(this::bytesIn)

@@ -19,7 +19,8 @@ final class Peer {
     long longSilenceEndedAt = NEVER;
 
     /** Null until it is first watched. */
-    @Nullable Stutter stutter;
+    @Nullable
+    Stutter stutter;
 
     boolean down;
 

@@ -23,7 +23,9 @@ final class UsualPause {
     /** A node has answered a ping after so long. */
     void note(int node, long nanos, long now) {
         Pause old = longest.get(node);
-        if (nanos > LEAST && nanos < MOST && (old == null || nanos >= old.nanos() || now - old.endedAt() > MEMORY / 2)) {
+        if (nanos > LEAST
+                && nanos < MOST
+                && (old == null || nanos >= old.nanos() || now - old.endedAt() > MEMORY / 2)) {
             longest.putLast(node, new Pause(nanos, now));
             if (longest.size() > MAX_NODES) {
                 longest.pollFirstEntry();

@@ -136,9 +136,10 @@ public sealed interface Message {
             SplitListing splits,
             ShuffleInputs shuffled,
             boolean isOfColumn,
-boolean rollCall, long queryAgeNanos,
-long leastPatienceNanos,
-List<Integer> shunned,
+            boolean rollCall,
+            long queryAgeNanos,
+            long leastPatienceNanos,
+            List<Integer> shunned,
             List<Integer> unfit)
             implements ToRelay {}
 
@@ -168,7 +169,7 @@ List<Integer> shunned,
             Counts counts,
             List<Delay> delays,
             long oldestAttemptNanos,
-Optional<NodeLoad> usualLoad,
+            Optional<NodeLoad> usualLoad,
             boolean paused,
             boolean done)
             implements ToCoordinator {}

@@ -47,27 +47,27 @@ public record ShuffleInputs(
         List<SplitData.Buckets> ranges = joined(splits);
         Map<Integer, List<TaskOutput.Location>> needed = new TreeMap<>();
         inputs.forEach((input, pieces) -> {
-List<TaskOutput.Location> wanted = new ArrayList<>();
-for (TaskOutput.Location piece : pieces) {
-if (isNeeded(input, piece, ranges)) {
-wanted.add(piece);
-}
-}
-needed.put(input, wanted);
-});
-return new ShuffleInputs(needed, keys, indexed);
+            List<TaskOutput.Location> wanted = new ArrayList<>();
+            for (TaskOutput.Location piece : pieces) {
+                if (isNeeded(input, piece, ranges)) {
+                    wanted.add(piece);
+                }
+            }
+            needed.put(input, wanted);
+        });
+        return new ShuffleInputs(needed, keys, indexed);
     }
 
     private static boolean isNeeded(int input, TaskOutput.Location piece, List<SplitData.Buckets> ranges) {
-for (SplitData.Buckets range : ranges) {
-if (range.needs(input, piece)) {
-return true;
-}
-}
-return false;
-}
+        for (SplitData.Buckets range : ranges) {
+            if (range.needs(input, piece)) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-/** Neighbouring splits as one, so that there are few to try each piece against. */
+    /** Neighbouring splits as one, so that there are few to try each piece against. */
     private static List<SplitData.Buckets> joined(Stream<SplitData> splits) {
         List<SplitData.Buckets> ranges = new ArrayList<>();
         for (SplitData split : splits.toList()) {

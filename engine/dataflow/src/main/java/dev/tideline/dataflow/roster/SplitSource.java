@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.roster;
 
-import java.util.function.IntUnaryOperator;
-import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.TableSnapshot;
@@ -19,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -118,11 +117,11 @@ public final class SplitSource {
 
     /** How many runs of splits with the same replicas there are. */
     public int rangeCount() {
- return bundles.size();
-}
+        return bundles.size();
+    }
 
-/** @param groupOfNode such as its cell. A run of splits goes by one of its replicas. */
-public SortedMap<Integer, SplitSource> groupedBy(IntUnaryOperator groupOfNode) {
+    /** @param groupOfNode such as its cell. A run of splits goes by one of its replicas. */
+    public SortedMap<Integer, SplitSource> groupedBy(IntUnaryOperator groupOfNode) {
         SortedMap<Integer, SplitSource> cells = new TreeMap<>();
         for (SplitRange bundle : bundles) {
             cells.computeIfAbsent(

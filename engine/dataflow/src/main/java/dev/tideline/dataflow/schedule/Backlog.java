@@ -1,9 +1,7 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.dataflow.host.Tempo;
-import dev.tideline.columns.table.Cells;
-import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Split;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

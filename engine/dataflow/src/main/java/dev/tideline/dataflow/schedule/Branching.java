@@ -55,9 +55,8 @@ public enum Branching {
                 .gather(Gatherers.windowFixed(cellsPerLimb))
                 .map(cells -> new Limb(
                         SplitSource.union(cells.stream().map(byCell::get).toList()),
-                        grid.relays(cells.get(grid.gateway() % cells.size())), false))
+                        grid.relays(cells.get(grid.gateway() % cells.size())),
+                        false))
                 .toList();
     }
-
-    
 }

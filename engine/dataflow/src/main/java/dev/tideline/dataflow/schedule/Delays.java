@@ -1,7 +1,7 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;

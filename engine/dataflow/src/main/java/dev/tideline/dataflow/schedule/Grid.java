@@ -40,18 +40,21 @@ public record Grid(int nodeCount, int gateway) {
     }
 
     /** The nodes with this place in their cells, from the gateway's cell on. */
-List<Integer> column(int place) {
-int cells = Cells.count(nodeCount);
-return IntStream.range(0, cells).map(row -> (Cells.of(gateway, nodeCount) + row) % cells * Cells.NODES_PER_CELL + place)
-.filter(node -> node != gateway).boxed().toList();
-}
+    List<Integer> column(int place) {
+        int cells = Cells.count(nodeCount);
+        return IntStream.range(0, cells)
+                .map(row -> (Cells.of(gateway, nodeCount) + row) % cells * Cells.NODES_PER_CELL + place)
+                .filter(node -> node != gateway)
+                .boxed()
+                .toList();
+    }
 
-/** Whether it is the gateway, or relays for it at some level while all is well. */
-boolean isOfRelaysColumn(int node) {
-return node == gateway || node == at(Cells.of(node, nodeCount), 0);
-}
+    /** Whether it is the gateway, or relays for it at some level while all is well. */
+    boolean isOfRelaysColumn(int node) {
+        return node == gateway || node == at(Cells.of(node, nodeCount), 0);
+    }
 
-/** The cell in which a district has this stripe's seat. */
+    /** The cell in which a district has this stripe's seat. */
     public int cellOf(int district, int stripe) {
         int first = district * cellsPerDistrict();
         int cells = Math.min(cellsPerDistrict(), Cells.count(nodeCount) - first);
@@ -59,10 +62,10 @@ return node == gateway || node == at(Cells.of(node, nodeCount), 0);
     }
 
     public int seat(int district, int stripe) {
-return at(cellOf(district, stripe), FIRST_SEAT + stripe % SEATS_PER_CELL);
-}
+        return at(cellOf(district, stripe), FIRST_SEAT + stripe % SEATS_PER_CELL);
+    }
 
-/** The stripe's seat, then its stand-ins, then the rest of its cell. A stand-in takes one seat, and moves no other. */
+    /** The stripe's seat, then its stand-ins, then the rest of its cell. A stand-in takes one seat, and moves no other. */
     public List<Integer> seatAndStandIns(int district, int stripe) {
         int cell = cellOf(district, stripe);
         int seat = stripe % SEATS_PER_CELL;

@@ -153,7 +153,8 @@ final class Hedging {
         return sender.straggling
                 && stuttering.contains(sender.node)
                 && piece.content() instanceof TaskOutput.Held
-                && Arrays.stream(piece.splits()).allMatch(split -> attempts.isOwedBy(split, other -> !other.straggling));
+                && Arrays.stream(piece.splits())
+                        .allMatch(split -> attempts.isOwedBy(split, other -> !other.straggling));
     }
 
     /** Blames the stragglers that still owe a split which has just been counted. */

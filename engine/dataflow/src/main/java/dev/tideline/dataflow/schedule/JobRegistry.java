@@ -52,10 +52,10 @@ public final class JobRegistry {
     public StageScheduler coordinate(
             QueryId query, Job job, byte[] definition, SplitSource splits, StageScheduler.Client client) {
         List<Branching.Limb> limbs = client.branching().of(splits, new Grid(host().nodeCount(), query.gateway()));
-return !limbs.isEmpty() ? new RelayTree(this, query, job, definition, splits.size(), limbs, client) : new Scheduler(this, query, job, definition, splits.agenda(), client);
+        return !limbs.isEmpty()
+                ? new RelayTree(this, query, job, definition, splits.size(), limbs, client)
+                : new Scheduler(this, query, job, definition, splits.agenda(), client);
     }
-
-    
 
     public void receive(int from, Message.ToCoordinator message) {
         StageScheduler coordinator = coordinators.get(message.job());
@@ -87,7 +87,9 @@ return !limbs.isEmpty() ? new RelayTree(this, query, job, definition, splits.siz
     public Map<Set<Integer>, Long> outOfReachNanos(QueryId query) {
         Map<Set<Integer>, Long> longest = new HashMap<>();
         schedulersOf(query)
-                .forEach(job -> job.deadlines.outOfReachNanos().forEach((holders, nanos) -> longest.merge(holders, nanos, Math::max)));
+                .forEach(job -> job.deadlines
+                        .outOfReachNanos()
+                        .forEach((holders, nanos) -> longest.merge(holders, nanos, Math::max)));
         return longest;
     }
 

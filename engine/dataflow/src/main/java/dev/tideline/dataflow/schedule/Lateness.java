@@ -98,7 +98,8 @@ record Lateness(double nanosPerWeight, double rivals, long now) {
                 .toArray();
         long peersOverdue =
                 peersDueAt.length == 0 ? now : Math.max(0, mostFinishedAt - peersDueAt[peersDueAt.length / 2]);
-        return now - Math.max(mostFinishedAt, dueAt) > slack + grace || now - dueAt > 2 * (slack + grace + peersOverdue);
+        return now - Math.max(mostFinishedAt, dueAt) > slack + grace
+                || now - dueAt > 2 * (slack + grace + peersOverdue);
     }
 
     /** About as long as redoing a node's share would take. When other queries want the cores, a redo costs them too. */

@@ -18,7 +18,7 @@ record Ranking(
         NodeHealth health,
         Deadlines deadlines,
         StageScheduler.Client client,
-Grid grid,
+        Grid grid,
         boolean sparesCoordinators) {
 
     int of(NodeProgress candidate) {
@@ -32,8 +32,7 @@ Grid grid,
         boolean slow = job.policy().hedging()
                 && health.isSlow(node)
                 && (!job.prefersFirstReplica() || health.isStandingStill(node));
-        boolean spared = sparesCoordinators
-                && (node == id.coordinator() || grid.isOfRelaysColumn(node));
+        boolean spared = sparesCoordinators && (node == id.coordinator() || grid.isOfRelaysColumn(node));
         return slow
                         || spared
                         || candidate.crowdedOut

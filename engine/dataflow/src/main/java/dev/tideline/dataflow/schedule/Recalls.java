@@ -5,8 +5,6 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
-import dev.tideline.dataflow.protocol.Split;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -31,7 +29,7 @@ record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity
                 (owner, split) -> attempts.replicas(split).stream().anyMatch(idle::contains)
                         && affinity.isWorthMoving(split, owner.remainingWeight());
         attempts.assignees().stream()
-.filter(node -> !node.straggling && hasEnoughLeft(node) && now >= node.recallableAt)
+                .filter(node -> !node.straggling && hasEnoughLeft(node) && now >= node.recallableAt)
                 .filter(node -> node.owed.stream().anyMatch(split -> wanted.test(node, split)))
                 .sorted(Comparator.comparingLong(NodeProgress::remainingWeight).reversed())
                 .limit(idle.size())

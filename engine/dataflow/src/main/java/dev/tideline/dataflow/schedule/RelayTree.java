@@ -1,21 +1,20 @@
 package dev.tideline.dataflow.schedule;
 
-import java.util.Set;
-import dev.tideline.dataflow.protocol.NodeLoad;
-import dev.tideline.dataflow.host.Tempo;
-import dev.tideline.dataflow.host.Host;
-import dev.tideline.dataflow.health.NodeHealth;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Cells;
+import dev.tideline.dataflow.health.NodeHealth;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.NodeLoad;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
@@ -25,9 +24,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeSet;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
@@ -74,23 +71,30 @@ public final class RelayTree implements StageScheduler {
     private final Job job;
     private final byte[] definition;
     private final List<Branching.Limb> limbs;
-private final int splitCount;
+    private final int splitCount;
     private final Client client;
     private final Ledger ledger;
     private final AwakeClock clock;
     private final int nodeCount;
     private final Map<JobId, Branch> branches = new LinkedHashMap<>();
-    
+
     private boolean rollCall;
     private boolean stopped;
 
-    RelayTree(JobRegistry jobRegistry, QueryId query, Job job, byte[] definition, int splitCount, List<Branching.Limb> limbs, Client client) {
+    RelayTree(
+            JobRegistry jobRegistry,
+            QueryId query,
+            Job job,
+            byte[] definition,
+            int splitCount,
+            List<Branching.Limb> limbs,
+            Client client) {
         this.jobRegistry = jobRegistry;
         this.query = query;
         this.job = job;
         this.definition = definition;
         this.limbs = limbs;
-this.client = client;
+        this.client = client;
         this.splitCount = splitCount;
         this.ledger = new Ledger(splitCount, job.idempotent());
         this.clock = new AwakeClock(jobRegistry.host(), 0);
@@ -105,8 +109,8 @@ this.client = client;
     @Override
     public void start() {
         ShuffleInputs shuffled = client.shuffled();
-limbs.forEach(limb -> delegate(limb, 0, limb.splits(), shuffled));
-scheduleTick();
+        limbs.forEach(limb -> delegate(limb, 0, limb.splits(), shuffled));
+        scheduleTick();
     }
 
     @Override
@@ -167,7 +171,10 @@ scheduleTick();
     private void receive(Branch branch, Message.Relayed relayed) {
         branch.heardAt = clock.now();
         branch.oldestAttemptNanos = relayed.oldestAttemptNanos();
-jobRegistry.health().cells().note(cellOf(branch), branch.relay, relayed.usualLoad().orElse(NodeLoad.NONE));
+        jobRegistry
+                .health()
+                .cells()
+                .note(cellOf(branch), branch.relay, relayed.usualLoad().orElse(NodeLoad.NONE));
         client.attempted(relayed.counts());
         noteDelays(branch, relayed.delays());
         if (relayed.counts().tasks() > 0) {
@@ -252,8 +259,9 @@ jobRegistry.health().cells().note(cellOf(branch), branch.relay, relayed.usualLoa
         }
         long now = clock.now();
         for (Branch branch : List.copyOf(branches.values())) {
-            boolean gone = now - branch.heardAt > patience(branch, now) || jobRegistry.health().isDown(branch.relay);
-boolean deaf = branch.unheeded > MOST_UNHEEDED
+            boolean gone = now - branch.heardAt > patience(branch, now)
+                    || jobRegistry.health().isDown(branch.relay);
+            boolean deaf = branch.unheeded > MOST_UNHEEDED
                     && now - branch.unheededSince > SECOND << Math.min(branch.attempt, 5);
             if ((gone || deaf) && !branch.replaced) {
                 replace(branch);
@@ -264,9 +272,11 @@ boolean deaf = branch.unheeded > MOST_UNHEEDED
 
     private long patience(Branch branch, long now) {
         long usual = job.policy().hedging()
-                ? (2 * reportInterval(now - branch.startedAt, jobRegistry.host()) + SLACK) << Math.min(branch.attempt, 5)
+                ? (2 * reportInterval(now - branch.startedAt, jobRegistry.host()) + SLACK)
+                        << Math.min(branch.attempt, 5)
                 : SECOND;
-        return Math.max(usual, client.leastPatienceNanos()) + jobRegistry.health().cells().extraPatience(cellOf(branch));
+        return Math.max(usual, client.leastPatienceNanos())
+                + jobRegistry.health().cells().extraPatience(cellOf(branch));
     }
 
     private void replace(Branch branch) {
@@ -275,7 +285,8 @@ boolean deaf = branch.unheeded > MOST_UNHEEDED
         if (missing.size() > 0) {
             boolean hedge = job.policy().hedging() && branches.containsValue(branch);
             client.attempted(new Counts(0, hedge ? 0 : 1, hedge ? 1 : 0, 0));
-            delegate(branch.limb,
+            delegate(
+                    branch.limb,
                     Math.max(branch.attempt + 1, branch.stranded ? MOST_RELAYS_TRIED : 0),
                     missing,
                     client.shuffled());
@@ -298,9 +309,10 @@ boolean deaf = branch.unheeded > MOST_UNHEEDED
                         definition,
                         branch.splits.listing(branch.lacking::get),
                         shuffled.neededBy(branch.splits.spelledWork()),
-branch.limb.isColumn(), rollCall,
+                        branch.limb.isColumn(),
+                        rollCall,
                         client.queryAgeNanos(),
-client.leastPatienceNanos(),
+                        client.leastPatienceNanos(),
                         List.copyOf(new TreeSet<>(client.shunned())),
                         unfit()));
     }
@@ -317,23 +329,23 @@ client.leastPatienceNanos(),
             return host.self();
         }
         return limb.relays().stream()
-                        .filter(node -> node != host.self())
-                        .skip(attempt)
-                        .filter(node -> !host.isLeaving(node)
-                                && !health.isDown(node)
-                                && !health.isSlow(node)
-                                && !client.shunned().contains(node)
-                                && !client.unfit().contains(node)
-                                && branches.values().stream().noneMatch(rival -> rival.relay == node))
-                        .findFirst()
-                        .orElse(host.self());
+                .filter(node -> node != host.self())
+                .skip(attempt)
+                .filter(node -> !host.isLeaving(node)
+                        && !health.isDown(node)
+                        && !health.isSlow(node)
+                        && !client.shunned().contains(node)
+                        && !client.unfit().contains(node)
+                        && branches.values().stream().noneMatch(rival -> rival.relay == node))
+                .findFirst()
+                .orElse(host.self());
     }
 
     private int cellOf(Branch branch) {
-return Cells.of(branch.limb.relays().getFirst(), nodeCount);
-}
+        return Cells.of(branch.limb.relays().getFirst(), nodeCount);
+    }
 
-private Branch remove(JobId id) {
+    private Branch remove(JobId id) {
         jobRegistry.unregister(id);
         return branches.remove(id);
     }

@@ -96,7 +96,15 @@ public final class Scheduler implements StageScheduler {
         boolean sparesCoordinators = id.coordinator() != query.gateway()
                 && host.cores() <= 2
                 && job.fragment().table().isPresent();
-        this.ranking = new Ranking(id, job, attempts, health, deadlines, client, new Grid(host.nodeCount(), query.gateway()), sparesCoordinators);
+        this.ranking = new Ranking(
+                id,
+                job,
+                attempts,
+                health,
+                deadlines,
+                client,
+                new Grid(host.nodeCount(), query.gateway()),
+                sparesCoordinators);
         this.hedging = new Hedging(id, job, attempts, jobRegistry, clock, client);
         this.stalls = new Stalls(jobRegistry, query, job.policy().hedging(), client);
         this.recalls = new Recalls(jobRegistry.post(), id, attempts, affinity, backlog);

@@ -61,10 +61,10 @@ public interface StageScheduler {
         }
 
         default Branching branching() {
-return Branching.BY_CELL;
-}
+            return Branching.BY_CELL;
+        }
 
-/** Nodes to use only as a last resort. */
+        /** Nodes to use only as a last resort. */
         default Set<Integer> shunned() {
             return Set.of();
         }

@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.dataflow.host.Tempo;
-import dev.tideline.dataflow.health.HedgeBudget;
-import dev.tideline.dataflow.health.NodeHealth;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
+import dev.tideline.dataflow.health.HedgeBudget;
+import dev.tideline.dataflow.health.NodeHealth;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.TaskOutput;
@@ -68,7 +68,7 @@ public final class Stalls {
     private final NodeHealth health;
 
     private final long slackNanos;
-private final QueryId query;
+    private final QueryId query;
     private final boolean hedging;
     private final Client client;
     private final Set<Integer> beingAsked = new HashSet<>();
@@ -80,7 +80,7 @@ private final QueryId query;
     public Stalls(JobRegistry jobRegistry, QueryId query, boolean hedging, Client client) {
         this.query = query;
         this.health = jobRegistry.health();
-this.slackNanos = Tempo.of(jobRegistry.host()).slackNanos();
+        this.slackNanos = Tempo.of(jobRegistry.host()).slackNanos();
 
         this.hedging = hedging;
         this.client = client;
@@ -178,8 +178,7 @@ this.slackNanos = Tempo.of(jobRegistry.host()).slackNanos();
     /** Its pieces would be made again all over the cluster, so there is no idle helper. Reducers go on complaining if it is refused. */
     private boolean isWorthRemaking(int holder, long lateNanos, long usualNanos) {
         int pieces = pieces(piece -> piece.node() == holder).size();
-        return health
-                .hedgeBudget()
+        return health.hedgeBudget()
                 .trySpend(
                         new HedgeBudget.Suspect(holder, pieces, health.silence(holder), lateNanos, usualNanos),
                         () -> false);

@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.shuffle;
 
-import dev.tideline.dataflow.host.Tempo;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Message.Fetched.Part;
 import dev.tideline.dataflow.protocol.QueryId;
@@ -88,7 +88,7 @@ public final class Fetcher {
     private final Host host;
     private final QueryId query;
     private final long firstPatience;
-private final long giveUpNanos;
+    private final long giveUpNanos;
     private final TaskInput input;
     private final Client client;
     private final Map<Key, Transfer> transfers = new LinkedHashMap<>();
@@ -116,7 +116,7 @@ private final long giveUpNanos;
         this.requests = requests;
         this.host = requests.post().host();
         this.query = query;
-this.firstPatience = FIRST_PATIENCE + Tempo.of(host).slackNanos();
+        this.firstPatience = FIRST_PATIENCE + Tempo.of(host).slackNanos();
         this.giveUpNanos = Math.clamp(queryAgeNanos / 2, LEAST_GIVE_UP, MOST_GIVE_UP);
         this.input = input;
         this.client = client;

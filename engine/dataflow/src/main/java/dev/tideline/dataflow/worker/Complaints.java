@@ -3,10 +3,10 @@ package dev.tideline.dataflow.worker;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
+import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Setback;
-import dev.tideline.dataflow.health.NodeHealth;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,13 +1,12 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.dataflow.schedule.Branching;
-import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.protocol.Counts;
@@ -23,6 +22,7 @@ import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.SplitListing;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.roster.SplitSource;
+import dev.tideline.dataflow.schedule.Branching;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.schedule.RelayTree;
 import dev.tideline.dataflow.schedule.StageScheduler;
@@ -46,7 +46,7 @@ final class Relay implements StageScheduler.Client {
     private final Host host;
     private final NodeHealth health;
     private final Branching branching;
-private final JobId id;
+    private final JobId id;
     private final Job job;
     private final MemoryBudget budget;
     /** For pieces that are gathered or being merged. They cannot spill, but can be passed up at any time. */
@@ -55,7 +55,7 @@ private final JobId id;
     private final StageScheduler coordinator;
     private final long startedAt;
     private final long queryStartedAt;
-private final long leastPatienceNanos;
+    private final long leastPatienceNanos;
     private final Map<Long, Long> complainedAt = new HashMap<>();
     private final Set<Integer> shunned;
     private final Set<Integer> unfit;
@@ -78,9 +78,9 @@ private final long leastPatienceNanos;
         this.post = jobRegistry.post();
         this.host = post.host();
         this.health = jobRegistry.health();
-this.leastPatienceNanos = delegate.leastPatienceNanos();
-this.branching = delegate.isOfColumn() ? Branching.NONE : Branching.IF_SEVERAL_CELLS;
-this.id = delegate.job();
+        this.leastPatienceNanos = delegate.leastPatienceNanos();
+        this.branching = delegate.isOfColumn() ? Branching.NONE : Branching.IF_SEVERAL_CELLS;
+        this.id = delegate.job();
         this.job = job;
         this.budget = budget;
         this.memory = budget.revocable(() -> post.decideSoon(id.query(), this::passUp));
@@ -206,17 +206,17 @@ this.id = delegate.job();
     }
 
     @Override
-public long leastPatienceNanos() {
-return leastPatienceNanos;
-}
+    public long leastPatienceNanos() {
+        return leastPatienceNanos;
+    }
 
-@Override
-public Branching branching() {
-return branching;
-}
+    @Override
+    public Branching branching() {
+        return branching;
+    }
 
-@Override
-public Set<Integer> shunned() {
+    @Override
+    public Set<Integer> shunned() {
         return shunned;
     }
 
@@ -372,7 +372,7 @@ public Set<Integer> shunned() {
                 counts,
                 delays,
                 coordinator.oldestAttemptNanos(),
-health.loads().ofMost().unlessLight(),
+                health.loads().ofMost().unlessLight(),
                 congested(),
                 last));
         counts = Counts.NONE;

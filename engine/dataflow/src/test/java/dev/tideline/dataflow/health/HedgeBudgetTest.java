@@ -4,8 +4,8 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tideline.dataflow.protocol.NodeLoad;
 import dev.tideline.dataflow.health.HedgeBudget.Suspect;
+import dev.tideline.dataflow.protocol.NodeLoad;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

@@ -54,7 +54,7 @@ public final class ScaleCommand {
             @Option(names = "--seconds", defaultValue = "240", description = "The most that each phase may take.")
                     int seconds,
             @Option(names = "--clients", defaultValue = "400", description = "Of a throng.") int clients,
-@Parameters(paramLabel = "PHASE", arity = "1..*", description = "${COMPLETION-CANDIDATES}")
+            @Parameters(paramLabel = "PHASE", arity = "1..*", description = "${COMPLETION-CANDIDATES}")
                     List<Phase> phases)
             throws Exception {
         ScaleDriver scaleDriver = new ScaleDriver(

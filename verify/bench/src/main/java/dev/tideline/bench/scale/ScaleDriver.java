@@ -20,8 +20,9 @@ import java.util.stream.Collectors;
  * @param seconds the longest that a phase may go on starting queries
  * @param clients of a throng
  */
-record ScaleDriver(Machines machines, ExpectedAnswers answers, RunRecords records, int perKind, int seconds, int clients) {
-static final String HEALTHY = Condition.parse("healthy").settings(0);
+record ScaleDriver(
+        Machines machines, ExpectedAnswers answers, RunRecords records, int perKind, int seconds, int clients) {
+    static final String HEALTHY = Condition.parse("healthy").settings(0);
     private static final String FAILING = Condition.parse("failing").settings(0.01);
 
     /** More than any phase gets through. */
@@ -51,7 +52,7 @@ static final String HEALTHY = Condition.parse("healthy").settings(0);
                 double last = attempts.stream().mapToDouble(Attempt::end).max().orElseThrow();
                 records.put("throng_per_hour", Attempt.count(attempts, Outcome.RIGHT) * 3600 / last);
                 System.out.printf("  %,.0f right answers an hour%n", records.get("throng_per_hour"));
-printTails(Attempt.timings(attempts));
+                printTails(Attempt.timings(attempts));
             }
             case DISK, SLOW_DISK -> disk(phase);
         }
@@ -93,20 +94,24 @@ printTails(Attempt.timings(attempts));
                 timings.p99(),
                 timings.worst());
         Usage usage = Usage.read(machines).since(before);
-        StringBuilder line =
-                new StringBuilder("  each query, mean/median/most of " + usage.byNode().size() + " nodes:");
+        StringBuilder line = new StringBuilder(
+                "  each query, mean/median/most of " + usage.byNode().size() + " nodes:");
         for (Usage.Counter counter : Usage.Counter.values()) {
             double mean = usage.mean(counter) / attempts.size();
             double most = (double) usage.most(counter) / attempts.size();
             records.put(name + "_mean_" + counter.column(), mean);
             records.put(name + "_most_" + counter.column(), most);
-            line.append((most < 1000 ? " %s %.1f/%.1f/%.1f" : " %s %.0f/%.0f/%.0f").formatted(counter.column(), mean, (double) usage.median(counter) / attempts.size(), most));
+            line.append((most < 1000 ? " %s %.1f/%.1f/%.1f" : " %s %.0f/%.0f/%.0f")
+                    .formatted(counter.column(), mean, (double) usage.median(counter) / attempts.size(), most));
         }
         System.out.println(line);
-if (clients == 1) {
-int gateway = machines.gateways(1).getFirst();
-System.out.printf("  at the gateway: messages %.1f, process_ms %.1f%n", (double) usage.of(gateway, Usage.Counter.MESSAGES) / attempts.size(), (double) usage.of(gateway, Usage.Counter.PROCESS_MS) / attempts.size());
-}
+        if (clients == 1) {
+            int gateway = machines.gateways(1).getFirst();
+            System.out.printf(
+                    "  at the gateway: messages %.1f, process_ms %.1f%n",
+                    (double) usage.of(gateway, Usage.Counter.MESSAGES) / attempts.size(),
+                    (double) usage.of(gateway, Usage.Counter.PROCESS_MS) / attempts.size());
+        }
         return new Measured(attempts, usage);
     }
 
@@ -114,10 +119,11 @@ System.out.printf("  at the gateway: messages %.1f, process_ms %.1f%n", (double)
     private void eachKind(Phase phase, String settings) throws Exception {
         List<Template.Instance> queries =
                 answers.like(answers.workload().drawEachKind(perKind, new Random(answers.seed())));
-        printTails(measure(phase.label(), analysts(settings, queries), 1, seconds).timings());
-}
+        printTails(
+                measure(phase.label(), analysts(settings, queries), 1, seconds).timings());
+    }
 
-private static void printTails(Timings timings) {
+    private static void printTails(Timings timings) {
         System.out.println("  p99 (queries): "
                 + timings.byKind().entrySet().stream()
                         .map(kind -> "%s %.0f (%d)"

@@ -57,10 +57,15 @@ record Usage(Map<Integer, long[]> byNode) {
     }
 
     long median(Counter counter) {
-return byNode.keySet().stream().mapToLong(node -> of(node, counter)).sorted().skip(byNode.size() / 2).findFirst().orElse(0);
-}
+        return byNode.keySet().stream()
+                .mapToLong(node -> of(node, counter))
+                .sorted()
+                .skip(byNode.size() / 2)
+                .findFirst()
+                .orElse(0);
+    }
 
-long most(Counter counter) {
+    long most(Counter counter) {
         return byNode.keySet().stream()
                 .mapToLong(node -> of(node, counter))
                 .max()
