@@ -129,14 +129,16 @@ public sealed interface Message {
     /** An error that any attempt would meet, so the query fails. */
     record Failed(JobId job, SqlState state, String message) implements ToCoordinator {}
 
-    /** Asks a relay to coordinate the splits of one cell, or of a few, and to merge their pieces on the way up. */
+    /** Asks a relay to coordinate the splits of one cell, a few cells or a column, and to merge their pieces on the way up. */
     record Delegate(
             JobId job,
             byte[] definition,
             SplitListing splits,
             ShuffleInputs shuffled,
+            boolean isOfColumn,
             boolean rollCall,
             long queryAgeNanos,
+            long leastPatienceNanos,
             List<Integer> shunned,
             List<Integer> unfit)
             implements ToRelay {}
@@ -156,13 +158,18 @@ public sealed interface Message {
         }
     }
 
-    /** What a relay has gathered since it last spoke, which may be nothing. */
+    /**
+     * What a relay has gathered since it last spoke, which may be nothing.
+     *
+     * @param usualLoad of the nodes beneath it
+     */
     record Relayed(
             JobId job,
             List<TaskOutput.Packed> pieces,
             Counts counts,
             List<Delay> delays,
             long oldestAttemptNanos,
+            Optional<NodeLoad> usualLoad,
             boolean paused,
             boolean done)
             implements ToCoordinator {}
