@@ -63,8 +63,16 @@ MERGE INTO fix USING c ON fix.id = c.id WHEN MATCHED AND EXISTS (SELECT 1 FROM b
 WITH s AS (SELECT id FROM c) MERGE INTO fix USING s JOIN b USING (id) ON fix.id = s.id + 10 WHEN MATCHED AND b.k > 0 THEN DELETE
 MERGE INTO fix USING c ON false WHEN NOT MATCHED THEN INSERT (id, k) VALUES (c.id + 600, c.k)
 SELECT * FROM fix
+DELETE FROM fix WHERE id IN (601, 602) RETURNING *
+DELETE FROM fix WHERE id = 601 RETURNING id
+DELETE FROM fix f USING b WHERE f.id = 603 AND b.k < 2 RETURNING f.id + 1 AS next, (SELECT count(*) FROM c WHERE c.k = f.k)
+UPDATE fix SET l = id * 2, k = k + 1 WHERE id > 100 RETURNING id, l, fix.k, l - id
+UPDATE fix SET t = c.t FROM c WHERE c.id + 600 = fix.id RETURNING *
+UPDATE fix SET i = 5 WHERE id > 100 RETURNING 1 / (i - 5)
+UPDATE fix SET i = 5 RETURNING count(*)
+SELECT * FROM fix
 BEGIN
-DELETE FROM fix WHERE id < 10
+DELETE FROM fix WHERE id < 10 RETURNING id, t
 INSERT INTO fix (id, k) VALUES (1, 1), (2, 2), (2, 2)
 UPDATE fix SET i = 42 WHERE id < 12
 SAVEPOINT before

@@ -1,5 +1,8 @@
 package dev.tideline.cli;
 
+import dev.tideline.cli.salvage.MaskedRows;
+import java.util.HexFormat;
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.salvage.Inventory;
 import dev.tideline.columns.Column;
@@ -55,15 +58,16 @@ final class SalvageCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "\"%s\" must be empty, and have the types of \"%s\": %s.".formatted(into, table, types));
         }
-        Map<Long, Long> listed = rowsBySegment(table);
+        Map<Long, String> listed = rowsBySegment(table);
         Inventory inventory = new Inventory(paths, types, listed.keySet());
-        show(inventory, listed.values().stream().mapToLong(Long::longValue).sum());
-        if (!into.isEmpty()) {
-            long rows = loader.load(
-                    into,
-                    out -> inventory
-                            .distinct()
-                            .forEach(item -> item.file().batches().forEach(out)));
+        show(inventory, listed.values().stream().mapToLong(Long::parseLong).sum());
+        MaskedRows deleted = new MaskedRows(inventory, masks(table));
+if (deleted.known() + deleted.unknown() > 0) {
+System.out.printf("Of those, %d are deleted, and are left out. Another %d were deleted from files that are gone.%n", deleted.known(), deleted.unknown());
+System.out.println("Those come back, and so may rows that were deleted later. Repeat the deletes on the new table.");
+}
+if (!into.isEmpty()) {
+long rows = loader.load(into, out -> deleted.liveRows().forEach(out));
             System.out.printf("Saved %d rows in %s. Check them before you rely on them.%n", rows, into);
         }
         return 0;
@@ -97,18 +101,28 @@ final class SalvageCommand implements Callable<Integer> {
         return loader.columns(name).stream().map(Column::type).toList();
     }
 
-    private Map<Long, Long> rowsBySegment(String name) throws SQLException {
-        try (Connection connection = Connections.open(url);
-                PreparedStatement query = connection.prepareStatement(
-                        "SELECT segment, row_count FROM system.replicas WHERE table_name = ?")) {
-            query.setString(1, name);
-            Map<Long, Long> rows = new HashMap<>();
-            try (ResultSet replicas = query.executeQuery()) {
-                while (replicas.next()) {
-                    rows.put(replicas.getLong(1), replicas.getLong(2));
-                }
-            }
-            return rows;
-        }
-    }
+    private Map<Long, RowSet> masks(String name) throws SQLException {
+Map<Long, RowSet> masks = new HashMap<>();
+bySegment("SELECT segment, mask FROM system.masks WHERE table_name = ?", name)
+.forEach((segment, hex) -> masks.put(segment, new RowSet(HexFormat.of().parseHex(hex))));
+return masks;
+}
+
+private Map<Long, String> rowsBySegment(String name) throws SQLException {
+return bySegment("SELECT segment, row_count FROM system.replicas WHERE table_name = ?", name);
+}
+
+private Map<Long, String> bySegment(String sql, String name) throws SQLException {
+try (Connection connection = Connections.open(url);
+PreparedStatement query = connection.prepareStatement(sql)) {
+query.setString(1, name);
+Map<Long, String> values = new HashMap<>();
+try (ResultSet rows = query.executeQuery()) {
+while (rows.next()) {
+values.put(rows.getLong(1), rows.getString(2));
+}
+}
+return values;
+}
+}
 }

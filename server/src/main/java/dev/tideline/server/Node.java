@@ -1,5 +1,7 @@
 package dev.tideline.server;
 
+import dev.tideline.server.gateway.RetentionEnforcer;
+import dev.tideline.server.system.SetAsideFiles;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
@@ -136,6 +138,7 @@ public final class Node {
                 options.directory().resolve("spill"));
         QueryQueue queue = new QueryQueue(catalog, transport, budget.limitBytes());
         QueryLog log = new QueryLog(catalog, transport);
+SetAsideFiles setAside = new SetAsideFiles(catalog, transport, options.directory());
         Metrics metrics = new Metrics(catalog, transport, storage, budget, log, options.directory());
         http.serve("/metrics", Role.READER, (exchange, _) -> metrics.serve(exchange));
         Thread.ofPlatform().name("warm-up").daemon().start(() -> WarmUp.run(engine));
@@ -159,7 +162,7 @@ public final class Node {
                 catalog,
                 storage,
                 engine,
-                new SystemTables(catalog, storage, log, activity),
+                new SystemTables(catalog, storage, log, activity, setAside),
                 log,
                 queue,
                 budget,
@@ -167,6 +170,7 @@ public final class Node {
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
         readiness.watch(catalog);
         listener.serve(database);
+new RetentionEnforcer(catalog, database).start();
         Thread.ofPlatform().name("old-views").daemon().start(() -> StoredViews.logThoseNotKept(catalog.local()));
         shutdownHooks.accept(new Thread(() -> stop(listener, catalog), "stop"));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());

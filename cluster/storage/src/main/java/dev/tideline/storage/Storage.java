@@ -1,5 +1,11 @@
 package dev.tideline.storage;
 
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.SqlException;
+import dev.tideline.catalog.state.ErasureBound;
+import dev.tideline.storage.upkeep.PurgePolicy;
+import dev.tideline.storage.upkeep.Purger;
+import dev.tideline.storage.upkeep.SegmentCopier;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.segment.ChunkCache;
@@ -134,7 +140,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 () -> new Staging(catalog, uploads, replicator, replicas, memory));
         background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
         background.everyBeat("staged", whenServing(stagedFiles::repair));
-        background.everyBeat("watch", peers::beat, leases::endIfOver, spare::sample);
+        background.everyBeat("watch", peers::beat, pins::noteTime, leases::endIfOver, spare::sample);
         background.everyBeat("scrub", scrubber::scrub);
         background.everyBeat("preload", new Preloader(store, cache)::preload);
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
@@ -146,10 +152,14 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("steward", whenServing(maintenance::tend));
         background.everyBeat(
                 "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory, scratch)::search));
-        background.everyBeat("tiler", whenServing(tiler::tend));
+        SegmentCopier copier = new SegmentCopier(catalog, store, replicator, memory, scratch);
+Purger purger = new Purger(catalog, peers, pins, uploads, copier, rewrites);
+background.everyBeat("purge", whenServing(purger::tend));
+background.everyBeat("clock", whenServing(purger::windClock));
+background.everyBeat("tiler", whenServing(tiler::tend));
         background.everyBeat(
                 "rewriter",
-                whenServing(new Rewriter(catalog, peers, uploads, store, replicator, memory, scratch)::tend));
+                whenServing(new Rewriter(catalog, peers, uploads, copier, rewrites)::tend));
     }
 
     /** Whether there are segment files in a folder, before a storage is started on it. */
@@ -198,7 +208,15 @@ public final class Storage implements SegmentSource, AutoCloseable {
         }
     }
 
-    /** Begins a transaction's changes. That costs nothing until it makes one. */
+    /** Fails with 72000 if a snapshot of this version may no longer be read, pinned or not. */
+public void requireRecent(long version) {
+if (version < pins.oldestAllowed()) {
+throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: it has been out of date for over %d seconds, which is half of erase_within. Start the query or transaction again."
+.formatted(ErasureBound.of(catalog.local()).ofSnapshots().toSeconds()));
+}
+}
+
+/** Begins a transaction's changes. That costs nothing until it makes one. */
     public WriteSet begin() {
         Staging staging = new Staging(catalog, uploads, replicator, replicas, memory);
         return new WriteSet(
@@ -250,7 +268,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 survey.merges().stream()
                                 .mapToInt(merge -> merge.segments().size())
                                 .sum()
-                        + toTile
+                        + new PurgePolicy(table, state).due().size() + toTile
                         + (int) Rewriter.due(table, peers::isUp).count()
                         + table.pages(Segment.FRESH).stream()
                                 .mapToInt(SegmentPage::size)

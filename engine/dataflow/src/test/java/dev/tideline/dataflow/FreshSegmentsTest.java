@@ -1,5 +1,6 @@
 package dev.tideline.dataflow;
 
+import java.util.function.BiFunction;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -58,7 +59,15 @@ class FreshSegmentsTest {
     }
 
     @Test
-    void norThatOfAStepByTheKey() {
+void norDoDeletedRows() {
+List<Workload> subjects = List.of(new Workload(1, 7), new Workload(2, 24));
+List<String> queries = Stream.of(Workload.withAwkward(), Workload.WITHIN_PARTITIONS, RangedStepsTest.QUERIES).flatMap(List::stream).toList();
+play(subjects, queries, SEEDS / 4, scenario -> scenario, (dataset, random) -> dataset.withFreshSegments(random).withDeletedRows(random));
+play(KeyedRows.all(List.of("a", "b", "c"), KeyedRows.QUERIES), KeyedRows.QUERIES, SEEDS / 4, scenario -> scenario, (dataset, random) -> dataset.withFreshSegments(random).withDeletedRows(random));
+}
+
+@Test
+void norThatOfAStepByTheKey() {
         List<String> queries = Stream.concat(KeyedRows.QUERIES.stream(), KeyedRows.OVER_JOINS.stream())
                 .toList();
         play(KeyedRows.all(List.of("a", "b", "c"), queries), queries, SEEDS, scenario -> scenario);
@@ -124,10 +133,14 @@ class FreshSegmentsTest {
 
     private static void play(
             List<? extends Subject> subjects, List<String> queries, long seeds, UnaryOperator<Scenario> variant) {
+play(subjects, queries, seeds, variant, Dataset::withFreshSegments);
+}
+
+private static void play(List<? extends Subject> subjects, List<String> queries, long seeds, UnaryOperator<Scenario> variant, BiFunction<Dataset, SplittableRandom, Dataset> layout) {
         LongStream.range(FIRST_SEED, FIRST_SEED + seeds).parallel().forEach(seed -> {
             SplittableRandom random = new SplittableRandom(~seed);
             Subject settled = subjects.get(random.nextInt(subjects.size()));
-            Subject subject = new WithFresh(settled, settled.dataset().withFreshSegments(random));
+            Subject subject = new WithFresh(settled, layout.apply(settled.dataset(), random));
             Memory memory = random.nextBoolean() ? Memory.USUAL : Memory.USUAL.spillingPast(64L << random.nextInt(7));
             Scenario scenario = new Scenario(seed, memory, queries, random.nextBoolean() ? 5 : 33, subject);
             assertThatCode(variant.apply(scenario)::play).as("seed %d", seed).doesNotThrowAnyException();

@@ -74,7 +74,10 @@ final class AlterStatements {
         if (tokens.accept("owner", "to")) {
             return new ObjectStatement.SetOwner(GrantStatements.user(tokens));
         }
-        if (kind == Kind.TABLE && tokens.accept("add")) {
+        if (kind == Kind.TABLE && (tokens.sees("set", "(") || tokens.sees("reset", "("))) {
+return CorrectionStatements.retention(tokens);
+}
+if (kind == Kind.TABLE && tokens.accept("add")) {
             tokens.accept("column");
             boolean ifNotExists = tokens.accept("if", "not", "exists");
             ColumnDefinition added = ColumnDefinition.read(tokens);

@@ -38,7 +38,10 @@ final class UserStatements {
             return discreetly(
                     "CREATE USER name [PASSWORD 'text'] [IN ROLE role, ...] [USER member, ...]", this::create);
         }
-        if (tokens.accept("alter", "system", "set", "seats")) {
+        if (tokens.accept("alter", "system", "set", "erase_within")) {
+return CorrectionStatements.erasureBound(tokens);
+}
+if (tokens.accept("alter", "system", "set", "seats")) {
             return limit("seats", Optional.empty());
         }
         if (accept("alter")) {

@@ -1,5 +1,6 @@
 package dev.tideline.server.console;
 
+import java.util.Optional;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.server.session.BoundsReport;
@@ -30,6 +31,7 @@ final class Browser implements Client {
     private long rows;
     private long reportedAt = System.nanoTime() - REPORT_NANOS;
     private boolean gone;
+private Optional<Rows> returned = Optional.empty();
 
     Browser(OutputStream out) {
         this.out = out;
@@ -98,4 +100,16 @@ final class Browser implements Client {
     public long copyOut(Rows result, CopyFormat format) {
         throw SqlException.notSupported("COPY in the console");
     }
+
+@Override
+public void returned(Rows changed) {
+returned = Optional.of(changed);
+}
+
+/** Those of the statement that has just run, if it has a RETURNING. */
+Optional<Rows> takeReturned() {
+Optional<Rows> taken = returned;
+returned = Optional.empty();
+return taken;
+}
 }

@@ -128,7 +128,13 @@ final class Script {
         stopIfGone();
         Optional<Rows> opened = session.open(request);
         if (opened.isEmpty()) {
-            return session.execute(request, () -> isLast);
+            String tag = session.execute(request, () -> isLast);
+browser.takeReturned().ifPresent(returned -> {
+try (returned) {
+show(returned, session.settings().timeZone());
+}
+});
+return tag;
         }
         try (Rows rows = opened.get()) {
             if (mode == Mode.RUN) {

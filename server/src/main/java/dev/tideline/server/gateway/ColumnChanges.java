@@ -1,5 +1,7 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.columns.IntervalText;
+import dev.tideline.columns.Interval;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.ObjectChange;
@@ -52,7 +54,10 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
                         longest,
                         table.columns().size()));
             }
-            case ObjectStatement.DropNotNull(String column) ->
+            case ObjectStatement.SetRetention(String column, Interval period) ->
+write.step(new ObjectChange.SetRetention(id, Optional.of(new Details.Retention(ordinal(table, column), IntervalText.format(period)))));
+case ObjectStatement.ResetRetention _ -> write.step(new ObjectChange.SetRetention(id, Optional.empty()));
+case ObjectStatement.DropNotNull(String column) ->
                 write.step(new ObjectChange.AllowNulls(id, ordinal(table, column)));
             case ObjectStatement.SetDefault(String column, Optional<String> text) -> {
                 int ordinal = ordinal(table, column);

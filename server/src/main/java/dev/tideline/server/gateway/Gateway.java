@@ -66,7 +66,7 @@ public final class Gateway implements Database {
         this.storage = storage;
         this.memory = memory;
         this.queries = new Queries(engine, storage, system, log, queue);
-        this.writes = new Writes(catalog, planner, queries, log, disk);
+        this.writes = new Writes(catalog, planner, queries, log, memory, disk);
     }
 
     @Override
@@ -97,8 +97,8 @@ public final class Gateway implements Database {
                             planner.describe(insert, view.context(request)).parameterTypes(), Optional.empty());
                 }
                 if (request.statement() instanceof Statement.Correct correct) {
-                    return new Signature(
-                            planner.describe(correct, view.context(request)).parameterTypes(), Optional.empty());
+                    Planner.Description described = planner.describe(correct, view.context(request));
+return new Signature(described.parameterTypes(), Optional.of(described.columns()).filter(columns -> !columns.isEmpty()));
                 }
                 Planner.Description query =
                         planner.describe((Statement.Query) request.statement(), view.context(request));

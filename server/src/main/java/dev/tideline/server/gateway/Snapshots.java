@@ -47,7 +47,10 @@ final class Snapshots implements AutoCloseable {
             }
             repeated = first;
         }
-        return new StatementSnapshot(
+        if (repeated != null) {
+storage.requireRecent(repeated.state().version());
+}
+return new StatementSnapshot(
                 catalog,
                 storage,
                 changes,

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SpillSpace;
@@ -33,12 +34,12 @@ final class Writes {
     private final TableChanges tables;
     private final ViewChanges views;
 
-    Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log, SpillSpace disk) {
+    Writes(Catalog catalog, Planner planner, Queries queries, QueryLog log, MemoryBudget memory, SpillSpace disk) {
         this.catalog = catalog;
         this.planner = planner;
         this.log = log;
         this.rows = new RowWrites(planner, queries, disk);
-        this.corrections = new RowCorrections(planner, queries);
+        this.corrections = new RowCorrections(planner, queries, memory);
         TemporarySchemas temporary = new TemporarySchemas(catalog);
         temporary.start();
         this.tables = new TableChanges(catalog, planner, rows, temporary);
@@ -130,7 +131,7 @@ final class Writes {
             }
             case AboutUsers.SetLimit change -> {
                 users.setLimit(change);
-                yield change.limit().equals("seats") ? "ALTER SYSTEM" : "ALTER ROLE";
+                yield change.user().isEmpty() ? "ALTER SYSTEM" : "ALTER ROLE";
             }
             case AboutUsers.CancelQuery(int query, int node) -> {
                 log.cancel(node, query, by);

@@ -35,6 +35,11 @@ public interface Client {
     /** Asks for the data of a COPY FROM. The stream ends only if the client says that it has sent everything. */
     InputStream copyIn(int columns, boolean binary, Interruption interruption);
 
-    /** Sends the rows as a COPY TO, and returns their number. */
+    /** Takes the rows of a RETURNING, which go before the statement's tag. They must be closed. */
+default void returned(Rows rows) {
+rows.close();
+}
+
+/** Sends the rows as a COPY TO, and returns their number. */
     long copyOut(Rows rows, CopyFormat format);
 }

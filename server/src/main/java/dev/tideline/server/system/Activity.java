@@ -1,5 +1,7 @@
 package dev.tideline.server.system;
 
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.catalog.state.Member;
@@ -46,7 +48,7 @@ public final class Activity {
             long diskReadBytes,
             long queryBytes,
             @Ignorable boolean canVote,
-            double lagMillis) {}
+            double lagMillis, long clockMicros) {}
 
     private final ReplicatedCatalog catalog;
     private final Calls calls;
@@ -94,7 +96,7 @@ public final class Activity {
                 diskReadBytes(),
                 budget.occupiedOnNode(),
                 catalog.canVote(),
-                catalog.transport().lag().meanNanos() / 1000 / 1000.0);
+                catalog.transport().lag().meanNanos() / 1000 / 1000.0, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     }
 
     /** Only Linux says; elsewhere it stays 0. */

@@ -1,5 +1,6 @@
 package dev.tideline.server.system;
 
+import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.User.Role;
@@ -46,13 +47,15 @@ public final class QueryLog {
 
     private record Cancel(long query, long userId, boolean byAdmin) {}
 
-    private record Running(Supplier<QuerySummary> progress, Runnable cancel) {}
+    private record Running(Supplier<QuerySummary> progress, Runnable cancel, long startNanos) {}
+
+private record Ended(QuerySummary summary, long startNanos) {}
 
     private final Catalog catalog;
     private final Calls calls;
     private final Calls cancels;
     private final Map<Long, Running> running = new HashMap<>();
-    private final Deque<QuerySummary> ended = new ArrayDeque<>();
+    private final Deque<Ended> ended = new ArrayDeque<>();
     private volatile Consumer<QuerySummary> onEnd = _ -> {};
     private long lastId;
 
@@ -80,7 +83,7 @@ public final class QueryLog {
     }
 
     public synchronized void started(long id, Supplier<QuerySummary> progress, Runnable cancel) {
-        running.put(id, new Running(progress, cancel));
+        running.put(id, new Running(progress, cancel, System.nanoTime()));
     }
 
     public void ended(QuerySummary summary) {
@@ -101,7 +104,9 @@ public final class QueryLog {
     }
 
     /** One line, whatever the client put in its text. */
-    private static String line(QuerySummary query) {
+    private static String line(QuerySummary whole) {
+// Nothing erases a node's log.
+QuerySummary query = whole.withoutValues();
         return "%s user=%s state=%s ms=%d queued_ms=%d rows=%d retries=%d hedges=%d%s text=%.200s"
                 .formatted(
                         QueryId.label(query.node(), query.id()),
@@ -118,8 +123,8 @@ public final class QueryLog {
     }
 
     private synchronized void remember(QuerySummary summary) {
-        running.remove(summary.id());
-        ended.addLast(summary);
+        Running started = running.remove(summary.id());
+ended.addLast(new Ended(summary, started == null ? System.nanoTime() : started.startNanos()));
         if (ended.size() > REMEMBERED) {
             ended.removeFirst();
         }
@@ -180,15 +185,20 @@ public final class QueryLog {
 
     private synchronized List<QuerySummary> local(Wanted wanted) {
         Predicate<QuerySummary> visible = query -> wanted.everyones() || query.userId() == wanted.userId();
-        List<QuerySummary> all = new ArrayList<>(ended.reversed().stream()
+        List<QuerySummary> all = new ArrayList<>(ended.reversed().stream().map(query -> shown(query.summary(), query.startNanos()))
                 .filter(visible)
                 .limit(Math.max(0, wanted.ended()))
                 .toList()
                 .reversed());
         running.values().stream()
-                .map(query -> query.progress().get())
-                .filter(visible)
-                .forEach(all::add);
-        return all;
-    }
+                .map(query -> shown(query.progress().get(), query.startNanos()))
+.filter(visible)
+.forEach(all::add);
+return all;
+}
+
+/** An old statement may quote a value that has been deleted since. */
+private QuerySummary shown(QuerySummary query, long startNanos) {
+return System.nanoTime() - startNanos < ErasureBound.of(catalog.local()).ofQueryTexts().toNanos() ? query : query.withoutValues();
+}
 }

@@ -124,6 +124,7 @@ public final class SystemTables {
                             .column("query_bytes", BIGINT, Activity.Usage::queryBytes)
                             .column("can_vote", BOOLEAN, Activity.Usage::canVote)
                             .column("lag_ms", DOUBLE, Activity.Usage::lagMillis)
+.column("clock", TIMESTAMPTZ, Activity.Usage::clockMicros)
                             .evenWithoutCatalog(),
                     new SystemTable<Replica>("system.replicas", (_, state) -> replicas(state.get()))
                             .column(
@@ -168,7 +169,7 @@ public final class SystemTables {
                                     "partitions",
                                     INTEGER,
                                     content -> content.table().partitions())
-                            .column("row_count", BIGINT, TableSnapshot::rows)
+                            .column("row_count", BIGINT, content -> content.rows() - content.deletedRows())
                             .column("bytes", BIGINT, TableSnapshot::bytes)
                             .about(content -> content.table().name()),
                     new SystemTable<StoredView>("system.views", (_, state) -> views(state.get()))
@@ -197,22 +198,28 @@ public final class SystemTables {
                             .column("definition", TEXT, SavedAggregate::text))
             .toList();
 
-    private static final Map<String, SystemTable<?>> ALL = Stream.concat(OWN.stream(), ObjectTables.all())
+    private static final Map<String, SystemTable<?>> ALL = Stream.of(OWN.stream(), ObjectTables.all(), ErasureTables.all()).flatMap(Function.identity())
             .collect(Collectors.toMap(SystemTable::name, Function.identity()));
 
     private final Catalog catalog;
     private final Storage storage;
     private final QueryLog log;
     private final Activity activity;
+private final SetAsideFiles setAside;
 
-    public SystemTables(Catalog catalog, Storage storage, QueryLog log, Activity activity) {
+    public SystemTables(Catalog catalog, Storage storage, QueryLog log, Activity activity, SetAsideFiles setAside) {
+this.setAside = setAside;
         this.catalog = catalog;
         this.storage = storage;
         this.log = log;
         this.activity = activity;
     }
 
-    public static Optional<Table> find(String name) {
+    SetAsideFiles setAside() {
+return setAside;
+}
+
+public static Optional<Table> find(String name) {
         return Optional.ofNullable(ALL.get(name)).map(SystemTable::definition);
     }
 

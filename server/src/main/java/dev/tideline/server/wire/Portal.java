@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import dev.tideline.sql.Statement;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -19,6 +20,9 @@ final class Portal implements AutoCloseable {
     private final BlockScope scope;
     private Optional<Rows> rows = Optional.empty();
     private boolean hasRun;
+
+/** Of a write whose RETURNING is being sent. */
+private Optional<String> tag = Optional.empty();
 
     Portal(Prepared prepared, List<Parameter> parameters, FormatCodes formats, BlockScope scope) {
         this.scope = scope;
@@ -68,6 +72,11 @@ final class Portal implements AutoCloseable {
 
     /** What a RowDescription says of its rows. It opens them. */
     Optional<List<Column>> describe(Session session) {
+if (request.statement() instanceof Statement.Correct correct && correct.returnsRows()) {
+Optional<List<Column>> columns = session.describe(request).columns();
+columns.ifPresent(prepared::checkResult);
+return columns.map(prepared::asDescribed);
+}
         return open(session).map(opened -> prepared.asDescribed(opened.columns()));
     }
 
@@ -76,7 +85,17 @@ final class Portal implements AutoCloseable {
         return rows;
     }
 
-    /** A second Execute must not write a second time. */
+    /** From here on it is read like a query. */
+void wrote(String commandTag, Rows returned) {
+tag = Optional.of(commandTag);
+rows = Optional.of(returned);
+}
+
+Optional<String> tagOfWrite() {
+return tag;
+}
+
+/** A second Execute must not write a second time. */
     void runOnce() {
         if (hasRun) {
             throw new SqlException(SqlState.PROTOCOL_VIOLATION, "this portal has already run");

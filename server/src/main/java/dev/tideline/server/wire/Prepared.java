@@ -59,7 +59,8 @@ final class Prepared {
         Statement statement = lexed.part().parse();
         this.highestParameter = lexed.part().highestParameter();
         this.parsed = new WeakReference<>(statement);
-        this.hasOpenDigits = statement instanceof Statement.Query query && query.computesFromParameters();
+        this.hasOpenDigits = (statement instanceof Statement.Query query && query.computesFromParameters())
+|| (statement instanceof Statement.Correct correct && correct.returnsRows() && correct.parts().computesFromParameters());
         this.declaredTypes = declaredTypes;
     }
 

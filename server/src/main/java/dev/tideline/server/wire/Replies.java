@@ -25,6 +25,7 @@ final class Replies implements Client {
     private final MessageWriter out;
     private final Supplier<Zone> timeZone;
     private boolean rowsAreWaiting;
+private Optional<Rows> returned = Optional.empty();
     private volatile Rows sending;
     private final AtomicLong batchesSent = new AtomicLong();
 
@@ -161,4 +162,16 @@ final class Replies implements Client {
         }
         out.end();
     }
+
+@Override
+public void returned(Rows changed) {
+returned = Optional.of(changed);
+}
+
+/** Those of the statement that has just run, if it has a RETURNING. */
+Optional<Rows> takeReturned() {
+Optional<Rows> taken = returned;
+returned = Optional.empty();
+return taken;
+}
 }

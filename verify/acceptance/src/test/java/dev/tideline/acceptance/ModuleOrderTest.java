@@ -111,7 +111,7 @@ class ModuleOrderTest {
                 .check(CLASSES);
     }
 
-    /** A clock may jump, so deadlines, leases and ages are measured, and only what is shown to people reads it. So does an override, for the least number of its era. */
+    /** A clock may jump, so deadlines, leases and ages are measured, and only what is shown to people reads it. So does an override, for the least number of its era, and retention, which asks three clocks. */
     @Test
     void onlyNowTheListsOfQueriesAndOverridesReadTheTimeOfDay() {
         assertThat(CLASSES.stream()
@@ -125,7 +125,7 @@ class ModuleOrderTest {
                                         .matcher(use.getTarget().getFullName())
                                         .lookingAt()))
                         .map(type -> type.getSimpleName()))
-                .containsExactlyInAnyOrder("Canvass", "Execution", "Interruption", "Slot", "WarmUp");
+                .containsExactlyInAnyOrder("Activity", "RetentionEnforcer", "Canvass", "Execution", "Interruption", "Slot", "WarmUp");
     }
 
     private static void forbid(String name, String... packages) {

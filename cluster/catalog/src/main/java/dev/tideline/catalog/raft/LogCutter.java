@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.columns.Heap;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces a voter's log with a snapshot once in each period, however little was logged. Entries and old snapshots hold
- * values of tables that have since been dropped, as statistics. See journal/erasing-the-catalogs-past.md. For one thread only.
+ * values that have since been deleted, as statistics. See journal/erasing-the-catalogs-past.md. For one thread only.
  */
 final class LogCutter {
     private static final Logger LOG = LoggerFactory.getLogger(LogCutter.class);
@@ -25,32 +26,36 @@ final class LogCutter {
 
     private final RaftRun run;
     private final RaftDisk disk;
-    private final Duration period;
-    private long dueNanos;
+    private final Duration usualPeriod;
+
+/** The next step is due so many tenths of the period after this. The period may change meanwhile. */
+private long sinceNanos = System.nanoTime();
+
+private int delays = DELAYS_PER_PERIOD;
     private @Nullable Plan plan;
 
     LogCutter(RaftRun run, RaftDisk disk, Duration period) {
         this.run = run;
         this.disk = disk;
-        this.period = period;
-        this.dueNanos = System.nanoTime() + period.toNanos();
+        this.usualPeriod = period;
     }
 
     /** Call only once the voter has caught up. A full disk or heap puts the cut off, and does not stop the voter. */
     void stepIfDue() {
         long now = System.nanoTime();
-        if (now - dueNanos < 0) {
-            return;
-        }
-        Duration delay = period.dividedBy(DELAYS_PER_PERIOD);
-        dueNanos = now + delay.toNanos();
+        Duration period = ErasureBound.of(run.copy.state()).betweenCutsOfTheLog(usualPeriod);
+if (now - sinceNanos < period.toNanos() / DELAYS_PER_PERIOD * delays) {
+return;
+}
+sinceNanos = now;
+delays = 1;
         RaftLog log = run.division().getRaftLog();
         try {
             if (plan == null) {
                 plan = new Plan(new LogSegments(log).closeOpenFile(), disk.leftovers());
             } else if (cut(log, plan)) {
                 plan = null;
-                dueNanos = now + period.minus(delay).toNanos();
+                delays = DELAYS_PER_PERIOD - 1;
             }
         } catch (IOException e) {
             LOG.warn("Could not cut the catalog's log, and will try again: {}", e.toString());

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.raft;
 
+import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
@@ -253,7 +254,7 @@ public final class Voter implements AutoCloseable {
     private void discardRetiredLog() throws IOException {
         if (retired != null
                 && copy.fork() == null
-                && retired.isOlderThan(settings.cutLogEvery())
+                && retired.isOlderThan(ErasureBound.of(copy.state()).betweenCutsOfTheLog(settings.cutLogEvery()))
                 && retired.isReplacedBy(
                         new BookmarkFile(settings.directory()).load(), copy.history(), transport.self())) {
             disk.discard();

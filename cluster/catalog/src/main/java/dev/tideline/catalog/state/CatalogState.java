@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.TableSnapshot;
@@ -140,7 +141,11 @@ public final class CatalogState {
         return tables.byId().get(table) instanceof StoredTable stored && stored.has(segment);
     }
 
-    /** What CREATE AGGREGATE has saved, by name. */
+    public Optional<Details.Retention> retention(Table table) {
+return directory().relation(table.name()).flatMap(relation -> directory().details(relation).retention());
+}
+
+/** What CREATE AGGREGATE has saved, by name. */
     public PSortedMap<String, byte[]> aggregates() {
         return aggregates;
     }

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
@@ -18,13 +19,15 @@ final class ColumnRules {
     private final CatalogObject relation;
     private final Table table;
     private final long version;
+private final long clockMillis;
 
-    ColumnRules(Directory before, CatalogObject relation, long version) {
+    ColumnRules(Directory before, CatalogObject relation, long version, long clockMillis) {
         this.directory =
                 before.with(ViewSources.noted(before, Set.of(relation.name())).withLossAt(version));
         this.relation = relation;
         this.table = before.definition(relation);
         this.version = version;
+this.clockMillis = clockMillis;
     }
 
     Directory apply(ObjectChange.ColumnChange change) {
@@ -41,7 +44,11 @@ final class ColumnRules {
                         table.columns(),
                         allow.ordinal(),
                         requireVisible(table, allow.ordinal()).orNull())));
-            case ObjectChange.SetDefault set -> {
+            case ObjectChange.SetRetention set -> {
+set.retention().ifPresent(retention -> requireTimes(requireVisible(table, retention.column())));
+yield directory.withDetails(table.id(), details -> details.withRetention(set.retention()));
+}
+case ObjectChange.SetDefault set -> {
                 requireVisible(table, set.ordinal());
                 yield directory.withDetails(table.id(), details -> details.withDefault(set.ordinal(), set.value()));
             }
@@ -105,7 +112,7 @@ final class ColumnRules {
         String what = "column %s of %s".formatted(column.name(), relation);
         Views left =
                 directory.views.withoutUsers(view -> view.reads(table.id(), ordinal), cascade ? null : what, version);
-        return redefined(table.withColumns(retired(ordinal), new Alteration.Dropped(ordinal)))
+        return redefined(table.withColumns(retired(ordinal), new Alteration.Dropped(ordinal, clockMillis)))
                 .with(left)
                 .withDetails(table.id(), details -> details.withoutColumn(ordinal));
     }
@@ -149,7 +156,13 @@ final class ColumnRules {
                 .withDetails(table.id(), details -> details.withColumnMoved(ordinal, widen.width()));
     }
 
-    private void requireUnread(int ordinal) {
+    private static void requireTimes(Column column) {
+if (!List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ).contains(column.type())) {
+throw new Refusal(SqlState.TYPE_MISMATCH, "Retention goes by a DATE, TIMESTAMP or TIMESTAMPTZ, and \"%s\" is of type %s".formatted(column.name(), column.type()));
+}
+}
+
+private void requireUnread(int ordinal) {
         for (StoredView view : directory.views.byName().values()) {
             if (view.reads(table.id(), ordinal)) {
                 throw new Refusal(

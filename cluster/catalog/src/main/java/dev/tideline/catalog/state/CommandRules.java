@@ -283,7 +283,7 @@ final class CommandRules {
     }
 
     private ObjectRules objectRules() {
-        return new ObjectRules(directory(), rights.id(), version);
+        return new ObjectRules(directory(), rights.id(), version, clockMillis);
     }
 
     private Directory directory() {

@@ -21,7 +21,8 @@ public record Details(
         List<Grant> grants,
         Map<Integer, String> comments,
         Map<Integer, ColumnDefault> defaults,
-        List<FutureGrant> futureGrants) {
+        List<FutureGrant> futureGrants,
+Optional<Retention> retention) {
     /** In place of an ordinal, the object itself. */
     public static final int WHOLE = -1;
 
@@ -34,7 +35,10 @@ public record Details(
     /** An expression, with the dialect and the time zone that it was written in, as for a view. */
     public record ColumnDefault(String text, int dialect, String timeZone) {}
 
-    private static final Grant FOR_READERS = new Grant(Grantees.of(User.Role.READER), Privilege.SELECT);
+    /** A table loses the rows whose time in a column is longer ago than the period, which is an interval's text. */
+public record Retention(int column, String period) {}
+
+private static final Grant FOR_READERS = new Grant(Grantees.of(User.Role.READER), Privilege.SELECT);
 
     /** Of a relation from before there were owners. */
     static final Details UNOWNED = of(Grantees.BUILT_IN, List.of(FOR_READERS));
@@ -48,7 +52,7 @@ public record Details(
             .withFutureGrants(List.of(new FutureGrant(Grantees.PUBLIC, FOR_READERS)));
 
     static Details of(long owner, List<Grant> grants) {
-        return new Details(owner, grants, Map.of(), Map.of(), List.of());
+        return new Details(owner, grants, Map.of(), Map.of(), List.of(), Optional.empty());
     }
 
     /** The new owner gets what the old one had been granted. */
@@ -57,33 +61,38 @@ public record Details(
                 .map(grant -> grant.grantee() == owner ? new Grant(successor, grant.privilege()) : grant)
                 .distinct()
                 .toList();
-        return new Details(successor, handed, comments, defaults, futureGrants);
+        return new Details(successor, handed, comments, defaults, futureGrants, retention);
     }
 
     Details withGrants(List<Grant> changed) {
-        return new Details(owner, changed, comments, defaults, futureGrants);
+        return new Details(owner, changed, comments, defaults, futureGrants, retention);
     }
 
     Details withFutureGrants(List<FutureGrant> changed) {
-        return new Details(owner, grants, comments, defaults, changed);
+        return new Details(owner, grants, comments, defaults, changed, retention);
     }
 
     Details withComment(int column, Optional<String> text) {
-        return new Details(owner, grants, with(comments, column, text), defaults, futureGrants);
+        return new Details(owner, grants, with(comments, column, text), defaults, futureGrants, retention);
     }
 
     Details withDefault(int column, Optional<ColumnDefault> value) {
-        return new Details(owner, grants, comments, with(defaults, column, value), futureGrants);
+        return new Details(owner, grants, comments, with(defaults, column, value), futureGrants, retention);
     }
 
-    Details withoutColumn(int column) {
-        return withComment(column, Optional.empty()).withDefault(column, Optional.empty());
+    Details withRetention(Optional<Retention> changed) {
+return new Details(owner, grants, comments, defaults, futureGrants, changed);
+}
+
+Details withoutColumn(int column) {
+return withRetention(retention.filter(kept -> kept.column() != column)).withComment(column, Optional.empty()).withDefault(column, Optional.empty());
     }
 
     Details withColumnMoved(int from, int to) {
         return withComment(to, Optional.ofNullable(comments.get(from)))
                 .withDefault(to, Optional.ofNullable(defaults.get(from)))
-                .withoutColumn(from);
+                .withRetention(retention.map(kept -> kept.column() == from ? new Retention(to, kept.period()) : kept))
+.withoutColumn(from);
     }
 
     Details withoutGrantees(Set<Long> gone) {

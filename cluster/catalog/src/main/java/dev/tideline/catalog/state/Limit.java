@@ -1,7 +1,8 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.Since;
 /**
- * A limit on queries that an admin has set.
+ * A limit that an admin has set.
  *
  * @param user a user's id, or {@link #EVERYONE}
  */
@@ -14,7 +15,10 @@ public record Limit(Kind kind, long user, int value) {
         /** Those of one user. */
         RUNNING_QUERIES(Integer.MAX_VALUE),
         /** The queries of one user that may wait. */
-        QUEUED_QUERIES(1000);
+        QUEUED_QUERIES(1000),
+/** Seconds: see {@link ErasureBound}. It is the same for everyone. */
+@Since(6)
+ERASE_WITHIN(7 * 24 * 3600);
 
         public final int initial;
 

@@ -55,7 +55,9 @@ public sealed interface ObjectChange {
     record WidenColumn(long relation, int ordinal, Type from, Type to, int longest, int width)
             implements ColumnChange {}
 
-    record AllowNulls(long relation, int ordinal) implements ColumnChange {}
+    record SetRetention(long relation, Optional<Details.Retention> retention) implements ColumnChange {}
+
+record AllowNulls(long relation, int ordinal) implements ColumnChange {}
 
     record SetDefault(long relation, int ordinal, Optional<Details.ColumnDefault> value) implements ColumnChange {}
 }

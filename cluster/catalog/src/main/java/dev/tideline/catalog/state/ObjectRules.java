@@ -16,12 +16,14 @@ final class ObjectRules {
     private final long user;
     private final Permissions permissions;
     private final long version;
+private final long clockMillis;
 
-    ObjectRules(Directory directory, long user, long version) {
+    ObjectRules(Directory directory, long user, long version, long clockMillis) {
         this.directory = directory;
         this.user = user;
         this.permissions = directory.permissionsOf(user);
         this.version = version;
+this.clockMillis = clockMillis;
     }
 
     Directory apply(ObjectChange change, long newId) {
@@ -36,7 +38,7 @@ final class ObjectRules {
             case ObjectChange.Comment(long object, int column, Optional<String> text) ->
                 comment(owned(object), column, text);
             case ObjectChange.ColumnChange column ->
-                new ColumnRules(directory, owned(column.relation()), version).apply(column);
+                new ColumnRules(directory, owned(column.relation()), version, clockMillis).apply(column);
         };
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.storage.deletes;
 
+import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
@@ -119,7 +120,8 @@ public final class Rewrites {
         rewrite.listed =
                 rewrite.made.stream().filter(part -> now.containsKey(part.id())).toList();
         List<Relocation.Rows> late = new ArrayList<>();
-        long since = Long.MAX_VALUE;
+        long dueNow = state.clockMillis() - ErasureBound.of(state).beforePurge().toMillis();
+long since = Long.MAX_VALUE;
         for (Segment part : rewrite.made) {
             Segment current = now.getOrDefault(part.id(), part);
             RowSet deleted = now.containsKey(part.id()) ? current.deleted() : RowSet.first(part.rows());
@@ -127,7 +129,7 @@ public final class Rewrites {
             if (!missed.isEmpty()) {
                 late.add(new Relocation.Rows(current, missed));
                 rewrite.carried.put(part.id(), deleted);
-                since = Math.min(since, current.mask().map(Mask::sinceMillis).orElse(0L));
+                since = Math.min(since, current.mask().map(Mask::sinceMillis).orElse(dueNow));
             }
         }
         return !now.isEmpty()

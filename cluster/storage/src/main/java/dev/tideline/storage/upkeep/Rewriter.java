@@ -1,5 +1,7 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.columns.table.RowSet;
+import dev.tideline.storage.deletes.Rewrites;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
@@ -42,33 +44,22 @@ public final class Rewriter {
     private static final int BEATS_AFTER_FAILURE = 60;
     private static final int MOST_SEGMENTS_IN_TURN = 64;
 
-    /** The old file stays until no snapshot needs it, and the catalog's log and new writes need room meanwhile. */
-    private static final long SPARE_DISK_BYTES = 512 << 20;
+/** Nothing waits for this, so it rests for as long as it works. */
+private static final double REST_SHARE = 1;
 
     private final Catalog catalog;
     private final PeerHealth peers;
     private final Uploads uploads;
-    private final SegmentStore store;
-    private final Replicator replicator;
-    private final LoadMemory memory;
-    private final Path scratch;
-    private long resumeAtBeat;
+private final SegmentCopier copier;
+private final Rewrites rewrites;
+private long resumeAtBeat;
 
-    public Rewriter(
-            Catalog catalog,
-            PeerHealth peers,
-            Uploads uploads,
-            SegmentStore store,
-            Replicator replicator,
-            LoadMemory memory,
-            Path scratch) {
-        this.catalog = catalog;
-        this.peers = peers;
-        this.uploads = uploads;
-        this.store = store;
-        this.replicator = replicator;
-        this.memory = memory;
-        this.scratch = scratch;
+public Rewriter(Catalog catalog, PeerHealth peers, Uploads uploads, SegmentCopier copier, Rewrites rewrites) {
+this.catalog = catalog;
+this.peers = peers;
+this.uploads = uploads;
+this.copier = copier;
+this.rewrites = rewrites;
     }
 
     /** The segments that can be rewritten now. Those that wait for repair are left until they have had it. */
@@ -101,7 +92,7 @@ public final class Rewriter {
             for (Segment segment : own) {
                 try {
                     progressed |= catalog.local().segment(segment.id()).isPresent()
-                            && hasDiskFor(segment)
+                            
                             && rewrite(content.table(), segment);
                 } catch (IOException | RuntimeException failure) {
                     LOG.warn(
@@ -121,59 +112,11 @@ public final class Rewriter {
                         .anyMatch(column -> !statistics.apply(column).has(ColumnStatistics.INDEXED));
     }
 
-    private boolean hasDiskFor(Segment segment) throws IOException {
-        return Files.createDirectories(scratch).toFile().getUsableSpace() >= 3 * segment.bytes() + SPARE_DISK_BYTES;
-    }
-
-    private boolean rewrite(Table table, Segment old) throws IOException, InterruptedException {
-        try (ScratchFile chunks = new ScratchFile(scratch)) {
-            SegmentWriter.Head head = encode(table, store.open(old.id(), old.checksum()), chunks);
-            try (Uploads.Ticket ticket = uploads.begin()) {
-                Segment made = new Segment(
-                        ticket.nextSegmentId(),
-                        head.checksum(),
-                        old.partition(),
-                        old.rows(),
-                        (long) head.directory().length + chunks.size(),
-                        head.statistics(),
-                        List.of());
-                ReplicationFile.Targets sameNodes = (count, holders, usable) -> old.replicas().stream()
-                        .filter(node -> !holders.contains(node) && usable.test(node))
-                        .limit(count)
-                        .toList();
-                var file =
-                        new ReplicationFile(made, LargeMerge.join(head.directory(), chunks.bytes()), COPIES, sameNodes);
-                Segment shipped =
-                        replicator.ship(ticket.upload(), List.of(file)).getFirst();
-                if (shipped.replicas().size() < COPIES) {
-                    return false;
-                }
-                var swap = new Command.Merge(List.of(old.id()), shipped);
-                catalog.submit(new Command.MergeSegments(ticket.upload(), table.id(), List.of(swap)))
-                        .orThrow();
-                return catalog.local().segment(old.id()).isEmpty();
-            }
-        }
-    }
-
-    /** Rests for as long as it worked, since nothing waits for this. */
-    private SegmentWriter.Head encode(Table table, SegmentReader old, ScratchFile chunks) throws InterruptedException {
-        SegmentWriter writer = new SegmentWriter(
-                table.columns().stream().map(Column::type).toList(),
-                old.tiles(),
-                old.isNumbered(),
-                SegmentFormat.of(table),
-                chunks::append);
-        for (int stripe = 0; stripe < old.stripes(); stripe++) {
-            long startNanos;
-            try (LoadMemory.Room _ = memory.awaitSegmentRoom(memory.segmentBytes())) {
-                startNanos = System.nanoTime();
-                for (Batch batch : old.isNumbered() ? old.readNumbered(stripe) : old.readStripe(stripe)) {
-                    writer.add(OlderRows.complete(table, batch, old.columns()));
-                }
-            }
-            Thread.sleep(Duration.ofNanos(Math.min(System.nanoTime() - startNanos, 1_000_000_000)));
-        }
-        return writer.finish();
-    }
+private boolean rewrite(Table table, Segment old) throws IOException, InterruptedException {
+try (Uploads.Ticket ticket = uploads.begin()) {
+List<Rewrites.Rewrite> made = copier.copy(table, old, RowSet.EMPTY, ticket.upload(), ticket.nextSegmentId(), REST_SHARE).stream()
+.map(copy -> new Rewrites.Rewrite(List.of(old), List.of(copy))).toList();
+return rewrites.merge(ticket.upload(), table.id(), made) && catalog.local().segment(old.id()).isEmpty();
+}
+}
 }

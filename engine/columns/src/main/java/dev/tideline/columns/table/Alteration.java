@@ -13,6 +13,6 @@ public sealed interface Alteration {
     /** A new column of a wider type, which takes the place of another. A file that lacks it has the values in that one. */
     record Widened(int column, int from) implements Alteration {}
 
-    /** The column keeps its place in files, and later rows have NULL there. */
-    record Dropped(int column) implements Alteration {}
+    /** The column keeps its place in files, and later rows have NULL there. Erasure counts from that time, by the catalog's clock. */
+record Dropped(int column, long atMillis) implements Alteration {}
 }

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.simulation;
 
+import java.util.BitSet;
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.RowHash;
@@ -72,10 +74,7 @@ public final class Dataset {
             int files = 1 + random.nextInt(4);
             Map<Integer, List<List<Object>>> fresh = new TreeMap<>();
             for (int index = 0; index < segments.size(); index++) {
-                List<List<Object>> rows = new ArrayList<>();
-                for (Batch batch : reader(segments.get(index).id()).readAll()) {
-                    IntStream.range(0, batch.size()).mapToObj(batch::row).forEach(rows::add);
-                }
+                List<List<Object>> rows = rowsOf(segments.get(index));
                 if (random.nextDouble() < share) {
                     fresh.computeIfAbsent(index * files / segments.size(), _ -> new ArrayList<>())
                             .addAll(rows);
@@ -95,7 +94,38 @@ public final class Dataset {
         return copy;
     }
 
-    public Optional<Table> table(String name) {
+    /** The same rows, among others that have been deleted. Those are copies of rows from anywhere in the same partition. */
+public Dataset withDeletedRows(RandomGenerator random) {
+Dataset copy = new Dataset();
+tables.forEach((table, segments) -> {
+copy.load(table, List.of());
+Map<Integer, List<List<Object>>> decoys = new TreeMap<>();
+segments.forEach(segment -> decoys.computeIfAbsent(segment.partition(), _ -> new ArrayList<>()).addAll(rowsOf(segment)));
+for (Segment segment : segments) {
+List<List<Object>> others = decoys.get(segment.partition());
+double share = List.of(0.0, 0.05, 0.4, 0.7).get(random.nextInt(4));
+List<List<Object>> rows = new ArrayList<>();
+BitSet deleted = new BitSet();
+for (List<Object> row : rowsOf(segment)) {
+while (random.nextDouble() < share) {
+deleted.set(rows.size());
+rows.add(others.get(random.nextInt(others.size())));
+}
+rows.add(row);
+}
+copy.addSegment(table, segment.partition(), rows);
+List<Segment> added = copy.tables.get(table);
+added.add(added.removeLast().without(RowSet.of(deleted), 0));
+}
+});
+return copy;
+}
+
+private List<List<Object>> rowsOf(Segment segment) {
+return reader(segment.id()).readAll().stream().flatMap(batch -> IntStream.range(0, batch.size()).mapToObj(batch::row)).toList();
+}
+
+public Optional<Table> table(String name) {
         return tables.keySet().stream()
                 .filter(table -> table.name().equals(name))
                 .findFirst();
@@ -108,14 +138,7 @@ public final class Dataset {
                 new TableSnapshot(
                         table,
                         segments.stream()
-                                .map(segment -> new Segment(
-                                        segment.id(),
-                                        segment.checksum(),
-                                        segment.partition(),
-                                        segment.rows(),
-                                        segment.bytes(),
-                                        segment.statistics(),
-                                        replicas.apply(segment)))
+                                .map(segment -> segment.withReplicas(replicas.apply(segment)))
                                 .toList())));
         return new Snapshot(1, placed);
     }

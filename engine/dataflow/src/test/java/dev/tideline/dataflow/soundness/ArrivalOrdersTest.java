@@ -125,6 +125,15 @@ class ArrivalOrdersTest {
     /** Each fresh segment is on one of the three nodes, whichever partitions' rows it has. */
     @Test
     void soDoesEveryKindOfPlanOverFreshSegments() {
+tryEveryKind(Dataset::withFreshSegments);
+}
+
+@Test
+void deletedRowsChangeNoAnswerAndNoSeal() {
+tryEveryKind(Dataset::withDeletedRows);
+}
+
+private static void tryEveryKind(BiFunction<Dataset, Random, Dataset> layout) {
         List<BiFunction<RandomPlans, Random, Plan>> kinds = List.of(
                 (plans, _) -> plans.groupedScan(),
                 (plans, random) -> plans.plan(1 + random.nextInt(3)),
@@ -136,7 +145,7 @@ class ArrivalOrdersTest {
         List<Wait> leftEarly = IntStream.range(0, SEEDS / 3)
                 .parallel()
                 .boxed()
-                .flatMap(seed -> tryEveryOrder(seed, true, kinds.get(seed % kinds.size())).stream())
+                .flatMap(seed -> tryEveryOrder(seed, layout, kinds.get(seed % kinds.size())).stream())
                 .map(Certificate::waits)
                 .toList();
         assertThat(Collections.frequency(leftEarly, Wait.STREAMS)).isGreaterThan(SEEDS / 100);
@@ -167,14 +176,14 @@ class ArrivalOrdersTest {
 
     /** Returns the plan's certificate if some of its rows left before the last partition came. */
     private static Optional<Certificate> tryEveryOrder(int seed, BiFunction<RandomPlans, Random, Plan> draw) {
-        return tryEveryOrder(seed, false, draw);
+        return tryEveryOrder(seed, (dataset, _) -> dataset, draw);
     }
 
     private static Optional<Certificate> tryEveryOrder(
-            int seed, boolean fresh, BiFunction<RandomPlans, Random, Plan> draw) {
+            int seed, BiFunction<Dataset, Random, Dataset> layout, BiFunction<RandomPlans, Random, Plan> draw) {
         Random random = new Random(seed);
         RandomTables tables = new RandomTables(random);
-        Dataset dataset = fresh ? tables.dataset.withFreshSegments(random) : tables.dataset;
+        Dataset dataset = layout.apply(tables.dataset, random);
         Snapshot snapshot = RandomTables.snapshot(dataset);
         RandomPlans plans = new RandomPlans(random, tables);
         Plan plan = Rewriter.rewrite(draw.apply(plans, random), snapshot);

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.soundness;
 
+import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.table.Snapshot;
@@ -96,21 +97,26 @@ class OutlookTest {
 
     @Test
     void soDoThoseOfRandomPlans() {
-        checkRandomPlans(150 * SEEDS, false, 5L * SEEDS);
+        checkRandomPlans(150 * SEEDS, (dataset, _) -> dataset, 5L * SEEDS);
     }
 
     @Test
     void andThoseOverFreshSegments() {
-        checkRandomPlans(50 * SEEDS, true, SEEDS);
-    }
+        checkRandomPlans(50 * SEEDS, Dataset::withFreshSegments, SEEDS);
+}
 
-    private static void checkRandomPlans(int seeds, boolean fresh, long fewestNarrowed) {
+@Test
+void andThoseAmongDeletedRows() {
+checkRandomPlans(50 * SEEDS, Dataset::withDeletedRows, SEEDS);
+}
+
+    private static void checkRandomPlans(int seeds, BiFunction<Dataset, Random, Dataset> layout, long fewestNarrowed) {
         long narrowed = IntStream.range(0, seeds)
                 .parallel()
                 .filter(seed -> {
                     Random random = new Random(seed);
                     RandomTables tables = new RandomTables(random);
-                    Dataset dataset = fresh ? tables.dataset.withFreshSegments(random) : tables.dataset;
+                    Dataset dataset = layout.apply(tables.dataset, random);
                     Snapshot snapshot = RandomTables.snapshot(dataset);
                     RandomPlans plans = new RandomPlans(random, tables);
                     Plan plan = switch (seed % 5) {

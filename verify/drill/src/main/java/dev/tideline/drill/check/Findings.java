@@ -38,6 +38,7 @@ public record Findings(ClientHistory history, List<Violation> violations) {
         finished.completeAsync(
                 () -> {
                     violations.addAll(new Service(history).violations());
+violations.addAll(new Corrections(history).violations());
                     List<Event.Block> blocks = history.all(Event.Block.class);
                     blocks.forEach(block -> BlockReads.check(block, blocks).ifPresent(violations::add));
                     Censuses censuses = new Censuses(history);
@@ -87,6 +88,7 @@ public record Findings(ClientHistory history, List<Violation> violations) {
                 reads    %s
                          %d sent %d rows before failing; %d named a partition of events
                 drops    %s
+                claims   %s
                 blocks   %s, meant to end in %s
                 """.formatted(
                 tally(history.all(Event.Fault.class).stream().map(Event.Fault::kind)),
@@ -105,6 +107,7 @@ public record Findings(ClientHistory history, List<Violation> violations) {
                         .filter(Service::namesAPartition)
                         .count(),
                 outcomes(history.all(Event.Drop.class).stream().map(Event.Drop::call)),
+outcomes(history.all(Event.Correction.class).stream().map(Event.Correction::call)),
                 outcomes(history.all(Event.Block.class).stream().map(Event.Block::call)),
                 tally(history.all(Event.Block.class).stream()
                         .map(block -> block.script().ending().name())));

@@ -1,0 +1,40 @@
+package dev.tideline.catalog.state;
+
+import java.time.Duration;
+
+/**
+ * How soon a deleted value is gone from every node, and how that time is shared out. A purge is due after a quarter, and
+ * has most of another to rewrite the segment. The old file then stays for at most a half, for the snapshots that list it.
+ * Meanwhile the catalog's log is cut.
+ */
+public record ErasureBound(Duration whole) {
+    public static final Duration SHORTEST = Duration.ofSeconds(30);
+
+    public static ErasureBound of(CatalogState state) {
+        return new ErasureBound(Duration.ofSeconds(state.users().limit(Limit.Kind.ERASE_WITHIN, Limit.EVERYONE)));
+    }
+
+    /** From a delete until its segment is rewritten. */
+    public Duration beforePurge() {
+        return whole.dividedBy(4);
+    }
+
+    /** How long a snapshot may be read once it is no longer the latest. */
+    public Duration ofSnapshots() {
+        return whole.dividedBy(2);
+    }
+
+    /** From a statement's start until the history of queries forgets its text. */
+    public Duration ofQueryTexts() {
+        return whole.dividedBy(4).multipliedBy(3);
+    }
+
+    public Duration betweenCutsOfTheLog(Duration usual) {
+        return usual.compareTo(beforePurge()) < 0 ? usual : beforePurge();
+    }
+
+    /** How finely these times are measured. */
+    public Duration tick() {
+        return whole.dividedBy(64);
+    }
+}

@@ -1,0 +1,88 @@
+package dev.tideline.storage.upkeep;
+
+import static dev.tideline.storage.placement.Placement.COPIES;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.RowSet;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import dev.tideline.storage.disk.SegmentStore;
+import dev.tideline.storage.ingest.LoadMemory;
+import dev.tideline.storage.placement.Placement;
+import dev.tideline.storage.shipping.ReplicationFile;
+import dev.tideline.storage.shipping.Replicator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Makes a {@link SegmentCopy} of a file on this node, and saves it on three nodes. It commits nothing. Thread-safe. */
+public record SegmentCopier(
+        Catalog catalog, SegmentStore store, Replicator replicator, LoadMemory memory, Path scratch) {
+    /** The old file stays until no snapshot needs it, and the catalog's log and new writes need room meanwhile. */
+    private static final long SPARE_DISK_BYTES = 256 << 20;
+
+    private static final long LONGEST_REST_NANOS = 1_000_000_000;
+
+    /**
+     * Empty if this node has too little room, or too few others took it.
+     *
+     * @param id the new segment's, under the upload
+     * @param restShare how long it rests for each second of work
+     */
+    public Optional<Segment> copy(Table table, Segment old, RowSet dropped, long upload, long id, double restShare)
+            throws IOException, InterruptedException {
+        if (Files.createDirectories(scratch).toFile().getUsableSpace() < 2 * old.bytes() + SPARE_DISK_BYTES) {
+            return Optional.empty();
+        }
+        long[] restedAtNanos = {System.nanoTime()};
+        LargeMerge.Pause rest = () -> {
+            long worked = System.nanoTime() - restedAtNanos[0];
+            Thread.sleep(Duration.ofNanos(Math.min((long) (worked * restShare), LONGEST_REST_NANOS)));
+            restedAtNanos[0] = System.nanoTime();
+        };
+        try (ScratchFile chunks = new ScratchFile(scratch)) {
+            SegmentWriter.Head head = new SegmentCopy(table, store.open(old.id(), old.checksum()), dropped)
+                    .write(memory, chunks::append, rest);
+            Segment made = new Segment(
+                    id,
+                    head.checksum(),
+                    old.partition(),
+                    old.rows() - dropped.count(),
+                    (long) head.directory().length + chunks.size(),
+                    head.statistics(),
+                    List.of());
+            var file = new ReplicationFile(
+                    made, LargeMerge.join(head.directory(), chunks.bytes()), COPIES, nearTo(old, table));
+            return Optional.of(replicator.ship(upload, List.of(file)).getFirst())
+                    .filter(shipped -> shipped.replicas().size() >= COPIES);
+        }
+    }
+
+    /** The old file's nodes, and stand-ins for those that cannot take it. */
+    private ReplicationFile.Targets nearTo(Segment old, Table table) {
+        return (count, holders, usable) -> {
+            List<Integer> chosen = new ArrayList<>(old.replicas().stream()
+                    .filter(node -> !holders.contains(node)
+                            && usable.test(node)
+                            && catalog.local().members().get(node).isActive())
+                    .limit(count)
+                    .toList());
+            if (chosen.size() < count) {
+                chosen.addAll(Placement.of(table.partitions(), catalog.local().members())
+                        .choose(
+                                old.isFresh() ? 0 : old.partition(),
+                                0,
+                                count - chosen.size(),
+                                Stream.concat(holders.stream(), chosen.stream()).toList(),
+                                usable));
+            }
+            return chosen;
+        };
+    }
+}

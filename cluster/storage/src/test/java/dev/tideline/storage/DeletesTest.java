@@ -1,0 +1,256 @@
+package dev.tideline.storage;
+
+import static dev.tideline.storage.StorageCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Outcome;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.KeyRange;
+import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.segment.SegmentReader;
+import dev.tideline.columns.segment.TileIndex;
+import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.columns.table.RowSet;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Deletes that race with each kind of rewrite, in both orders, and with crashes. */
+class DeletesTest {
+    private static final int NODES = 5;
+
+    @TempDir
+    Path directory;
+
+    private StorageCluster cluster;
+    private Table table;
+
+    /** The ids that should be there. */
+    private final BitSet expected = new BitSet();
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    /** With 40 partitions, small commits are fresh segments, which are merged and dealt. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 40})
+    void aDeleteJustBeforeEachSwapIsCarriedOver(int partitions) {
+        start(partitions);
+        AtomicInteger swaps = new AtomicInteger();
+        Object turn = new Object();
+        cluster.catalog.interceptor = (_, command) -> {
+            if (isSwap(command) && swaps.get() < 12) {
+                synchronized (turn) {
+                    int number = swaps.getAndIncrement();
+                    delete(id -> id % 17 == number);
+                }
+            }
+            return null;
+        };
+        for (int commit = 0; commit < 40; commit++) {
+            synchronized (turn) {
+                insert(commit * 500L, (commit + 1) * 500L);
+            }
+        }
+        cluster.awaitSettled();
+        synchronized (turn) {
+            assertThat(swaps).hasValueGreaterThan(1);
+            assertWhole();
+        }
+        cluster.awaitSwept();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 40})
+    void anOpenDeleteFollowsItsRowsThroughMergesDealsPurgesAndTheLossOfTwoNodes(int partitions) {
+        start(partitions);
+        insert(0, 2000);
+        insert(2000, 4000);
+        try (WriteSet open = cluster.node(0).begin()) {
+            stage(open, id -> id % 10 == 0);
+            insert(4000, 9000);
+            cluster.awaitSettled();
+            delete(id -> id % 2 == 1);
+            cluster.awaitSettled();
+            assertThat(cluster.content("t").deletedRows()).isZero();
+            cluster.stop(3);
+            cluster.stop(4);
+            open.commit().orThrow();
+        }
+        IntStream.range(0, 400).forEach(tenth -> expected.clear(10 * tenth));
+        assertWhole();
+    }
+
+    @Test
+    void aPurgeThatCrashesOrComesLateBringsNothingBack() {
+        start(2);
+        insert(0, 10_000);
+        AtomicReference<Command> delayed = new AtomicReference<>();
+        cluster.catalog.interceptor = (_, command) -> {
+            if (!isSwap(command)) {
+                return null;
+            }
+            delayed.compareAndSet(null, command);
+            return new Outcome.Unknown("the answer was lost");
+        };
+        delete(id -> id % 3 == 0);
+        await("a purge is ready", () -> delayed.get() != null);
+        delete(id -> id % 100 == 1);
+        cluster.catalog.apply(delayed.get());
+        assertWhole();
+
+        IntStream.range(0, NODES).forEach(cluster::stop);
+        cluster.catalog.interceptor = (_, _) -> null;
+        cluster.wipe(cluster.content("t").segments().getFirst().replicas().getFirst());
+        IntStream.range(0, NODES).forEach(cluster::start);
+        IntStream.range(0, NODES).forEach(node -> cluster.node(node).reconcile());
+        cluster.awaitSettled();
+        cluster.awaitSwept();
+        assertThat(cluster.content("t").deletedRows()).isZero();
+        assertWhole();
+    }
+
+    @Test
+    void masksSurviveTilingAndTilesSurviveAPurge() {
+        cluster = new StorageCluster(directory, NODES, new StorageOptions(64 << 20, 16 << 20, 1, StorageCluster.BEAT));
+        cluster.catalog.apply(new Command.SetRevision(0, TileIndex.REVISION - 1)).orThrow();
+        table = cluster.create("t", 3);
+int rows = 15_000_000;
+        try (WriteSet changes = cluster.node(0).begin()) {
+            Write write = changes.write(cluster.content("t"));
+            for (long first = 0; first < rows; first += 50_000) {
+                var ids = new LongVector(LongStream.range(first, first + 50_000).toArray(), null, 50_000);
+                write.add(new Batch(50_000, List.of(ids, Batches.constant(Type.TEXT, "note", 50_000))));
+            }
+            changes.commit().orThrow();
+        }
+        expected.set(0, rows);
+        cluster.awaitSettled();
+        delete(id -> id % 16 == 0);
+        try (WriteSet open = cluster.node(0).begin()) {
+            stage(open, id -> id % 1_000_000 == 7);
+            cluster.catalog.apply(new Command.SetRevision(0, TileIndex.REVISION)).orThrow();
+            cluster.awaitSettled();
+            open.commit().orThrow();
+        }
+        IntStream.range(0, 15).forEach(million -> expected.clear(million * 1_000_000 + 7));
+        assertThat(largest().tiles().tiles()).isGreaterThan(1);
+        assertWhole();
+
+        delete(id -> id % 4 == 1);
+        cluster.awaitSettled();
+        assertThat(cluster.content("t").deletedRows()).isZero();
+        assertWhole();
+        assertTilesAndNumbersAreTrue(largest());
+    }
+
+    private void start(int partitions) {
+        cluster = new StorageCluster(directory, NODES);
+        table = cluster.create("t", partitions);
+    }
+
+    private static boolean isSwap(Command command) {
+        return command instanceof Command.MergeSegments || command instanceof Command.DealSegments;
+    }
+
+    private void insert(long fromId, long toId) {
+        cluster.insert(1, table, fromId, toId);
+        expected.set((int) fromId, (int) toId);
+    }
+
+    private void delete(LongPredicate which) {
+        try (WriteSet changes = cluster.node(2).begin()) {
+            stage(changes, which);
+            changes.commit().orThrow();
+        }
+        IntStream.range(0, expected.length()).filter(which::test).forEach(expected::clear);
+    }
+
+    private void stage(WriteSet changes, LongPredicate which) {
+        changes.prepareToDelete();
+        try (PinnedSnapshot pinned = cluster.node(0).pinSnapshot()) {
+            List<DeletedRows> rows = new ArrayList<>();
+            for (Segment segment : pinned.state().table("t").orElseThrow().segments()) {
+                long[] ids = ids(segment);
+                RowSet some = RowSet.of(IntStream.range(0, ids.length).filter(row -> which.test(ids[row])))
+                        .minus(segment.deleted());
+                if (!some.isEmpty()) {
+                    rows.add(new DeletedRows(segment.id(), some));
+                }
+            }
+            changes.delete(table, rows, pinned.state());
+        }
+    }
+
+    private void assertWhole() {
+        try (PinnedSnapshot pinned = cluster.node(0).pinSnapshot()) {
+            TableSnapshot content = pinned.state().table("t").orElseThrow();
+            BitSet found = new BitSet();
+            for (Segment segment : content.segments()) {
+                long[] ids = ids(segment);
+                RowSet.first(ids.length).minus(segment.deleted()).stream().forEach(row -> found.set((int) ids[row]));
+            }
+            found.xor(expected);
+            assertThat(found.stream().limit(10)).isEmpty();
+            assertThat(content.rows() - content.deletedRows()).isEqualTo(expected.cardinality());
+        }
+    }
+
+    /** Ids rose as the rows arrived. */
+    private void assertTilesAndNumbersAreTrue(SegmentReader reader) {
+        long[] idByNumber = new long[reader.rows()];
+        int place = 0;
+        for (int stripe = 0; stripe < reader.stripes(); stripe++) {
+            for (Batch batch : reader.readNumbered(stripe)) {
+                long[] positions = KeyRange.positions(List.of(batch.column(0)), batch.size());
+                for (int row = 0; row < batch.size(); row++, place++) {
+                    TileIndex.Span tile = reader.tiles().span(new KeyRange(positions[row], positions[row] + 1));
+                    if (place < tile.fromRow() || place >= tile.toRow()) {
+                        throw new AssertionError("Row " + place + " is in the wrong tile");
+                    }
+                    idByNumber[(int) ((LongVector) batch.column(2)).values()[row]] = ((LongVector) batch.column(0)).values()[row];
+                }
+            }
+        }
+        assertThat(IntStream.range(1, idByNumber.length).filter(number -> idByNumber[number] <= idByNumber[number - 1]).count())
+                .isZero();
+    }
+
+    private SegmentReader largest() {
+        return open(cluster.content("t").segments().stream()
+                .max(Comparator.comparingInt(Segment::rows))
+                .orElseThrow());
+    }
+
+    private long[] ids(Segment segment) {
+        return open(segment).readAll().stream()
+                .flatMapToLong(batch -> Arrays.stream(((LongVector) batch.column(0)).values(), 0, batch.size()))
+                .toArray();
+    }
+
+    private SegmentReader open(Segment segment) {
+        int holder = segment.replicas().stream().filter(cluster.catalog.up::contains).findFirst().orElseThrow();
+        return cluster.node(holder).open(segment.id(), segment.checksum());
+    }
+}

@@ -1,0 +1,212 @@
+package dev.tideline.server.gateway;
+
+import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.Details;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Interval;
+import dev.tideline.columns.IntervalText;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.dataflow.protocol.Errors;
+import dev.tideline.server.access.Account;
+import dev.tideline.server.session.Client;
+import dev.tideline.server.session.Database;
+import dev.tideline.server.session.Interruption;
+import dev.tideline.server.session.Request;
+import dev.tideline.server.session.Rows;
+import dev.tideline.server.session.Session;
+import dev.tideline.sql.Planner.Parameter;
+import dev.tideline.sql.Statement;
+import dev.tideline.sql.Statements;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.time.ZoneOffset;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes the rows that are older than their table's retention period. The catalog's leader does, with an ordinary DELETE,
+ * which strikes whole segments off unread.
+ */
+public final class RetentionEnforcer {
+    private static final Logger LOG = LoggerFactory.getLogger(RetentionEnforcer.class);
+    private static final Duration LOOK_EVERY = Duration.ofSeconds(2);
+    private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(20);
+
+    /** Any two clocks may be far ahead, and must not cost the table its rows. */
+    private static final String THIRD_FASTEST_CLOCK = "SELECT clock FROM system.activity ORDER BY clock DESC OFFSET 2 LIMIT 1";
+
+    /** A DELETE that is done, and the segments whose statistics still admit what it deleted. */
+    private record Done(Details.Retention retention, long cutoffMicros, Set<Long> segments) {}
+
+    private final Catalog catalog;
+    private final Database database;
+    private final Map<Long, Done> done = new HashMap<>();
+
+    public RetentionEnforcer(Catalog catalog, Database database) {
+        this.catalog = catalog;
+        this.database = database;
+    }
+
+    public void start() {
+        Thread.ofPlatform().name("retention").daemon().start(() -> {
+            while (true) {
+                LockSupport.parkNanos((look() ? LOOK_EVERY : REST_AFTER_FAILURE).toNanos());
+            }
+        });
+    }
+
+    /** A period of a day or more ends at midnight in UTC, so that whole days go at once. A shorter one ends at a minute. */
+    static long cutoffMicros(long nowMicros, Interval period) {
+        Instant start = Instant.EPOCH
+                .plus(nowMicros, ChronoUnit.MICROS)
+                .atOffset(ZoneOffset.UTC)
+                .minusMonths(period.months())
+                .minusDays(period.days())
+                .minus(period.micros(), ChronoUnit.MICROS)
+                .toInstant();
+        return start.truncatedTo(period.span() >= Interval.DAY ? ChronoUnit.DAYS : ChronoUnit.MINUTES).getEpochSecond()
+                * Interval.SECOND;
+    }
+
+    /** Returns whether all went well. */
+    private boolean look() {
+        CatalogState state = catalog.local();
+        done.keySet().removeIf(table -> state.table(table).isEmpty());
+        boolean well = true;
+        for (TableSnapshot content : state.snapshot().tables().values()) {
+            try {
+                Optional<Details.Retention> retention = state.retention(content.table());
+                if (retention.isPresent() && catalog.leader().orElse(-1) == catalog.self()) {
+                    enforce(content, retention.get());
+                }
+            } catch (IOException | RuntimeException | OutOfMemoryError failure) {
+                SqlException error = Errors.forClient("Retention", failure);
+                LOG.warn("Postponed the retention of {}: {}", content.table().name(), error.getMessage());
+                well = false;
+            }
+        }
+        return well;
+    }
+
+    private void enforce(TableSnapshot content, Details.Retention retention) throws IOException {
+        Table table = content.table();
+        Interval period = IntervalText.parse(retention.period());
+        long cutoff = cutoffMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()), period);
+        Set<Long> suspects = suspects(content, retention.column(), cutoff);
+        if (suspects.isEmpty()
+                || (done.get(table.id()) instanceof Done last
+                        && last.retention().equals(retention)
+                        && last.cutoffMicros() == cutoff
+                        && last.segments().containsAll(suspects))) {
+            return;
+        }
+        try (Session session = new Session(database, Account.BUILT_IN, new Unattended(), Map.of("TimeZone", "UTC"))) {
+            session.interruption().run(() -> {
+                long agreed = value(session, THIRD_FASTEST_CLOCK, List.of())
+                        .map(now -> Math.min(cutoff, cutoffMicros(now, period)))
+                        .orElse(Long.MIN_VALUE);
+                if (agreed > Long.MIN_VALUE && delete(session, table, retention, agreed) && agreed == cutoff) {
+                    done.put(table.id(), new Done(retention, cutoff, suspects));
+                }
+            });
+        }
+    }
+
+    private static Set<Long> suspects(TableSnapshot content, int column, long cutoffMicros) {
+        long unit = content.table().column(column).type().equals(Type.DATE) ? Interval.DAY : 1;
+        long bound = Math.ceilDiv(cutoffMicros, unit);
+        return content.pages()
+                .filter(page -> mayBeBelow(page.statistics(column), bound))
+                .flatMap(page -> page.segments().stream())
+                .filter(segment -> mayBeBelow(segment.statistics().get(column), bound))
+                .map(Segment::id)
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean mayBeBelow(ColumnStatistics values, long bound) {
+        return values.hasValues() && !(values.minimum() instanceof Long least && least >= bound);
+    }
+
+    /** Returns false if the table of that name no longer has this retention, in the snapshot that the DELETE would read. */
+    private static boolean delete(Session session, Table table, Details.Retention retention, long cutoffMicros)
+            throws IOException {
+        String column = table.column(retention.column()).name();
+        execute(session, "BEGIN ISOLATION LEVEL REPEATABLE READ", List.of());
+        String same = "SELECT 1 FROM system.retention WHERE table_name = $1 AND column_name = $2 AND period = $3::interval";
+        if (value(session, same, List.of(text(table.name()), text(column), text(retention.period()))).isEmpty()) {
+            return false;
+        }
+        RelationName name = RelationName.of(table.name());
+        boolean hasZone = table.column(retention.column()).type().equals(Type.TIMESTAMPTZ);
+        execute(
+                session,
+                "DELETE FROM %s.%s WHERE %s < $1".formatted(quoted(name.schema()), quoted(name.name()), quoted(column)),
+                List.of(new Parameter(hasZone ? Type.TIMESTAMPTZ : Type.TIMESTAMP, cutoffMicros)));
+        execute(session, "COMMIT", List.of());
+        return true;
+    }
+
+    private static void execute(Session session, String sql, List<Parameter> parameters) throws IOException {
+        session.execute(new Request(sql, Statements.parse(sql), parameters), () -> false);
+    }
+
+    private static Optional<Long> value(Session session, String sql, List<Parameter> parameters) {
+        Optional<Long> value;
+        try (Rows rows = session.open(new Request(sql, Statements.parse(sql), parameters)).orElseThrow()) {
+            value = Optional.empty();
+            for (Batch batch; (batch = rows.next(1)) != null; ) {
+                value = Optional.ofNullable((Long) batch.column(0).get(0));
+            }
+        }
+        session.endImplicitBlock();
+        return value;
+    }
+
+    private static Parameter text(String value) {
+        return new Parameter(Type.TEXT, value);
+    }
+
+    private static String quoted(String name) {
+        return '"' + name.replace("\"", "\"\"") + '"';
+    }
+
+    private static final class Unattended implements Client {
+        @Override
+        public void flushRows() {}
+
+        @Override
+        public void notice(String message) {}
+
+        @Override
+        public boolean hasGone() {
+            return false;
+        }
+
+        @Override
+        public InputStream copyIn(int columns, boolean binary, Interruption interruption) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public long copyOut(Rows rows, Statement.CopyFormat format) {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
