@@ -1,12 +1,11 @@
 package dev.tideline.cli;
 
-import dev.tideline.cli.salvage.MaskedRows;
-import java.util.HexFormat;
-import dev.tideline.columns.table.RowSet;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.salvage.Inventory;
+import dev.tideline.cli.salvage.MaskedRows;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.RowSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -14,6 +13,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -62,12 +62,15 @@ final class SalvageCommand implements Callable<Integer> {
         Inventory inventory = new Inventory(paths, types, listed.keySet());
         show(inventory, listed.values().stream().mapToLong(Long::parseLong).sum());
         MaskedRows deleted = new MaskedRows(inventory, masks(table));
-if (deleted.known() + deleted.unknown() > 0) {
-System.out.printf("Of those, %d are deleted, and are left out. Another %d were deleted from files that are gone.%n", deleted.known(), deleted.unknown());
-System.out.println("Those come back, and so may rows that were deleted later. Repeat the deletes on the new table.");
-}
-if (!into.isEmpty()) {
-long rows = loader.load(into, out -> deleted.liveRows().forEach(out));
+        if (deleted.known() + deleted.unknown() > 0) {
+            System.out.printf(
+                    "Of those, %d are deleted, and are left out. Another %d were deleted from files that are gone.%n",
+                    deleted.known(), deleted.unknown());
+            System.out.println(
+                    "Those come back, and so may rows that were deleted later. Repeat the deletes on the new table.");
+        }
+        if (!into.isEmpty()) {
+            long rows = loader.load(into, out -> deleted.liveRows().forEach(out));
             System.out.printf("Saved %d rows in %s. Check them before you rely on them.%n", rows, into);
         }
         return 0;
@@ -102,27 +105,28 @@ long rows = loader.load(into, out -> deleted.liveRows().forEach(out));
     }
 
     private Map<Long, RowSet> masks(String name) throws SQLException {
-Map<Long, RowSet> masks = new HashMap<>();
-bySegment("SELECT segment, mask FROM system.masks WHERE table_name = ?", name)
-.forEach((segment, hex) -> masks.put(segment, new RowSet(HexFormat.of().parseHex(hex))));
-return masks;
-}
+        Map<Long, RowSet> masks = new HashMap<>();
+        bySegment("SELECT segment, mask FROM system.masks WHERE table_name = ?", name)
+                .forEach((segment, hex) ->
+                        masks.put(segment, new RowSet(HexFormat.of().parseHex(hex))));
+        return masks;
+    }
 
-private Map<Long, String> rowsBySegment(String name) throws SQLException {
-return bySegment("SELECT segment, row_count FROM system.replicas WHERE table_name = ?", name);
-}
+    private Map<Long, String> rowsBySegment(String name) throws SQLException {
+        return bySegment("SELECT segment, row_count FROM system.replicas WHERE table_name = ?", name);
+    }
 
-private Map<Long, String> bySegment(String sql, String name) throws SQLException {
-try (Connection connection = Connections.open(url);
-PreparedStatement query = connection.prepareStatement(sql)) {
-query.setString(1, name);
-Map<Long, String> values = new HashMap<>();
-try (ResultSet rows = query.executeQuery()) {
-while (rows.next()) {
-values.put(rows.getLong(1), rows.getString(2));
-}
-}
-return values;
-}
-}
+    private Map<Long, String> bySegment(String sql, String name) throws SQLException {
+        try (Connection connection = Connections.open(url);
+                PreparedStatement query = connection.prepareStatement(sql)) {
+            query.setString(1, name);
+            Map<Long, String> values = new HashMap<>();
+            try (ResultSet rows = query.executeQuery()) {
+                while (rows.next()) {
+                    values.put(rows.getLong(1), rows.getString(2));
+                }
+            }
+            return values;
+        }
+    }
 }

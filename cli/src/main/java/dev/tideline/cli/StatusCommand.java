@@ -76,7 +76,7 @@ final class StatusCommand implements Callable<Integer> {
             showNodes(client);
             showData(client);
             showQueries(client);
-showErasure(client);
+            showErasure(client);
             checkVotes(client);
         } catch (SQLException e) {
             if (!SqlState.STARTING_UP.code().equals(e.getSQLState())) {
@@ -153,25 +153,29 @@ showErasure(client);
     }
 
     /** Says nothing unless something waits to be erased, or never will be. */
-private void showErasure(StreamingClient client) {
-try {
-client.run("SELECT node, bytes, path FROM system.set_aside ORDER BY 1, 3",
-row -> System.out.printf("set aside, and never erased: node %s, %s bytes, %s%n", (Object[]) row));
-client.run("SELECT SUM(deleted_rows), SUM(to_purge), MAX(waited), MAX(erase_within), BOOL_OR(is_overdue)"
-+ " FROM system.erasure HAVING SUM(to_purge) > 0",
-row -> {
-System.out.printf("erasure  %s deleted rows; %s segments to purge, the oldest for %s of %s%n", (Object[]) row);
-if (row[4].equals("t")) {
-troubles.add("erasure is overdue");
-}
-});
-} catch (SQLException e) {
-// A catalog that does not answer has been named already, and an earlier build has no such tables.
-System.out.println("erasure  unknown (" + e.getSQLState() + ")");
-}
-}
+    private void showErasure(StreamingClient client) {
+        try {
+            client.run(
+                    "SELECT node, bytes, path FROM system.set_aside ORDER BY 1, 3",
+                    row -> System.out.printf("set aside, and never erased: node %s, %s bytes, %s%n", (Object[]) row));
+            client.run(
+                    "SELECT SUM(deleted_rows), SUM(to_purge), MAX(waited), MAX(erase_within), BOOL_OR(is_overdue)"
+                            + " FROM system.erasure HAVING SUM(to_purge) > 0",
+                    row -> {
+                        System.out.printf(
+                                "erasure  %s deleted rows; %s segments to purge, the oldest for %s of %s%n",
+                                (Object[]) row);
+                        if (row[4].equals("t")) {
+                            troubles.add("erasure is overdue");
+                        }
+                    });
+        } catch (SQLException e) {
+            // A catalog that does not answer has been named already, and an earlier build has no such tables.
+            System.out.println("erasure  unknown (" + e.getSQLState() + ")");
+        }
+    }
 
-/** Voters that are down have been named already. */
+    /** Voters that are down have been named already. */
     private void checkVotes(StreamingClient client) {
         try {
             String unable = Votes.ask(client).unable().stream()

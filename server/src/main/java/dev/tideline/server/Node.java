@@ -1,7 +1,5 @@
 package dev.tideline.server;
 
-import dev.tideline.server.gateway.RetentionEnforcer;
-import dev.tideline.server.system.SetAsideFiles;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
@@ -25,6 +23,7 @@ import dev.tideline.server.access.Protection;
 import dev.tideline.server.console.ClusterOverview;
 import dev.tideline.server.console.Console;
 import dev.tideline.server.gateway.Gateway;
+import dev.tideline.server.gateway.RetentionEnforcer;
 import dev.tideline.server.gateway.WarmUp;
 import dev.tideline.server.http.HttpPort;
 import dev.tideline.server.queue.QueryQueue;
@@ -33,6 +32,7 @@ import dev.tideline.server.spill.ClusterDisks;
 import dev.tideline.server.system.Activity;
 import dev.tideline.server.system.Metrics;
 import dev.tideline.server.system.QueryLog;
+import dev.tideline.server.system.SetAsideFiles;
 import dev.tideline.server.system.StoredViews;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.server.wire.SqlListener;
@@ -138,7 +138,7 @@ public final class Node {
                 options.directory().resolve("spill"));
         QueryQueue queue = new QueryQueue(catalog, transport, budget.limitBytes());
         QueryLog log = new QueryLog(catalog, transport);
-SetAsideFiles setAside = new SetAsideFiles(catalog, transport, options.directory());
+        SetAsideFiles setAside = new SetAsideFiles(catalog, transport, options.directory());
         Metrics metrics = new Metrics(catalog, transport, storage, budget, log, options.directory());
         http.serve("/metrics", Role.READER, (exchange, _) -> metrics.serve(exchange));
         Thread.ofPlatform().name("warm-up").daemon().start(() -> WarmUp.run(engine));
@@ -170,7 +170,7 @@ SetAsideFiles setAside = new SetAsideFiles(catalog, transport, options.directory
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
         readiness.watch(catalog);
         listener.serve(database);
-new RetentionEnforcer(catalog, database).start();
+        new RetentionEnforcer(catalog, database).start();
         Thread.ofPlatform().name("old-views").daemon().start(() -> StoredViews.logThoseNotKept(catalog.local()));
         shutdownHooks.accept(new Thread(() -> stop(listener, catalog), "stop"));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());

@@ -50,7 +50,8 @@ public final class MaskedRows {
                 .map(batch -> {
                     long[] hashes = hashes(batch);
                     int[] kept = IntStream.range(0, batch.size())
-                            .filter(row -> !left.containsKey(hashes[row]) || left.merge(hashes[row], -1, Integer::sum) < 0)
+                            .filter(row ->
+                                    !left.containsKey(hashes[row]) || left.merge(hashes[row], -1, Integer::sum) < 0)
                             .toArray();
                     return kept.length == batch.size() ? batch : batch.gather(kept, kept.length);
                 })

@@ -1,13 +1,10 @@
 package dev.tideline.storage;
 
-import dev.tideline.columns.SqlState;
-import dev.tideline.columns.SqlException;
-import dev.tideline.catalog.state.ErasureBound;
-import dev.tideline.storage.upkeep.PurgePolicy;
-import dev.tideline.storage.upkeep.Purger;
-import dev.tideline.storage.upkeep.SegmentCopier;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.ErasureBound;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.PartitionRuns;
 import dev.tideline.columns.segment.SegmentReader;
@@ -42,11 +39,14 @@ import dev.tideline.storage.upkeep.FreshUpkeep;
 import dev.tideline.storage.upkeep.Maintenance;
 import dev.tideline.storage.upkeep.Mover;
 import dev.tideline.storage.upkeep.Preloader;
+import dev.tideline.storage.upkeep.PurgePolicy;
+import dev.tideline.storage.upkeep.Purger;
 import dev.tideline.storage.upkeep.Reconciler;
 import dev.tideline.storage.upkeep.Rewriter;
 import dev.tideline.storage.upkeep.Rollbacks;
 import dev.tideline.storage.upkeep.Salvage;
 import dev.tideline.storage.upkeep.Scrubber;
+import dev.tideline.storage.upkeep.SegmentCopier;
 import dev.tideline.storage.upkeep.SpareCapacity;
 import dev.tideline.storage.upkeep.Survey;
 import dev.tideline.storage.upkeep.Sweeper;
@@ -153,13 +153,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat(
                 "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory, scratch)::search));
         SegmentCopier copier = new SegmentCopier(catalog, store, replicator, memory, scratch);
-Purger purger = new Purger(catalog, peers, pins, uploads, copier, rewrites);
-background.everyBeat("purge", whenServing(purger::tend));
-background.everyBeat("clock", whenServing(purger::windClock));
-background.everyBeat("tiler", whenServing(tiler::tend));
-        background.everyBeat(
-                "rewriter",
-                whenServing(new Rewriter(catalog, peers, uploads, copier, rewrites)::tend));
+        Purger purger = new Purger(catalog, peers, pins, uploads, copier, rewrites);
+        background.everyBeat("purge", whenServing(purger::tend));
+        background.everyBeat("clock", whenServing(purger::windClock));
+        background.everyBeat("tiler", whenServing(tiler::tend));
+        background.everyBeat("rewriter", whenServing(new Rewriter(catalog, peers, uploads, copier, rewrites)::tend));
     }
 
     /** Whether there are segment files in a folder, before a storage is started on it. */
@@ -209,14 +207,18 @@ background.everyBeat("tiler", whenServing(tiler::tend));
     }
 
     /** Fails with 72000 if a snapshot of this version may no longer be read, pinned or not. */
-public void requireRecent(long version) {
-if (version < pins.oldestAllowed()) {
-throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: it has been out of date for over %d seconds, which is half of erase_within. Start the query or transaction again."
-.formatted(ErasureBound.of(catalog.local()).ofSnapshots().toSeconds()));
-}
-}
+    public void requireRecent(long version) {
+        if (version < pins.oldestAllowed()) {
+            throw new SqlException(
+                    SqlState.SNAPSHOT_TOO_OLD,
+                    "snapshot too old: it has been out of date for over %d seconds, which is half of erase_within. Start the query or transaction again."
+                            .formatted(ErasureBound.of(catalog.local())
+                                    .ofSnapshots()
+                                    .toSeconds()));
+        }
+    }
 
-/** Begins a transaction's changes. That costs nothing until it makes one. */
+    /** Begins a transaction's changes. That costs nothing until it makes one. */
     public WriteSet begin() {
         Staging staging = new Staging(catalog, uploads, replicator, replicas, memory);
         return new WriteSet(
@@ -268,7 +270,8 @@ throw new SqlException(SqlState.SNAPSHOT_TOO_OLD, "snapshot too old: it has been
                 survey.merges().stream()
                                 .mapToInt(merge -> merge.segments().size())
                                 .sum()
-                        + new PurgePolicy(table, state).due().size() + toTile
+                        + new PurgePolicy(table, state).due().size()
+                        + toTile
                         + (int) Rewriter.due(table, peers::isUp).count()
                         + table.pages(Segment.FRESH).stream()
                                 .mapToInt(SegmentPage::size)

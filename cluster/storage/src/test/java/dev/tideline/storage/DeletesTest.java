@@ -19,8 +19,8 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -134,9 +134,11 @@ class DeletesTest {
     @Test
     void masksSurviveTilingAndTilesSurviveAPurge() {
         cluster = new StorageCluster(directory, NODES, new StorageOptions(64 << 20, 16 << 20, 1, StorageCluster.BEAT));
-        cluster.catalog.apply(new Command.SetRevision(0, TileIndex.REVISION - 1)).orThrow();
+        cluster.catalog
+                .apply(new Command.SetRevision(0, TileIndex.REVISION - 1))
+                .orThrow();
         table = cluster.create("t", 3);
-int rows = 15_000_000;
+        int rows = 15_000_000;
         try (WriteSet changes = cluster.node(0).begin()) {
             Write write = changes.write(cluster.content("t"));
             for (long first = 0; first < rows; first += 50_000) {
@@ -150,7 +152,9 @@ int rows = 15_000_000;
         delete(id -> id % 16 == 0);
         try (WriteSet open = cluster.node(0).begin()) {
             stage(open, id -> id % 1_000_000 == 7);
-            cluster.catalog.apply(new Command.SetRevision(0, TileIndex.REVISION)).orThrow();
+            cluster.catalog
+                    .apply(new Command.SetRevision(0, TileIndex.REVISION))
+                    .orThrow();
             cluster.awaitSettled();
             open.commit().orThrow();
         }
@@ -229,11 +233,14 @@ int rows = 15_000_000;
                     if (place < tile.fromRow() || place >= tile.toRow()) {
                         throw new AssertionError("Row " + place + " is in the wrong tile");
                     }
-                    idByNumber[(int) ((LongVector) batch.column(2)).values()[row]] = ((LongVector) batch.column(0)).values()[row];
+                    idByNumber[(int) ((LongVector) batch.column(2)).values()[row]] =
+                            ((LongVector) batch.column(0)).values()[row];
                 }
             }
         }
-        assertThat(IntStream.range(1, idByNumber.length).filter(number -> idByNumber[number] <= idByNumber[number - 1]).count())
+        assertThat(IntStream.range(1, idByNumber.length)
+                        .filter(number -> idByNumber[number] <= idByNumber[number - 1])
+                        .count())
                 .isZero();
     }
 
@@ -250,7 +257,10 @@ int rows = 15_000_000;
     }
 
     private SegmentReader open(Segment segment) {
-        int holder = segment.replicas().stream().filter(cluster.catalog.up::contains).findFirst().orElseThrow();
+        int holder = segment.replicas().stream()
+                .filter(cluster.catalog.up::contains)
+                .findFirst()
+                .orElseThrow();
         return cluster.node(holder).open(segment.id(), segment.checksum());
     }
 }

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow;
 
-import java.util.function.BiFunction;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -18,6 +17,7 @@ import dev.tideline.plan.certificate.Certificate;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -59,15 +59,27 @@ class FreshSegmentsTest {
     }
 
     @Test
-void norDoDeletedRows() {
-List<Workload> subjects = List.of(new Workload(1, 7), new Workload(2, 24));
-List<String> queries = Stream.of(Workload.withAwkward(), Workload.WITHIN_PARTITIONS, RangedStepsTest.QUERIES).flatMap(List::stream).toList();
-play(subjects, queries, SEEDS / 4, scenario -> scenario, (dataset, random) -> dataset.withFreshSegments(random).withDeletedRows(random));
-play(KeyedRows.all(List.of("a", "b", "c"), KeyedRows.QUERIES), KeyedRows.QUERIES, SEEDS / 4, scenario -> scenario, (dataset, random) -> dataset.withFreshSegments(random).withDeletedRows(random));
-}
+    void norDoDeletedRows() {
+        List<Workload> subjects = List.of(new Workload(1, 7), new Workload(2, 24));
+        List<String> queries = Stream.of(Workload.withAwkward(), Workload.WITHIN_PARTITIONS, RangedStepsTest.QUERIES)
+                .flatMap(List::stream)
+                .toList();
+        play(
+                subjects,
+                queries,
+                SEEDS / 4,
+                scenario -> scenario,
+                (dataset, random) -> dataset.withFreshSegments(random).withDeletedRows(random));
+        play(
+                KeyedRows.all(List.of("a", "b", "c"), KeyedRows.QUERIES),
+                KeyedRows.QUERIES,
+                SEEDS / 4,
+                scenario -> scenario,
+                (dataset, random) -> dataset.withFreshSegments(random).withDeletedRows(random));
+    }
 
-@Test
-void norThatOfAStepByTheKey() {
+    @Test
+    void norThatOfAStepByTheKey() {
         List<String> queries = Stream.concat(KeyedRows.QUERIES.stream(), KeyedRows.OVER_JOINS.stream())
                 .toList();
         play(KeyedRows.all(List.of("a", "b", "c"), queries), queries, SEEDS, scenario -> scenario);
@@ -133,10 +145,15 @@ void norThatOfAStepByTheKey() {
 
     private static void play(
             List<? extends Subject> subjects, List<String> queries, long seeds, UnaryOperator<Scenario> variant) {
-play(subjects, queries, seeds, variant, Dataset::withFreshSegments);
-}
+        play(subjects, queries, seeds, variant, Dataset::withFreshSegments);
+    }
 
-private static void play(List<? extends Subject> subjects, List<String> queries, long seeds, UnaryOperator<Scenario> variant, BiFunction<Dataset, SplittableRandom, Dataset> layout) {
+    private static void play(
+            List<? extends Subject> subjects,
+            List<String> queries,
+            long seeds,
+            UnaryOperator<Scenario> variant,
+            BiFunction<Dataset, SplittableRandom, Dataset> layout) {
         LongStream.range(FIRST_SEED, FIRST_SEED + seeds).parallel().forEach(seed -> {
             SplittableRandom random = new SplittableRandom(~seed);
             Subject settled = subjects.get(random.nextInt(subjects.size()));

@@ -75,9 +75,9 @@ final class AlterStatements {
             return new ObjectStatement.SetOwner(GrantStatements.user(tokens));
         }
         if (kind == Kind.TABLE && (tokens.sees("set", "(") || tokens.sees("reset", "("))) {
-return CorrectionStatements.retention(tokens);
-}
-if (kind == Kind.TABLE && tokens.accept("add")) {
+            return CorrectionStatements.retention(tokens);
+        }
+        if (kind == Kind.TABLE && tokens.accept("add")) {
             tokens.accept("column");
             boolean ifNotExists = tokens.accept("if", "not", "exists");
             ColumnDefinition added = ColumnDefinition.read(tokens);

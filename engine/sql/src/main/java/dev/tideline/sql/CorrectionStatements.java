@@ -1,23 +1,23 @@
 package dev.tideline.sql;
 
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Map;
-import dev.tideline.sql.syntax.Token;
-import dev.tideline.columns.SqlState;
-import dev.tideline.columns.SqlException;
-import dev.tideline.columns.IntervalText;
 import dev.tideline.columns.Interval;
+import dev.tideline.columns.IntervalText;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.sql.parse.CorrectionGrammar;
 import dev.tideline.sql.syntax.TableNames;
+import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 
 /** Parses DELETE, UPDATE, MERGE and TRUNCATE, and the settings of retention and erasure. */
 final class CorrectionStatements {
     private static final long LONGEST_RETENTION = 12_000 * Interval.MONTH;
 
-private CorrectionStatements() {}
+    private CorrectionStatements() {}
 
     static Statement correct(Tokens tokens) {
         CorrectionGrammar.Parsed parsed = CorrectionGrammar.read(tokens);
@@ -45,46 +45,55 @@ private CorrectionStatements() {}
         return new Statement.Truncate(tables);
     }
 
-/** The only parameters that ALTER TABLE can SET or RESET. */
-static ObjectStatement.Action retention(Tokens tokens) {
-boolean sets = tokens.next().is("set");
-Map<String, String> values = new HashMap<>();
-tokens.expect("(");
-do {
-Token name = tokens.peek();
-if (!List.of("retention", "retention_column").contains(tokens.name())) {
-throw name.notSupported("The parameter " + name.text());
-}
-if (sets) {
-tokens.expect("=");
-values.put(name.text(), tokens.peek().isName() ? tokens.name() : tokens.string());
-}
-} while (tokens.accept(","));
-tokens.expect(")");
-if (!sets) {
-return new ObjectStatement.ResetRetention();
-}
-String column = values.get("retention_column");
-String text = values.get("retention");
-if (column == null || text == null) {
-throw new SqlException(SqlState.INVALID_PARAMETER, "Set both: (retention = '90 days', retention_column = name).");
-}
-Interval period = IntervalText.parse(text);
-// A bare number would be seconds, where days were probably meant.
-if (text.chars().noneMatch(Character::isLetter) || period.months() < 0 || period.days() < 0 || period.micros() < 0
-|| period.span() < Interval.MINUTE || period.span() > LONGEST_RETENTION) {
-throw new SqlException(SqlState.INVALID_PARAMETER, "retention must name its unit, and be from '1 minute' to '1000 years'.");
-}
-return new ObjectStatement.SetRetention(column, period);
-}
+    /** The only parameters that ALTER TABLE can SET or RESET. */
+    static ObjectStatement.Action retention(Tokens tokens) {
+        boolean sets = tokens.next().is("set");
+        Map<String, String> values = new HashMap<>();
+        tokens.expect("(");
+        do {
+            Token name = tokens.peek();
+            if (!List.of("retention", "retention_column").contains(tokens.name())) {
+                throw name.notSupported("The parameter " + name.text());
+            }
+            if (sets) {
+                tokens.expect("=");
+                values.put(name.text(), tokens.peek().isName() ? tokens.name() : tokens.string());
+            }
+        } while (tokens.accept(","));
+        tokens.expect(")");
+        if (!sets) {
+            return new ObjectStatement.ResetRetention();
+        }
+        String column = values.get("retention_column");
+        String text = values.get("retention");
+        if (column == null || text == null) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER, "Set both: (retention = '90 days', retention_column = name).");
+        }
+        Interval period = IntervalText.parse(text);
+        // A bare number would be seconds, where days were probably meant.
+        if (text.chars().noneMatch(Character::isLetter)
+                || period.months() < 0
+                || period.days() < 0
+                || period.micros() < 0
+                || period.span() < Interval.MINUTE
+                || period.span() > LONGEST_RETENTION) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER,
+                    "retention must name its unit, and be from '1 minute' to '1000 years'.");
+        }
+        return new ObjectStatement.SetRetention(column, period);
+    }
 
-/** For {@code ALTER SYSTEM SET erase_within}, in seconds. */
-static Statement.AboutUsers erasureBound(Tokens tokens) {
-if (!tokens.accept("to")) {
-tokens.expect("=");
-}
-Optional<Integer> seconds = tokens.accept("default") ? Optional.empty()
-: Optional.of(Math.clamp(IntervalText.parse(tokens.string()).span() / Interval.SECOND, 0, Integer.MAX_VALUE));
-return new Statement.AboutUsers.SetLimit("erase_within", Optional.empty(), seconds);
-}
+    /** For {@code ALTER SYSTEM SET erase_within}, in seconds. */
+    static Statement.AboutUsers erasureBound(Tokens tokens) {
+        if (!tokens.accept("to")) {
+            tokens.expect("=");
+        }
+        Optional<Integer> seconds = tokens.accept("default")
+                ? Optional.empty()
+                : Optional.of(
+                        Math.clamp(IntervalText.parse(tokens.string()).span() / Interval.SECOND, 0, Integer.MAX_VALUE));
+        return new Statement.AboutUsers.SetLimit("erase_within", Optional.empty(), seconds);
+    }
 }

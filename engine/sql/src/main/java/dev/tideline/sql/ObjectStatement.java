@@ -1,7 +1,7 @@
 package dev.tideline.sql;
 
-import dev.tideline.columns.Interval;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Interval;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Privilege;
 import java.util.List;
@@ -67,11 +67,11 @@ public sealed interface ObjectStatement {
     record SetType(String column, Type type, int longest) implements ColumnAction {}
 
     /** {@code SET (retention = 'interval', retention_column = name)}. */
-record SetRetention(String column, Interval period) implements ColumnAction {}
+    record SetRetention(String column, Interval period) implements ColumnAction {}
 
-record ResetRetention() implements ColumnAction {}
+    record ResetRetention() implements ColumnAction {}
 
-record DropNotNull(String column) implements ColumnAction {}
+    record DropNotNull(String column) implements ColumnAction {}
 
     /** Without a text, DROP DEFAULT. */
     record SetDefault(String column, Optional<String> text) implements ColumnAction {}

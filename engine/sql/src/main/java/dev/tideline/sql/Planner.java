@@ -121,8 +121,8 @@ public final class Planner {
     public Description describe(Statement.Correct statement, Context context) {
         return DeepStack.call(() -> {
             Parameters parameters = Parameters.withoutValues(statement.parts(), context.parameters());
-Plan plan = plan(statement, context, parameters);
-return new Description(parameters.types(), CorrectionBinder.returned(plan, statement.correction()));
+            Plan plan = plan(statement, context, parameters);
+            return new Description(parameters.types(), CorrectionBinder.returned(plan, statement.correction()));
         });
     }
 

@@ -121,10 +121,10 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
 
     /** DELETE, UPDATE or MERGE. The query is never run: it holds the statement's parameters, its other parts and any WITH. */
     record Correct(String table, Correction correction, Query parts) implements DeletesRows {
-public boolean returnsRows() {
-return !correction.returning().isEmpty();
-}
-}
+        public boolean returnsRows() {
+            return !correction.returning().isEmpty();
+        }
+    }
 
     record Truncate(List<String> tables) implements DeletesRows {}
 

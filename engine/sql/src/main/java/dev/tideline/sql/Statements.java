@@ -1,6 +1,5 @@
 package dev.tideline.sql;
 
-import dev.tideline.columns.Tentative;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -105,22 +104,23 @@ public final class Statements {
         }
     }
 
-/** The text with a question mark for each string and number, and no comments. Nothing, if it was cut off inside one. */
-public static String withoutConstants(String text) {
-List<Token> tokens;
-try {
-tokens = Lexer.tokens(text);
-} catch (SqlException _) {
-// A cancel too, since this describes a statement that has ended, and decides nothing.
-return "";
-}
-StringBuilder shape = new StringBuilder();
-int end = 0;
-for (Token token : tokens) {
-boolean isConstant = token.kind() == Token.Kind.STRING || token.kind() == Token.Kind.NUMBER;
-shape.append(token.offset() > end ? " " : "").append(isConstant ? "?" : text.substring(token.offset(), token.end()));
-end = token.end();
-}
-return shape.toString().strip();
-}
+    /** The text with a question mark for each string and number, and no comments. Nothing, if it was cut off inside one. */
+    public static String withoutConstants(String text) {
+        List<Token> tokens;
+        try {
+            tokens = Lexer.tokens(text);
+        } catch (SqlException _) {
+            // A cancel too, since this describes a statement that has ended, and decides nothing.
+            return "";
+        }
+        StringBuilder shape = new StringBuilder();
+        int end = 0;
+        for (Token token : tokens) {
+            boolean isConstant = token.kind() == Token.Kind.STRING || token.kind() == Token.Kind.NUMBER;
+            shape.append(token.offset() > end ? " " : "")
+                    .append(isConstant ? "?" : text.substring(token.offset(), token.end()));
+            end = token.end();
+        }
+        return shape.toString().strip();
+    }
 }

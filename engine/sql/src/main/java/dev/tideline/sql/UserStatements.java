@@ -39,9 +39,9 @@ final class UserStatements {
                     "CREATE USER name [PASSWORD 'text'] [IN ROLE role, ...] [USER member, ...]", this::create);
         }
         if (tokens.accept("alter", "system", "set", "erase_within")) {
-return CorrectionStatements.erasureBound(tokens);
-}
-if (tokens.accept("alter", "system", "set", "seats")) {
+            return CorrectionStatements.erasureBound(tokens);
+        }
+        if (tokens.accept("alter", "system", "set", "seats")) {
             return limit("seats", Optional.empty());
         }
         if (accept("alter")) {

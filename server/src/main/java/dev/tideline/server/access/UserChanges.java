@@ -1,7 +1,7 @@
 package dev.tideline.server.access;
 
-import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.state.Limit;
 import dev.tideline.catalog.state.User.Role;
 import dev.tideline.catalog.state.Users;
@@ -63,10 +63,13 @@ public final class UserChanges {
 
     public void setLimit(AboutUsers.SetLimit change) {
         Limit.Kind kind = Limit.Kind.valueOf(change.limit().toUpperCase(Locale.ROOT));
-        if (kind == Limit.Kind.ERASE_WITHIN && change.value().orElse(kind.initial) < ErasureBound.SHORTEST.toSeconds()) {
-throw new SqlException(SqlState.INVALID_PARAMETER, "erase_within must be at least '%d seconds'.".formatted(ErasureBound.SHORTEST.toSeconds()));
-}
-if (kind != Limit.Kind.QUEUED_QUERIES && change.value().orElse(1) < 1) {
+        if (kind == Limit.Kind.ERASE_WITHIN
+                && change.value().orElse(kind.initial) < ErasureBound.SHORTEST.toSeconds()) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER,
+                    "erase_within must be at least '%d seconds'.".formatted(ErasureBound.SHORTEST.toSeconds()));
+        }
+        if (kind != Limit.Kind.QUEUED_QUERIES && change.value().orElse(1) < 1) {
             throw new SqlException(SqlState.INVALID_PARAMETER, change.limit() + " must be at least 1.");
         }
         submit(new Users.SetLimit(kind, change.user().map(UserChanges::changeable), change.value()));

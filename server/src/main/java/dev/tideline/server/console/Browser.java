@@ -1,6 +1,5 @@
 package dev.tideline.server.console;
 
-import java.util.Optional;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.server.session.BoundsReport;
@@ -15,6 +14,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** The page, as a session's client. It is sent one JSON object a line, whose one key says what the news is. */
@@ -31,7 +31,7 @@ final class Browser implements Client {
     private long rows;
     private long reportedAt = System.nanoTime() - REPORT_NANOS;
     private boolean gone;
-private Optional<Rows> returned = Optional.empty();
+    private Optional<Rows> returned = Optional.empty();
 
     Browser(OutputStream out) {
         this.out = out;
@@ -101,15 +101,15 @@ private Optional<Rows> returned = Optional.empty();
         throw SqlException.notSupported("COPY in the console");
     }
 
-@Override
-public void returned(Rows changed) {
-returned = Optional.of(changed);
-}
+    @Override
+    public void returned(Rows changed) {
+        returned = Optional.of(changed);
+    }
 
-/** Those of the statement that has just run, if it has a RETURNING. */
-Optional<Rows> takeReturned() {
-Optional<Rows> taken = returned;
-returned = Optional.empty();
-return taken;
-}
+    /** Those of the statement that has just run, if it has a RETURNING. */
+    Optional<Rows> takeReturned() {
+        Optional<Rows> taken = returned;
+        returned = Optional.empty();
+        return taken;
+    }
 }

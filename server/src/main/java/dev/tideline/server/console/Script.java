@@ -129,12 +129,12 @@ final class Script {
         Optional<Rows> opened = session.open(request);
         if (opened.isEmpty()) {
             String tag = session.execute(request, () -> isLast);
-browser.takeReturned().ifPresent(returned -> {
-try (returned) {
-show(returned, session.settings().timeZone());
-}
-});
-return tag;
+            browser.takeReturned().ifPresent(returned -> {
+                try (returned) {
+                    show(returned, session.settings().timeZone());
+                }
+            });
+            return tag;
         }
         try (Rows rows = opened.get()) {
             if (mode == Mode.RUN) {

@@ -1,13 +1,13 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.columns.IntervalText;
-import dev.tideline.columns.Interval;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Interval;
+import dev.tideline.columns.IntervalText;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -55,9 +55,10 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
                         table.columns().size()));
             }
             case ObjectStatement.SetRetention(String column, Interval period) ->
-write.step(new ObjectChange.SetRetention(id, Optional.of(new Details.Retention(ordinal(table, column), IntervalText.format(period)))));
-case ObjectStatement.ResetRetention _ -> write.step(new ObjectChange.SetRetention(id, Optional.empty()));
-case ObjectStatement.DropNotNull(String column) ->
+                write.step(new ObjectChange.SetRetention(
+                        id, Optional.of(new Details.Retention(ordinal(table, column), IntervalText.format(period)))));
+            case ObjectStatement.ResetRetention _ -> write.step(new ObjectChange.SetRetention(id, Optional.empty()));
+            case ObjectStatement.DropNotNull(String column) ->
                 write.step(new ObjectChange.AllowNulls(id, ordinal(table, column)));
             case ObjectStatement.SetDefault(String column, Optional<String> text) -> {
                 int ordinal = ordinal(table, column);

@@ -98,7 +98,9 @@ public final class Gateway implements Database {
                 }
                 if (request.statement() instanceof Statement.Correct correct) {
                     Planner.Description described = planner.describe(correct, view.context(request));
-return new Signature(described.parameterTypes(), Optional.of(described.columns()).filter(columns -> !columns.isEmpty()));
+                    return new Signature(
+                            described.parameterTypes(),
+                            Optional.of(described.columns()).filter(columns -> !columns.isEmpty()));
                 }
                 Planner.Description query =
                         planner.describe((Statement.Query) request.statement(), view.context(request));

@@ -35,7 +35,7 @@ final class OldQueries {
     RunningQuery watch(RunningQuery query, long version) {
         if (version > 0) {
             watched.put(query, version);
-}
-return query;
+        }
+        return query;
     }
 }

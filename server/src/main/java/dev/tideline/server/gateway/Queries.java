@@ -37,13 +37,13 @@ final class Queries {
     private final QueryLog log;
     private final QueryQueue queue;
     private final IdleQueries idle = new IdleQueries();
-private final OldQueries old;
+    private final OldQueries old;
     private final TableSamples samples;
 
     Queries(Engine engine, Storage storage, SystemTables system, QueryLog log, QueryQueue queue) {
         this.samples = new TableSamples(storage, new TableSampler(engine));
         this.engine = engine;
-this.old = new OldQueries(storage);
+        this.old = new OldQueries(storage);
         this.system = system;
         this.log = log;
         this.queue = queue;
@@ -177,7 +177,15 @@ this.old = new OldQueries(storage);
             execution.follow(
                     plan.columns(),
                     certificate,
-                    old.watch(idle.watch(engine.start(execution.id(), certificate, view.taken(), options, admission, certified.fallback())), snapshot.version()));
+                    old.watch(
+                            idle.watch(engine.start(
+                                    execution.id(),
+                                    certificate,
+                                    view.taken(),
+                                    options,
+                                    admission,
+                                    certified.fallback())),
+                            snapshot.version()));
             return execution;
         } catch (RuntimeException | Error e) {
             execution.fail(e);

@@ -28,8 +28,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +50,8 @@ public final class RetentionEnforcer {
     private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(20);
 
     /** Any two clocks may be far ahead, and must not cost the table its rows. */
-    private static final String THIRD_FASTEST_CLOCK = "SELECT clock FROM system.activity ORDER BY clock DESC OFFSET 2 LIMIT 1";
+    private static final String THIRD_FASTEST_CLOCK =
+            "SELECT clock FROM system.activity ORDER BY clock DESC OFFSET 2 LIMIT 1";
 
     /** A DELETE that is done, and the segments whose statistics still admit what it deleted. */
     private record Done(Details.Retention retention, long cutoffMicros, Set<Long> segments) {}
@@ -81,7 +82,8 @@ public final class RetentionEnforcer {
                 .minusDays(period.days())
                 .minus(period.micros(), ChronoUnit.MICROS)
                 .toInstant();
-        return start.truncatedTo(period.span() >= Interval.DAY ? ChronoUnit.DAYS : ChronoUnit.MINUTES).getEpochSecond()
+        return start.truncatedTo(period.span() >= Interval.DAY ? ChronoUnit.DAYS : ChronoUnit.MINUTES)
+                        .getEpochSecond()
                 * Interval.SECOND;
     }
 
@@ -149,8 +151,10 @@ public final class RetentionEnforcer {
             throws IOException {
         String column = table.column(retention.column()).name();
         execute(session, "BEGIN ISOLATION LEVEL REPEATABLE READ", List.of());
-        String same = "SELECT 1 FROM system.retention WHERE table_name = $1 AND column_name = $2 AND period = $3::interval";
-        if (value(session, same, List.of(text(table.name()), text(column), text(retention.period()))).isEmpty()) {
+        String same =
+                "SELECT 1 FROM system.retention WHERE table_name = $1 AND column_name = $2 AND period = $3::interval";
+        if (value(session, same, List.of(text(table.name()), text(column), text(retention.period())))
+                .isEmpty()) {
             return false;
         }
         RelationName name = RelationName.of(table.name());
@@ -169,7 +173,8 @@ public final class RetentionEnforcer {
 
     private static Optional<Long> value(Session session, String sql, List<Parameter> parameters) {
         Optional<Long> value;
-        try (Rows rows = session.open(new Request(sql, Statements.parse(sql), parameters)).orElseThrow()) {
+        try (Rows rows = session.open(new Request(sql, Statements.parse(sql), parameters))
+                .orElseThrow()) {
             value = Optional.empty();
             for (Batch batch; (batch = rows.next(1)) != null; ) {
                 value = Optional.ofNullable((Long) batch.column(0).get(0));

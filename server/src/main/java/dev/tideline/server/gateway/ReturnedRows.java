@@ -33,7 +33,8 @@ final class ReturnedRows implements AutoCloseable {
         int width = changes.columns().size() - columns.size();
         if (!columns.isEmpty()) {
             Batch rows = Batches.trimmed(new Batch(
-                    changes.size(), changes.columns().subList(width, changes.columns().size())));
+                    changes.size(),
+                    changes.columns().subList(width, changes.columns().size())));
             bytes += Batches.bytes(rows);
             blocks.add(bytes <= MOST_HELD_BYTES ? () -> rows : disk.write(rows));
         }

@@ -1,10 +1,8 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.sql.bind.CorrectionBinder;
-import dev.tideline.columns.Column;
-import dev.tideline.columns.MemoryBudget;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.DeletedRows;
@@ -21,9 +19,9 @@ import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.sql.Planner;
 import dev.tideline.sql.Statement;
+import dev.tideline.sql.bind.CorrectionBinder;
 import dev.tideline.sql.tree.Correction;
 import dev.tideline.storage.Write;
-import dev.tideline.storage.WriteSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -53,55 +51,61 @@ record RowCorrections(Planner planner, Queries queries, MemoryBudget memory) {
                 .getFirst()
                 .table();
         Plan plan = planner.plan(statement, view.context(request));
-// The query gives the view up as it ends.
-CatalogState committed = view.committed();
-long count = 0;
-if (!correction.addsRows() && correction.returning().isEmpty()) {
-view.stageRowsOf(Set.of(table.name()));
-count += strikeOff(table, WholeSegments.passing(plan, contentOf(table, view)), view);
-}
-try (ReturnedRows returned = new ReturnedRows(CorrectionBinder.returned(plan, correction), memory)) {
-RowChanges.Totals totals = run(correction, table, plan, returned, request, write);
-requireEachOnce(correction.verb(), totals);
-view.changes().delete(table, totals.deleted(), committed);
-write.caller().wroteRows();
-count += totals.deletedRows() + totals.inserted();
-if (write.end(table)) {
-count = 0;
-returned.clear();
-}
-if (!correction.returning().isEmpty()) {
-write.caller().client().returned(returned.handOver());
-}
-return correction.verb() + " " + count;
-}
-}
+        // The query gives the view up as it ends.
+        CatalogState committed = view.committed();
+        long count = 0;
+        if (!correction.addsRows() && correction.returning().isEmpty()) {
+            view.stageRowsOf(Set.of(table.name()));
+            count += strikeOff(table, WholeSegments.passing(plan, contentOf(table, view)), view);
+        }
+        try (ReturnedRows returned = new ReturnedRows(CorrectionBinder.returned(plan, correction), memory)) {
+            RowChanges.Totals totals = run(correction, table, plan, returned, request, write);
+            requireEachOnce(correction.verb(), totals);
+            view.changes().delete(table, totals.deleted(), committed);
+            write.caller().wroteRows();
+            count += totals.deletedRows() + totals.inserted();
+            if (write.end(table)) {
+                count = 0;
+                returned.clear();
+            }
+            if (!correction.returning().isEmpty()) {
+                write.caller().client().returned(returned.handOver());
+            }
+            return correction.verb() + " " + count;
+        }
+    }
 
-/** The workers store any new rows and name the old ones, unless they are few, or are to be returned. */
-private RowChanges.Totals run(Correction correction, Table table, Plan plan, ReturnedRows returned, Request request, WriteStatement write) {
-StatementSnapshot view = write.view();
-RowChanges changes = new RowChanges();
-Write added = correction.addsRows() ? view.changes().write(contentOf(table, view)) : null;
-Execution execution = added != null && correction.returning().isEmpty()
-? queries.startInto(RowChanges.of(table), request.text(), plan, view, write.caller())
-: queries.start(request.text(), () -> plan, view, write.caller());
-try (Rows rows = execution.rows()) {
-for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
-Batch changed = returned.takeFrom(batch);
-if (added == null) {
-changes.delete(changed, 0);
-} else if (changes.split(changed, table) instanceof Batch kept && kept.size() > 0) {
-added.add(kept);
-}
-}
-RunningQuery query = rows.running().orElseThrow().query();
-changes.add(query.changes());
-if (!query.written().isEmpty()) {
-view.changes().append(table, query.written(), query.writtenChecksum());
-}
-}
-return changes.totals();
-}
+    /** The workers store any new rows and name the old ones, unless they are few, or are to be returned. */
+    private RowChanges.Totals run(
+            Correction correction,
+            Table table,
+            Plan plan,
+            ReturnedRows returned,
+            Request request,
+            WriteStatement write) {
+        StatementSnapshot view = write.view();
+        RowChanges changes = new RowChanges();
+        Write added = correction.addsRows() ? view.changes().write(contentOf(table, view)) : null;
+        Execution execution = added != null && correction.returning().isEmpty()
+                ? queries.startInto(RowChanges.of(table), request.text(), plan, view, write.caller())
+                : queries.start(request.text(), () -> plan, view, write.caller());
+        try (Rows rows = execution.rows()) {
+            for (Batch batch; (batch = rows.next(Long.MAX_VALUE)) != null; ) {
+                Batch changed = returned.takeFrom(batch);
+                if (added == null) {
+                    changes.delete(changed, 0);
+                } else if (changes.split(changed, table) instanceof Batch kept && kept.size() > 0) {
+                    added.add(kept);
+                }
+            }
+            RunningQuery query = rows.running().orElseThrow().query();
+            changes.add(query.changes());
+            if (!query.written().isEmpty()) {
+                view.changes().append(table, query.written(), query.writtenChecksum());
+            }
+        }
+        return changes.totals();
+    }
 
     /** Deletes whole segments, unread. Returns how many rows they had. */
     private static long strikeOff(Table table, Stream<Segment> segments, StatementSnapshot view) {

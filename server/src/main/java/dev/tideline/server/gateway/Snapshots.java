@@ -48,9 +48,9 @@ final class Snapshots implements AutoCloseable {
             repeated = first;
         }
         if (repeated != null) {
-storage.requireRecent(repeated.state().version());
-}
-return new StatementSnapshot(
+            storage.requireRecent(repeated.state().version());
+        }
+        return new StatementSnapshot(
                 catalog,
                 storage,
                 changes,

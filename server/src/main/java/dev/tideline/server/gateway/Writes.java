@@ -1,8 +1,8 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.columns.MemoryBudget;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Rights;
+import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillSpace;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;

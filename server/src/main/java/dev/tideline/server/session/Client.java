@@ -36,10 +36,10 @@ public interface Client {
     InputStream copyIn(int columns, boolean binary, Interruption interruption);
 
     /** Takes the rows of a RETURNING, which go before the statement's tag. They must be closed. */
-default void returned(Rows rows) {
-rows.close();
-}
+    default void returned(Rows rows) {
+        rows.close();
+    }
 
-/** Sends the rows as a COPY TO, and returns their number. */
+    /** Sends the rows as a COPY TO, and returns their number. */
     long copyOut(Rows rows, CopyFormat format);
 }

@@ -1,7 +1,5 @@
 package dev.tideline.server.system;
 
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.catalog.state.Member;
@@ -18,6 +16,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -48,7 +48,8 @@ public final class Activity {
             long diskReadBytes,
             long queryBytes,
             @Ignorable boolean canVote,
-            double lagMillis, long clockMicros) {}
+            double lagMillis,
+            long clockMicros) {}
 
     private final ReplicatedCatalog catalog;
     private final Calls calls;
@@ -96,7 +97,8 @@ public final class Activity {
                 diskReadBytes(),
                 budget.occupiedOnNode(),
                 catalog.canVote(),
-                catalog.transport().lag().meanNanos() / 1000 / 1000.0, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+                catalog.transport().lag().meanNanos() / 1000 / 1000.0,
+                ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     }
 
     /** Only Linux says; elsewhere it stays 0. */

@@ -1,7 +1,5 @@
 package dev.tideline.server.system;
 
-import java.util.HexFormat;
-import dev.tideline.columns.table.Segment;
 import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.INTEGER;
@@ -14,12 +12,14 @@ import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.IntervalText;
+import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.upkeep.PurgePolicy;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.LongSummaryStatistics;
 import java.util.stream.Stream;
 
@@ -36,30 +36,60 @@ final class ErasureTables {
 
     private record Masked(Table table, Segment segment) {}
 
-private ErasureTables() {}
+    private ErasureTables() {}
 
     static Stream<SystemTable<?>> all() {
         return Stream.of(
                 new SystemTable<Waiting>("system.erasure", (_, viewer) -> waiting(viewer.get()))
-                        .column("table_name", TEXT, table -> table.content().table().name())
+                        .column(
+                                "table_name",
+                                TEXT,
+                                table -> table.content().table().name())
                         .column("deleted_rows", BIGINT, table -> table.content().deletedRows())
                         .column("to_purge", BIGINT, table -> table.waits().getCount())
                         .column("waited", INTERVAL, table -> packed(table.longest()))
-                        .column("erase_within", INTERVAL, table -> packed(table.bound().whole()))
-                        .column("is_overdue", BOOLEAN, table -> table.longest().plus(table.bound().ofSnapshots()).compareTo(table.bound().whole()) > 0)
+                        .column(
+                                "erase_within",
+                                INTERVAL,
+                                table -> packed(table.bound().whole()))
+                        .column(
+                                "is_overdue",
+                                BOOLEAN,
+                                table -> table.longest()
+                                                .plus(table.bound().ofSnapshots())
+                                                .compareTo(table.bound().whole())
+                                        > 0)
                         .about(table -> table.content().table().name()),
                 new SystemTable<Masked>("system.masks", (_, viewer) -> masked(viewer.get()))
-.column("table_name", TEXT, masked -> masked.table().name())
-.column("segment", BIGINT, masked -> masked.segment().id())
-.column("deleted_rows", BIGINT, masked -> masked.segment().deleted().count())
-.column("mask", TEXT, masked -> HexFormat.of().formatHex(masked.segment().deleted().encoded()))
-.about(masked -> masked.table().name()),
-new SystemTable<Retained>("system.retention", (_, viewer) -> retained(viewer.get()))
+                        .column("table_name", TEXT, masked -> masked.table().name())
+                        .column("segment", BIGINT, masked -> masked.segment().id())
+                        .column(
+                                "deleted_rows",
+                                BIGINT,
+                                masked -> masked.segment().deleted().count())
+                        .column(
+                                "mask",
+                                TEXT,
+                                masked -> HexFormat.of()
+                                        .formatHex(masked.segment().deleted().encoded()))
+                        .about(masked -> masked.table().name()),
+                new SystemTable<Retained>("system.retention", (_, viewer) -> retained(viewer.get()))
                         .column("table_name", TEXT, kept -> kept.table().name())
-                        .column("column_name", TEXT, kept -> kept.table().column(kept.retention().column()).name())
-                        .column("period", INTERVAL, kept -> IntervalText.parse(kept.retention().period()).pack())
+                        .column(
+                                "column_name",
+                                TEXT,
+                                kept -> kept.table()
+                                        .column(kept.retention().column())
+                                        .name())
+                        .column(
+                                "period",
+                                INTERVAL,
+                                kept -> IntervalText.parse(kept.retention().period())
+                                        .pack())
                         .about(kept -> kept.table().name()),
-                new SystemTable<SetAsideFiles.Kept>("system.set_aside", (system, _) -> system.setAside().everywhere())
+                new SystemTable<SetAsideFiles.Kept>(
+                                "system.set_aside",
+                                (system, _) -> system.setAside().everywhere())
                         .column("node", INTEGER, SetAsideFiles.Kept::node)
                         .column("path", TEXT, SetAsideFiles.Kept::path)
                         .column("bytes", BIGINT, SetAsideFiles.Kept::bytes)
@@ -71,16 +101,22 @@ new SystemTable<Retained>("system.retention", (_, viewer) -> retained(viewer.get
         return byName(state).map(content -> {
             PurgePolicy policy = new PurgePolicy(content, state);
             return new Waiting(
-                    content, policy.waiting().mapToLong(policy::waitedMillis).summaryStatistics(), ErasureBound.of(state));
+                    content,
+                    policy.waiting().mapToLong(policy::waitedMillis).summaryStatistics(),
+                    ErasureBound.of(state));
         });
     }
 
     private static Stream<Masked> masked(CatalogState state) {
-return byName(state).flatMap(content -> content.pages().filter(page -> page.deletedRows() > 0).flatMap(page -> page.segments().stream())
-.filter(segment -> segment.mask().isPresent()).map(segment -> new Masked(content.table(), segment)));
-}
+        return byName(state)
+                .flatMap(content -> content.pages()
+                        .filter(page -> page.deletedRows() > 0)
+                        .flatMap(page -> page.segments().stream())
+                        .filter(segment -> segment.mask().isPresent())
+                        .map(segment -> new Masked(content.table(), segment)));
+    }
 
-private static Stream<Retained> retained(CatalogState state) {
+    private static Stream<Retained> retained(CatalogState state) {
         return byName(state)
                 .map(TableSnapshot::table)
                 .flatMap(table -> state.retention(table).stream().map(retention -> new Retained(table, retention)));

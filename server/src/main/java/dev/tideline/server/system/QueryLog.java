@@ -1,7 +1,7 @@
 package dev.tideline.server.system;
 
-import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.User.Role;
 import dev.tideline.columns.SqlException;
@@ -49,7 +49,7 @@ public final class QueryLog {
 
     private record Running(Supplier<QuerySummary> progress, Runnable cancel, long startNanos) {}
 
-private record Ended(QuerySummary summary, long startNanos) {}
+    private record Ended(QuerySummary summary, long startNanos) {}
 
     private final Catalog catalog;
     private final Calls calls;
@@ -105,8 +105,8 @@ private record Ended(QuerySummary summary, long startNanos) {}
 
     /** One line, whatever the client put in its text. */
     private static String line(QuerySummary whole) {
-// Nothing erases a node's log.
-QuerySummary query = whole.withoutValues();
+        // Nothing erases a node's log.
+        QuerySummary query = whole.withoutValues();
         return "%s user=%s state=%s ms=%d queued_ms=%d rows=%d retries=%d hedges=%d%s text=%.200s"
                 .formatted(
                         QueryId.label(query.node(), query.id()),
@@ -124,7 +124,7 @@ QuerySummary query = whole.withoutValues();
 
     private synchronized void remember(QuerySummary summary) {
         Running started = running.remove(summary.id());
-ended.addLast(new Ended(summary, started == null ? System.nanoTime() : started.startNanos()));
+        ended.addLast(new Ended(summary, started == null ? System.nanoTime() : started.startNanos()));
         if (ended.size() > REMEMBERED) {
             ended.removeFirst();
         }
@@ -185,20 +185,24 @@ ended.addLast(new Ended(summary, started == null ? System.nanoTime() : started.s
 
     private synchronized List<QuerySummary> local(Wanted wanted) {
         Predicate<QuerySummary> visible = query -> wanted.everyones() || query.userId() == wanted.userId();
-        List<QuerySummary> all = new ArrayList<>(ended.reversed().stream().map(query -> shown(query.summary(), query.startNanos()))
+        List<QuerySummary> all = new ArrayList<>(ended.reversed().stream()
+                .map(query -> shown(query.summary(), query.startNanos()))
                 .filter(visible)
                 .limit(Math.max(0, wanted.ended()))
                 .toList()
                 .reversed());
         running.values().stream()
                 .map(query -> shown(query.progress().get(), query.startNanos()))
-.filter(visible)
-.forEach(all::add);
-return all;
-}
+                .filter(visible)
+                .forEach(all::add);
+        return all;
+    }
 
-/** An old statement may quote a value that has been deleted since. */
-private QuerySummary shown(QuerySummary query, long startNanos) {
-return System.nanoTime() - startNanos < ErasureBound.of(catalog.local()).ofQueryTexts().toNanos() ? query : query.withoutValues();
-}
+    /** An old statement may quote a value that has been deleted since. */
+    private QuerySummary shown(QuerySummary query, long startNanos) {
+        return System.nanoTime() - startNanos
+                        < ErasureBound.of(catalog.local()).ofQueryTexts().toNanos()
+                ? query
+                : query.withoutValues();
+    }
 }

@@ -1,8 +1,8 @@
 package dev.tideline.server.system;
 
 import dev.tideline.columns.SqlState;
-import dev.tideline.sql.Statements;
 import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.sql.Statements;
 import java.util.Locale;
 
 /**
@@ -44,12 +44,27 @@ public record QuerySummary(
     }
 
     /** Without its text's constants, or any message that may quote a value. */
-QuerySummary withoutValues() {
-return new QuerySummary(id, node, user, userId, Statements.withoutConstants(text), state, snapshot, startedMicros, planningMillis, queuedMillis, firstRowMillis, elapsedMillis, rows, counts, tactics,
-error == null || SqlState.isTrouble(sqlState()) ? error : sqlState() + ":");
-}
+    QuerySummary withoutValues() {
+        return new QuerySummary(
+                id,
+                node,
+                user,
+                userId,
+                Statements.withoutConstants(text),
+                state,
+                snapshot,
+                startedMicros,
+                planningMillis,
+                queuedMillis,
+                firstRowMillis,
+                elapsedMillis,
+                rows,
+                counts,
+                tactics,
+                error == null || SqlState.isTrouble(sqlState()) ? error : sqlState() + ":");
+    }
 
-/** Empty unless the client got an error. */
+    /** Empty unless the client got an error. */
     String sqlState() {
         return error == null ? "" : error.substring(0, error.indexOf(':'));
     }

@@ -45,7 +45,9 @@ public final class SetAsideFiles {
                 .map(Member::number)
                 .filter(node -> node == catalog.self() || catalog.isUp(node))
                 .map(node -> calls.call(node, new byte[0], PATIENCE)
-                        .handle((reply, _) -> reply == null ? List.<Kept>of() : CODEC.decode(reply).files()))
+                        .handle((reply, _) -> reply == null
+                                ? List.<Kept>of()
+                                : CODEC.decode(reply).files()))
                 .toList();
         return answers.stream().flatMap(answer -> answer.join().stream());
     }
@@ -55,6 +57,8 @@ public final class SetAsideFiles {
     }
 
     private static long bytesOf(File file) {
-        return file.isDirectory() ? filesIn(file).mapToLong(SetAsideFiles::bytesOf).sum() : file.length();
+        return file.isDirectory()
+                ? filesIn(file).mapToLong(SetAsideFiles::bytesOf).sum()
+                : file.length();
     }
 }

@@ -124,7 +124,7 @@ public final class SystemTables {
                             .column("query_bytes", BIGINT, Activity.Usage::queryBytes)
                             .column("can_vote", BOOLEAN, Activity.Usage::canVote)
                             .column("lag_ms", DOUBLE, Activity.Usage::lagMillis)
-.column("clock", TIMESTAMPTZ, Activity.Usage::clockMicros)
+                            .column("clock", TIMESTAMPTZ, Activity.Usage::clockMicros)
                             .evenWithoutCatalog(),
                     new SystemTable<Replica>("system.replicas", (_, state) -> replicas(state.get()))
                             .column(
@@ -198,17 +198,19 @@ public final class SystemTables {
                             .column("definition", TEXT, SavedAggregate::text))
             .toList();
 
-    private static final Map<String, SystemTable<?>> ALL = Stream.of(OWN.stream(), ObjectTables.all(), ErasureTables.all()).flatMap(Function.identity())
+    private static final Map<String, SystemTable<?>> ALL = Stream.of(
+                    OWN.stream(), ObjectTables.all(), ErasureTables.all())
+            .flatMap(Function.identity())
             .collect(Collectors.toMap(SystemTable::name, Function.identity()));
 
     private final Catalog catalog;
     private final Storage storage;
     private final QueryLog log;
     private final Activity activity;
-private final SetAsideFiles setAside;
+    private final SetAsideFiles setAside;
 
     public SystemTables(Catalog catalog, Storage storage, QueryLog log, Activity activity, SetAsideFiles setAside) {
-this.setAside = setAside;
+        this.setAside = setAside;
         this.catalog = catalog;
         this.storage = storage;
         this.log = log;
@@ -216,10 +218,10 @@ this.setAside = setAside;
     }
 
     SetAsideFiles setAside() {
-return setAside;
-}
+        return setAside;
+    }
 
-public static Optional<Table> find(String name) {
+    public static Optional<Table> find(String name) {
         return Optional.ofNullable(ALL.get(name)).map(SystemTable::definition);
     }
 

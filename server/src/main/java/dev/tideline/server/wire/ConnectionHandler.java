@@ -328,10 +328,10 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         Statement statement = portal.request().statement();
         Optional<Rows> rows = portal.open(session);
         if (portal.tagOfWrite().isPresent()) {
-session.beginStatement(statement);
-sendReturned(portal, maxRows, isLast, endsQuery);
-} else if (rows.isPresent()) {
-session.beginStatement(statement);
+            session.beginStatement(statement);
+            sendReturned(portal, maxRows, isLast, endsQuery);
+        } else if (rows.isPresent()) {
+            session.beginStatement(statement);
             long limit = maxRows > 0 ? maxRows : Long.MAX_VALUE;
             long sent = replies.sendRows(rows.get(), portal.formats(), limit);
             if (sent == limit) {
@@ -350,41 +350,48 @@ session.beginStatement(statement);
                 memory.charge(new Held(Kind.SESSION, UNNAMED), session.heldBytes() + 2L * name.length());
             }
             if (statement instanceof Statement.Correct) {
-// The columns that the client was told of must still be right before anything is written.
-portal.describe(session);
-}
-String tag = session.execute(portal.request(), isLast);
-replies.takeReturned().ifPresent(returned -> portal.wrote(tag, returned));
+                // The columns that the client was told of must still be right before anything is written.
+                portal.describe(session);
+            }
+            String tag = session.execute(portal.request(), isLast);
+            replies.takeReturned().ifPresent(returned -> portal.wrote(tag, returned));
             if (statement instanceof Statement.Declare || session.hasUnsavedChanges()) {
                 // If it does not fit, the block fails, and it goes with the rollback that must follow.
                 memory.charge(new Held(Kind.SESSION, UNNAMED), session.heldBytes());
             }
             followUp(statement);
             if (portal.tagOfWrite().isPresent()) {
-sendReturned(portal, maxRows, isLast, endsQuery);
-} else {
-complete(tag, endsQuery || session.status() == Session.Status.IDLE && isLast.getAsBoolean());
-}
-}
-session.interruption().stopClock();
-}
+                sendReturned(portal, maxRows, isLast, endsQuery);
+            } else {
+                complete(tag, endsQuery || session.status() == Session.Status.IDLE && isLast.getAsBoolean());
+            }
+        }
+        session.interruption().stopClock();
+    }
 
-private void sendReturned(Portal portal, int maxRows, BooleanSupplier isLast, boolean endsQuery) {
-long limit = maxRows > 0 ? maxRows : Long.MAX_VALUE;
-boolean isSaved = !session.hasUnsavedChanges();
-long sent;
-try {
-sent = replies.sendRows(portal.rows().orElseThrow(), portal.formats(), limit);
-} catch (SqlException e) {
-// Any other error would say that nothing is saved.
-throw isSaved ? new SqlException(SqlState.OUTCOME_UNKNOWN, "The statement is saved, but not all of its rows were sent: " + e.getMessage(), e) : e;
-}
-if (sent == limit) {
-out.begin('s').end();
-} else {
-complete(portal.tagOfWrite().orElseThrow(), endsQuery || session.status() == Session.Status.IDLE && isLast.getAsBoolean());
-}
-}
+    private void sendReturned(Portal portal, int maxRows, BooleanSupplier isLast, boolean endsQuery) {
+        long limit = maxRows > 0 ? maxRows : Long.MAX_VALUE;
+        boolean isSaved = !session.hasUnsavedChanges();
+        long sent;
+        try {
+            sent = replies.sendRows(portal.rows().orElseThrow(), portal.formats(), limit);
+        } catch (SqlException e) {
+            // Any other error would say that nothing is saved.
+            throw isSaved
+                    ? new SqlException(
+                            SqlState.OUTCOME_UNKNOWN,
+                            "The statement is saved, but not all of its rows were sent: " + e.getMessage(),
+                            e)
+                    : e;
+        }
+        if (sent == limit) {
+            out.begin('s').end();
+        } else {
+            complete(
+                    portal.tagOfWrite().orElseThrow(),
+                    endsQuery || session.status() == Session.Status.IDLE && isLast.getAsBoolean());
+        }
+    }
 
     private void complete(String tag, boolean endsImplicitBlock) {
         if (endsImplicitBlock) {

@@ -1,6 +1,5 @@
 package dev.tideline.server.wire;
 
-import dev.tideline.sql.Statement;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -9,6 +8,7 @@ import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
 import dev.tideline.sql.Planner.Parameter;
+import dev.tideline.sql.Statement;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,8 +21,8 @@ final class Portal implements AutoCloseable {
     private Optional<Rows> rows = Optional.empty();
     private boolean hasRun;
 
-/** Of a write whose RETURNING is being sent. */
-private Optional<String> tag = Optional.empty();
+    /** Of a write whose RETURNING is being sent. */
+    private Optional<String> tag = Optional.empty();
 
     Portal(Prepared prepared, List<Parameter> parameters, FormatCodes formats, BlockScope scope) {
         this.scope = scope;
@@ -72,11 +72,11 @@ private Optional<String> tag = Optional.empty();
 
     /** What a RowDescription says of its rows. It opens them. */
     Optional<List<Column>> describe(Session session) {
-if (request.statement() instanceof Statement.Correct correct && correct.returnsRows()) {
-Optional<List<Column>> columns = session.describe(request).columns();
-columns.ifPresent(prepared::checkResult);
-return columns.map(prepared::asDescribed);
-}
+        if (request.statement() instanceof Statement.Correct correct && correct.returnsRows()) {
+            Optional<List<Column>> columns = session.describe(request).columns();
+            columns.ifPresent(prepared::checkResult);
+            return columns.map(prepared::asDescribed);
+        }
         return open(session).map(opened -> prepared.asDescribed(opened.columns()));
     }
 
@@ -86,16 +86,16 @@ return columns.map(prepared::asDescribed);
     }
 
     /** From here on it is read like a query. */
-void wrote(String commandTag, Rows returned) {
-tag = Optional.of(commandTag);
-rows = Optional.of(returned);
-}
+    void wrote(String commandTag, Rows returned) {
+        tag = Optional.of(commandTag);
+        rows = Optional.of(returned);
+    }
 
-Optional<String> tagOfWrite() {
-return tag;
-}
+    Optional<String> tagOfWrite() {
+        return tag;
+    }
 
-/** A second Execute must not write a second time. */
+    /** A second Execute must not write a second time. */
     void runOnce() {
         if (hasRun) {
             throw new SqlException(SqlState.PROTOCOL_VIOLATION, "this portal has already run");

@@ -25,7 +25,7 @@ final class Replies implements Client {
     private final MessageWriter out;
     private final Supplier<Zone> timeZone;
     private boolean rowsAreWaiting;
-private Optional<Rows> returned = Optional.empty();
+    private Optional<Rows> returned = Optional.empty();
     private volatile Rows sending;
     private final AtomicLong batchesSent = new AtomicLong();
 
@@ -163,15 +163,15 @@ private Optional<Rows> returned = Optional.empty();
         out.end();
     }
 
-@Override
-public void returned(Rows changed) {
-returned = Optional.of(changed);
-}
+    @Override
+    public void returned(Rows changed) {
+        returned = Optional.of(changed);
+    }
 
-/** Those of the statement that has just run, if it has a RETURNING. */
-Optional<Rows> takeReturned() {
-Optional<Rows> taken = returned;
-returned = Optional.empty();
-return taken;
-}
+    /** Those of the statement that has just run, if it has a RETURNING. */
+    Optional<Rows> takeReturned() {
+        Optional<Rows> taken = returned;
+        returned = Optional.empty();
+        return taken;
+    }
 }

@@ -125,7 +125,8 @@ class ModuleOrderTest {
                                         .matcher(use.getTarget().getFullName())
                                         .lookingAt()))
                         .map(type -> type.getSimpleName()))
-                .containsExactlyInAnyOrder("Activity", "RetentionEnforcer", "Canvass", "Execution", "Interruption", "Slot", "WarmUp");
+                .containsExactlyInAnyOrder(
+                        "Activity", "RetentionEnforcer", "Canvass", "Execution", "Interruption", "Slot", "WarmUp");
     }
 
     private static void forbid(String name, String... packages) {

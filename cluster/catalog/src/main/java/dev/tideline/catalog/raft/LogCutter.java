@@ -28,10 +28,10 @@ final class LogCutter {
     private final RaftDisk disk;
     private final Duration usualPeriod;
 
-/** The next step is due so many tenths of the period after this. The period may change meanwhile. */
-private long sinceNanos = System.nanoTime();
+    /** The next step is due so many tenths of the period after this. The period may change meanwhile. */
+    private long sinceNanos = System.nanoTime();
 
-private int delays = DELAYS_PER_PERIOD;
+    private int delays = DELAYS_PER_PERIOD;
     private @Nullable Plan plan;
 
     LogCutter(RaftRun run, RaftDisk disk, Duration period) {
@@ -44,11 +44,11 @@ private int delays = DELAYS_PER_PERIOD;
     void stepIfDue() {
         long now = System.nanoTime();
         Duration period = ErasureBound.of(run.copy.state()).betweenCutsOfTheLog(usualPeriod);
-if (now - sinceNanos < period.toNanos() / DELAYS_PER_PERIOD * delays) {
-return;
-}
-sinceNanos = now;
-delays = 1;
+        if (now - sinceNanos < period.toNanos() / DELAYS_PER_PERIOD * delays) {
+            return;
+        }
+        sinceNanos = now;
+        delays = 1;
         RaftLog log = run.division().getRaftLog();
         try {
             if (plan == null) {

@@ -1,12 +1,12 @@
 package dev.tideline.catalog.raft;
 
-import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.copy.Checksummed;
 import dev.tideline.catalog.copy.Fork;
 import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.liveness.Liveness;
 import dev.tideline.catalog.raft.RaftMessage.Reply;
+import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.columns.Heap;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Calls;

@@ -1,8 +1,8 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import java.util.Collections;
 import java.util.HashMap;
@@ -142,10 +142,12 @@ public final class CatalogState {
     }
 
     public Optional<Details.Retention> retention(Table table) {
-return directory().relation(table.name()).flatMap(relation -> directory().details(relation).retention());
-}
+        return directory()
+                .relation(table.name())
+                .flatMap(relation -> directory().details(relation).retention());
+    }
 
-/** What CREATE AGGREGATE has saved, by name. */
+    /** What CREATE AGGREGATE has saved, by name. */
     public PSortedMap<String, byte[]> aggregates() {
         return aggregates;
     }

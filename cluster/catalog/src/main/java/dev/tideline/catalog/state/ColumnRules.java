@@ -1,9 +1,9 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.Type;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
@@ -19,7 +19,7 @@ final class ColumnRules {
     private final CatalogObject relation;
     private final Table table;
     private final long version;
-private final long clockMillis;
+    private final long clockMillis;
 
     ColumnRules(Directory before, CatalogObject relation, long version, long clockMillis) {
         this.directory =
@@ -27,7 +27,7 @@ private final long clockMillis;
         this.relation = relation;
         this.table = before.definition(relation);
         this.version = version;
-this.clockMillis = clockMillis;
+        this.clockMillis = clockMillis;
     }
 
     Directory apply(ObjectChange.ColumnChange change) {
@@ -45,10 +45,10 @@ this.clockMillis = clockMillis;
                         allow.ordinal(),
                         requireVisible(table, allow.ordinal()).orNull())));
             case ObjectChange.SetRetention set -> {
-set.retention().ifPresent(retention -> requireTimes(requireVisible(table, retention.column())));
-yield directory.withDetails(table.id(), details -> details.withRetention(set.retention()));
-}
-case ObjectChange.SetDefault set -> {
+                set.retention().ifPresent(retention -> requireTimes(requireVisible(table, retention.column())));
+                yield directory.withDetails(table.id(), details -> details.withRetention(set.retention()));
+            }
+            case ObjectChange.SetDefault set -> {
                 requireVisible(table, set.ordinal());
                 yield directory.withDetails(table.id(), details -> details.withDefault(set.ordinal(), set.value()));
             }
@@ -157,12 +157,15 @@ case ObjectChange.SetDefault set -> {
     }
 
     private static void requireTimes(Column column) {
-if (!List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ).contains(column.type())) {
-throw new Refusal(SqlState.TYPE_MISMATCH, "Retention goes by a DATE, TIMESTAMP or TIMESTAMPTZ, and \"%s\" is of type %s".formatted(column.name(), column.type()));
-}
-}
+        if (!List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ).contains(column.type())) {
+            throw new Refusal(
+                    SqlState.TYPE_MISMATCH,
+                    "Retention goes by a DATE, TIMESTAMP or TIMESTAMPTZ, and \"%s\" is of type %s"
+                            .formatted(column.name(), column.type()));
+        }
+    }
 
-private void requireUnread(int ordinal) {
+    private void requireUnread(int ordinal) {
         for (StoredView view : directory.views.byName().values()) {
             if (view.reads(table.id(), ordinal)) {
                 throw new Refusal(

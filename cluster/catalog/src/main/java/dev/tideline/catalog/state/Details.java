@@ -22,7 +22,7 @@ public record Details(
         Map<Integer, String> comments,
         Map<Integer, ColumnDefault> defaults,
         List<FutureGrant> futureGrants,
-Optional<Retention> retention) {
+        Optional<Retention> retention) {
     /** In place of an ordinal, the object itself. */
     public static final int WHOLE = -1;
 
@@ -36,9 +36,9 @@ Optional<Retention> retention) {
     public record ColumnDefault(String text, int dialect, String timeZone) {}
 
     /** A table loses the rows whose time in a column is longer ago than the period, which is an interval's text. */
-public record Retention(int column, String period) {}
+    public record Retention(int column, String period) {}
 
-private static final Grant FOR_READERS = new Grant(Grantees.of(User.Role.READER), Privilege.SELECT);
+    private static final Grant FOR_READERS = new Grant(Grantees.of(User.Role.READER), Privilege.SELECT);
 
     /** Of a relation from before there were owners. */
     static final Details UNOWNED = of(Grantees.BUILT_IN, List.of(FOR_READERS));
@@ -81,18 +81,20 @@ private static final Grant FOR_READERS = new Grant(Grantees.of(User.Role.READER)
     }
 
     Details withRetention(Optional<Retention> changed) {
-return new Details(owner, grants, comments, defaults, futureGrants, changed);
-}
+        return new Details(owner, grants, comments, defaults, futureGrants, changed);
+    }
 
-Details withoutColumn(int column) {
-return withRetention(retention.filter(kept -> kept.column() != column)).withComment(column, Optional.empty()).withDefault(column, Optional.empty());
+    Details withoutColumn(int column) {
+        return withRetention(retention.filter(kept -> kept.column() != column))
+                .withComment(column, Optional.empty())
+                .withDefault(column, Optional.empty());
     }
 
     Details withColumnMoved(int from, int to) {
         return withComment(to, Optional.ofNullable(comments.get(from)))
                 .withDefault(to, Optional.ofNullable(defaults.get(from)))
                 .withRetention(retention.map(kept -> kept.column() == from ? new Retention(to, kept.period()) : kept))
-.withoutColumn(from);
+                .withoutColumn(from);
     }
 
     Details withoutGrantees(Set<Long> gone) {

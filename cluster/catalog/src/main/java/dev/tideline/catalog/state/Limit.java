@@ -1,6 +1,7 @@
 package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Since;
+
 /**
  * A limit that an admin has set.
  *
@@ -16,9 +17,9 @@ public record Limit(Kind kind, long user, int value) {
         RUNNING_QUERIES(Integer.MAX_VALUE),
         /** The queries of one user that may wait. */
         QUEUED_QUERIES(1000),
-/** Seconds: see {@link ErasureBound}. It is the same for everyone. */
-@Since(6)
-ERASE_WITHIN(7 * 24 * 3600);
+        /** Seconds: see {@link ErasureBound}. It is the same for everyone. */
+        @Since(6)
+        ERASE_WITHIN(7 * 24 * 3600);
 
         public final int initial;
 

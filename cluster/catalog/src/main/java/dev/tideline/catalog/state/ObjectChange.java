@@ -57,7 +57,7 @@ public sealed interface ObjectChange {
 
     record SetRetention(long relation, Optional<Details.Retention> retention) implements ColumnChange {}
 
-record AllowNulls(long relation, int ordinal) implements ColumnChange {}
+    record AllowNulls(long relation, int ordinal) implements ColumnChange {}
 
     record SetDefault(long relation, int ordinal, Optional<Details.ColumnDefault> value) implements ColumnChange {}
 }

@@ -16,14 +16,14 @@ final class ObjectRules {
     private final long user;
     private final Permissions permissions;
     private final long version;
-private final long clockMillis;
+    private final long clockMillis;
 
     ObjectRules(Directory directory, long user, long version, long clockMillis) {
         this.directory = directory;
         this.user = user;
         this.permissions = directory.permissionsOf(user);
         this.version = version;
-this.clockMillis = clockMillis;
+        this.clockMillis = clockMillis;
     }
 
     Directory apply(ObjectChange change, long newId) {

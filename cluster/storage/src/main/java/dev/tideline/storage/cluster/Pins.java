@@ -79,7 +79,7 @@ public final class Pins {
     private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
     private final AtomicReference<Horizons> horizons = new AtomicReference<>(Horizons.NONE);
     private final SnapshotAges ages = new SnapshotAges();
-private final AtomicBoolean pollWanted = new AtomicBoolean();
+    private final AtomicBoolean pollWanted = new AtomicBoolean();
 
     private final AtomicLong wantedBelow = new AtomicLong();
     private long nextPollBeat;
@@ -108,17 +108,17 @@ private final AtomicBoolean pollWanted = new AtomicBoolean();
     /** As the horizon would be, were all dead that have been {@linkplain PeerHealth#isAbandoned silent for long}. */
     public long horizonOfThoseHeard() {
         return Math.max(horizons.get().ofThoseHeard(), oldestAllowed());
-}
+    }
 
-/** Deleted rows must be erased, so no pin keeps the files of a version before this. */
-public long oldestAllowed() {
-return ages.oldestAllowed();
-}
+    /** Deleted rows must be erased, so no pin keeps the files of a version before this. */
+    public long oldestAllowed() {
+        return ages.oldestAllowed();
+    }
 
-/** Call once a beat. */
-public void noteTime() {
-ages.note(catalog.local(), System.nanoTime());
-}
+    /** Call once a beat. */
+    public void noteTime() {
+        ages.note(catalog.local(), System.nanoTime());
+    }
 
     /** Asks, without waiting, for a newer horizon. The leader polls for all, which spares nodes asking each other. */
     public void wantHorizon(long version) {

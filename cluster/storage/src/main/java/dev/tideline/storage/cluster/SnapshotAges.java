@@ -16,7 +16,8 @@ final class SnapshotAges {
         if (seen.isEmpty() || nanos - seen.getLast().nanos() >= bound.tick().toNanos()) {
             seen.add(new Seen(state.version(), nanos));
         }
-        while (!seen.isEmpty() && nanos - seen.getFirst().nanos() >= bound.ofSnapshots().toNanos()) {
+        while (!seen.isEmpty()
+                && nanos - seen.getFirst().nanos() >= bound.ofSnapshots().toNanos()) {
             oldestAllowed = seen.remove().version();
         }
     }

@@ -1,9 +1,9 @@
 package dev.tideline.storage.deletes;
 
-import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -121,7 +121,7 @@ public final class Rewrites {
                 rewrite.made.stream().filter(part -> now.containsKey(part.id())).toList();
         List<Relocation.Rows> late = new ArrayList<>();
         long dueNow = state.clockMillis() - ErasureBound.of(state).beforePurge().toMillis();
-long since = Long.MAX_VALUE;
+        long since = Long.MAX_VALUE;
         for (Segment part : rewrite.made) {
             Segment current = now.getOrDefault(part.id(), part);
             RowSet deleted = now.containsKey(part.id()) ? current.deleted() : RowSet.first(part.rows());

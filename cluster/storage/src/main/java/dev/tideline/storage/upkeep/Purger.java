@@ -66,10 +66,14 @@ public final class Purger {
         if (state.clockMillis() != clockMillis) {
             clockMillis = state.clockMillis();
             clockMovedAtNanos = System.nanoTime();
-        } else if (System.nanoTime() - clockMovedAtNanos > ErasureBound.of(state).tick().toNanos()
+        } else if (System.nanoTime() - clockMovedAtNanos
+                        > ErasureBound.of(state).tick().toNanos()
                 && catalog.leader().orElse(-1) == catalog.self()
                 && state.snapshot().tables().values().stream()
-                        .anyMatch(content -> new PurgePolicy(content, state).waiting().findAny().isPresent())) {
+                        .anyMatch(content -> new PurgePolicy(content, state)
+                                .waiting()
+                                .findAny()
+                                .isPresent())) {
             catalog.submit(new Command.Nothing()).orThrow();
         }
     }
@@ -109,13 +113,15 @@ public final class Purger {
                 }
             }
         }
-        own.sort(Comparator.comparingInt(this::placeInLine).thenComparingLong(segment -> -policy.waitedMillis(segment)));
+        own.sort(
+                Comparator.comparingInt(this::placeInLine).thenComparingLong(segment -> -policy.waitedMillis(segment)));
         // A stand-in begins at the other end, so that a holder which is only busy is seldom duplicated.
         return !own.isEmpty() && placeInLine(own.getFirst()) > 0 ? own.reversed() : own;
     }
 
     private int placeInLine(Segment segment) {
-        List<Integer> up = segment.replicas().stream().filter(peers::isUp).sorted().toList();
+        List<Integer> up =
+                segment.replicas().stream().filter(peers::isUp).sorted().toList();
         return Math.floorMod(up.indexOf(catalog.self()) - Long.hashCode(segment.checksum()), up.size());
     }
 
@@ -135,11 +141,20 @@ public final class Purger {
                 restUntilBeat.put(old.id(), peers.beats() + BEATS_AFTER_FAILURE);
                 try {
                     if (catalog.local().lists(content.table().id(), old.id())) {
-                        copier.copy(content.table(), old, old.deleted(), ticket.upload(), ticket.nextSegmentId(), REST_SHARE)
+                        copier.copy(
+                                        content.table(),
+                                        old,
+                                        old.deleted(),
+                                        ticket.upload(),
+                                        ticket.nextSegmentId(),
+                                        REST_SHARE)
                                 .ifPresent(copy -> made.add(Rewrites.Rewrite.purging(old, copy, state.clockMillis())));
                     }
                 } catch (IOException | RuntimeException failure) {
-                    LOG.warn("Postponed purging a segment of {}: {}", content.table().name(), failure.toString());
+                    LOG.warn(
+                            "Postponed purging a segment of {}: {}",
+                            content.table().name(),
+                            failure.toString());
                 }
             }
             return rewrites.merge(ticket.upload(), content.table().id(), made);

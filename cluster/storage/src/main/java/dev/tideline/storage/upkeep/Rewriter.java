@@ -1,31 +1,17 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.columns.table.RowSet;
-import dev.tideline.storage.deletes.Rewrites;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
-import dev.tideline.catalog.state.Command;
-import dev.tideline.columns.Batch;
-import dev.tideline.columns.Column;
-import dev.tideline.columns.segment.SegmentFormat;
-import dev.tideline.columns.segment.SegmentReader;
-import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.table.ColumnStatistics;
-import dev.tideline.columns.table.OlderRows;
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Uploads;
-import dev.tideline.storage.disk.SegmentStore;
-import dev.tideline.storage.ingest.LoadMemory;
-import dev.tideline.storage.shipping.ReplicationFile;
-import dev.tideline.storage.shipping.Replicator;
+import dev.tideline.storage.deletes.Rewrites;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -44,22 +30,22 @@ public final class Rewriter {
     private static final int BEATS_AFTER_FAILURE = 60;
     private static final int MOST_SEGMENTS_IN_TURN = 64;
 
-/** Nothing waits for this, so it rests for as long as it works. */
-private static final double REST_SHARE = 1;
+    /** Nothing waits for this, so it rests for as long as it works. */
+    private static final double REST_SHARE = 1;
 
     private final Catalog catalog;
     private final PeerHealth peers;
     private final Uploads uploads;
-private final SegmentCopier copier;
-private final Rewrites rewrites;
-private long resumeAtBeat;
+    private final SegmentCopier copier;
+    private final Rewrites rewrites;
+    private long resumeAtBeat;
 
-public Rewriter(Catalog catalog, PeerHealth peers, Uploads uploads, SegmentCopier copier, Rewrites rewrites) {
-this.catalog = catalog;
-this.peers = peers;
-this.uploads = uploads;
-this.copier = copier;
-this.rewrites = rewrites;
+    public Rewriter(Catalog catalog, PeerHealth peers, Uploads uploads, SegmentCopier copier, Rewrites rewrites) {
+        this.catalog = catalog;
+        this.peers = peers;
+        this.uploads = uploads;
+        this.copier = copier;
+        this.rewrites = rewrites;
     }
 
     /** The segments that can be rewritten now. Those that wait for repair are left until they have had it. */
@@ -91,9 +77,9 @@ this.rewrites = rewrites;
                     .toList();
             for (Segment segment : own) {
                 try {
-                    progressed |= catalog.local().segment(segment.id()).isPresent()
-                            
-                            && rewrite(content.table(), segment);
+                    progressed |=
+                            catalog.local().segment(segment.id()).isPresent() && rewrite(content.table(), segment);
+
                 } catch (IOException | RuntimeException failure) {
                     LOG.warn(
                             "Postponed rewriting a segment of {}: {}",
@@ -112,11 +98,14 @@ this.rewrites = rewrites;
                         .anyMatch(column -> !statistics.apply(column).has(ColumnStatistics.INDEXED));
     }
 
-private boolean rewrite(Table table, Segment old) throws IOException, InterruptedException {
-try (Uploads.Ticket ticket = uploads.begin()) {
-List<Rewrites.Rewrite> made = copier.copy(table, old, RowSet.EMPTY, ticket.upload(), ticket.nextSegmentId(), REST_SHARE).stream()
-.map(copy -> new Rewrites.Rewrite(List.of(old), List.of(copy))).toList();
-return rewrites.merge(ticket.upload(), table.id(), made) && catalog.local().segment(old.id()).isEmpty();
-}
-}
+    private boolean rewrite(Table table, Segment old) throws IOException, InterruptedException {
+        try (Uploads.Ticket ticket = uploads.begin()) {
+            List<Rewrites.Rewrite> made =
+                    copier.copy(table, old, RowSet.EMPTY, ticket.upload(), ticket.nextSegmentId(), REST_SHARE).stream()
+                            .map(copy -> new Rewrites.Rewrite(List.of(old), List.of(copy)))
+                            .toList();
+            return rewrites.merge(ticket.upload(), table.id(), made)
+                    && catalog.local().segment(old.id()).isEmpty();
+        }
+    }
 }

@@ -61,7 +61,8 @@ final class SegmentCopy {
                     from += batch.size();
                     if (kept.length > 0) {
                         // Trimming leaves the deleted rows' texts out of the dictionaries.
-                        Batch rows = kept.length == batch.size() ? batch : Batches.trimmed(batch.gather(kept, kept.length));
+                        Batch rows =
+                                kept.length == batch.size() ? batch : Batches.trimmed(batch.gather(kept, kept.length));
                         writer.add(cleaned(OlderRows.complete(table, rows, old.columns()), renumbering));
                     }
                 }
@@ -122,7 +123,8 @@ final class SegmentCopy {
         for (int word = 1; word < gaps.length; word++) {
             before[word] = before[word - 1] + Long.bitCount(gaps[word - 1]);
         }
-        return number ->
-                number - before[(int) (number >>> 6)] - Long.bitCount(gaps[(int) (number >>> 6)] & ((1L << number) - 1));
+        return number -> number
+                - before[(int) (number >>> 6)]
+                - Long.bitCount(gaps[(int) (number >>> 6)] & ((1L << number) - 1));
     }
 }

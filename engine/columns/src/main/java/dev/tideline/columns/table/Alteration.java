@@ -14,5 +14,5 @@ public sealed interface Alteration {
     record Widened(int column, int from) implements Alteration {}
 
     /** The column keeps its place in files, and later rows have NULL there. Erasure counts from that time, by the catalog's clock. */
-record Dropped(int column, long atMillis) implements Alteration {}
+    record Dropped(int column, long atMillis) implements Alteration {}
 }

@@ -1,18 +1,18 @@
 package dev.tideline.dataflow.simulation;
 
-import java.util.BitSet;
-import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -95,37 +95,40 @@ public final class Dataset {
     }
 
     /** The same rows, among others that have been deleted. Those are copies of rows from anywhere in the same partition. */
-public Dataset withDeletedRows(RandomGenerator random) {
-Dataset copy = new Dataset();
-tables.forEach((table, segments) -> {
-copy.load(table, List.of());
-Map<Integer, List<List<Object>>> decoys = new TreeMap<>();
-segments.forEach(segment -> decoys.computeIfAbsent(segment.partition(), _ -> new ArrayList<>()).addAll(rowsOf(segment)));
-for (Segment segment : segments) {
-List<List<Object>> others = decoys.get(segment.partition());
-double share = List.of(0.0, 0.05, 0.4, 0.7).get(random.nextInt(4));
-List<List<Object>> rows = new ArrayList<>();
-BitSet deleted = new BitSet();
-for (List<Object> row : rowsOf(segment)) {
-while (random.nextDouble() < share) {
-deleted.set(rows.size());
-rows.add(others.get(random.nextInt(others.size())));
-}
-rows.add(row);
-}
-copy.addSegment(table, segment.partition(), rows);
-List<Segment> added = copy.tables.get(table);
-added.add(added.removeLast().without(RowSet.of(deleted), 0));
-}
-});
-return copy;
-}
+    public Dataset withDeletedRows(RandomGenerator random) {
+        Dataset copy = new Dataset();
+        tables.forEach((table, segments) -> {
+            copy.load(table, List.of());
+            Map<Integer, List<List<Object>>> decoys = new TreeMap<>();
+            segments.forEach(segment -> decoys.computeIfAbsent(segment.partition(), _ -> new ArrayList<>())
+                    .addAll(rowsOf(segment)));
+            for (Segment segment : segments) {
+                List<List<Object>> others = decoys.get(segment.partition());
+                double share = List.of(0.0, 0.05, 0.4, 0.7).get(random.nextInt(4));
+                List<List<Object>> rows = new ArrayList<>();
+                BitSet deleted = new BitSet();
+                for (List<Object> row : rowsOf(segment)) {
+                    while (random.nextDouble() < share) {
+                        deleted.set(rows.size());
+                        rows.add(others.get(random.nextInt(others.size())));
+                    }
+                    rows.add(row);
+                }
+                copy.addSegment(table, segment.partition(), rows);
+                List<Segment> added = copy.tables.get(table);
+                added.add(added.removeLast().without(RowSet.of(deleted), 0));
+            }
+        });
+        return copy;
+    }
 
-private List<List<Object>> rowsOf(Segment segment) {
-return reader(segment.id()).readAll().stream().flatMap(batch -> IntStream.range(0, batch.size()).mapToObj(batch::row)).toList();
-}
+    private List<List<Object>> rowsOf(Segment segment) {
+        return reader(segment.id()).readAll().stream()
+                .flatMap(batch -> IntStream.range(0, batch.size()).mapToObj(batch::row))
+                .toList();
+    }
 
-public Optional<Table> table(String name) {
+    public Optional<Table> table(String name) {
         return tables.keySet().stream()
                 .filter(table -> table.name().equals(name))
                 .findFirst();

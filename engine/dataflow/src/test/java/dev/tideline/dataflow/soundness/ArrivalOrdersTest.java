@@ -125,15 +125,15 @@ class ArrivalOrdersTest {
     /** Each fresh segment is on one of the three nodes, whichever partitions' rows it has. */
     @Test
     void soDoesEveryKindOfPlanOverFreshSegments() {
-tryEveryKind(Dataset::withFreshSegments);
-}
+        tryEveryKind(Dataset::withFreshSegments);
+    }
 
-@Test
-void deletedRowsChangeNoAnswerAndNoSeal() {
-tryEveryKind(Dataset::withDeletedRows);
-}
+    @Test
+    void deletedRowsChangeNoAnswerAndNoSeal() {
+        tryEveryKind(Dataset::withDeletedRows);
+    }
 
-private static void tryEveryKind(BiFunction<Dataset, Random, Dataset> layout) {
+    private static void tryEveryKind(BiFunction<Dataset, Random, Dataset> layout) {
         List<BiFunction<RandomPlans, Random, Plan>> kinds = List.of(
                 (plans, _) -> plans.groupedScan(),
                 (plans, random) -> plans.plan(1 + random.nextInt(3)),

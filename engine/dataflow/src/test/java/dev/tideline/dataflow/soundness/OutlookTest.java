@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.soundness;
 
-import java.util.function.BiFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.table.Snapshot;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -103,12 +103,12 @@ class OutlookTest {
     @Test
     void andThoseOverFreshSegments() {
         checkRandomPlans(50 * SEEDS, Dataset::withFreshSegments, SEEDS);
-}
+    }
 
-@Test
-void andThoseAmongDeletedRows() {
-checkRandomPlans(50 * SEEDS, Dataset::withDeletedRows, SEEDS);
-}
+    @Test
+    void andThoseAmongDeletedRows() {
+        checkRandomPlans(50 * SEEDS, Dataset::withDeletedRows, SEEDS);
+    }
 
     private static void checkRandomPlans(int seeds, BiFunction<Dataset, Random, Dataset> layout, long fewestNarrowed) {
         long narrowed = IntStream.range(0, seeds)

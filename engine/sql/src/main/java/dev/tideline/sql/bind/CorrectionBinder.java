@@ -106,13 +106,15 @@ public final class CorrectionBinder {
     }
 
     /** The columns of its RETURNING. They follow the row's segment and position, or else the one that has no name. */
-public static List<Column> returned(Plan plan, Correction correction) {
-List<Column> columns = plan.columns();
-int first = correction.addsRows() ? columns.stream().map(Column::name).toList().indexOf("") + 1 : 2;
-return columns.subList(first, columns.size());
-}
+    public static List<Column> returned(Plan plan, Correction correction) {
+        List<Column> columns = plan.columns();
+        int first = correction.addsRows()
+                ? columns.stream().map(Column::name).toList().indexOf("") + 1
+                : 2;
+        return columns.subList(first, columns.size());
+    }
 
-private Plan changes() {
+    private Plan changes() {
         if (correction.where() != null) {
             new Subqueries(scopeOf(Sides.BOTH)).restrict(correction.where(), "WHERE");
         }

@@ -1,9 +1,9 @@
 package dev.tideline.acceptance.corrections;
 
-import dev.tideline.acceptance.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.SharedCluster;
+import dev.tideline.acceptance.TestCluster;
 import dev.tideline.acceptance.transactions.WireSession;
 import java.io.IOException;
 import java.sql.Connection;
@@ -155,27 +155,34 @@ class ConflictsTest extends SharedCluster {
         }
     }
 
-@Test
-void returnedRowsMayBeManyAndFetchedInParts() throws Exception {
-first.query("INSERT INTO stock SELECT id, 0 FROM generate_series(101, 100100) s(id)");
-try (Connection connection = CLUSTER.connect(0);
-PreparedStatement add = connection.prepareStatement("UPDATE stock SET n = id + ? WHERE id > 100 RETURNING n - id, n")) {
-connection.setAutoCommit(false);
-add.setFetchSize(30_000);
-add.setInt(1, 7);
-assertThat(TestCluster.rows(add.executeQuery())).hasSize(100_000).doesNotHaveDuplicates().allMatch(row -> row.startsWith("7|"));
-connection.commit();
-}
-assertThat(CLUSTER.query(1, "SELECT count(*) FROM stock WHERE n = id + 7")).containsExactly("100000");
-}
+    @Test
+    void returnedRowsMayBeManyAndFetchedInParts() throws Exception {
+        first.query("INSERT INTO stock SELECT id, 0 FROM generate_series(101, 100100) s(id)");
+        try (Connection connection = CLUSTER.connect(0);
+                PreparedStatement add =
+                        connection.prepareStatement("UPDATE stock SET n = id + ? WHERE id > 100 RETURNING n - id, n")) {
+            connection.setAutoCommit(false);
+            add.setFetchSize(30_000);
+            add.setInt(1, 7);
+            assertThat(TestCluster.rows(add.executeQuery()))
+                    .hasSize(100_000)
+                    .doesNotHaveDuplicates()
+                    .allMatch(row -> row.startsWith("7|"));
+            connection.commit();
+        }
+        assertThat(CLUSTER.query(1, "SELECT count(*) FROM stock WHERE n = id + 7"))
+                .containsExactly("100000");
+    }
 
-@Test
-void aMergeMayActOnRowsThatItsSourceLacks() throws Exception {
-assertThat(first.query("""
+    @Test
+    void aMergeMayActOnRowsThatItsSourceLacks() throws Exception {
+        assertThat(first.query("""
         MERGE INTO stock t USING (VALUES (1), (7)) s(id) ON s.id = t.id WHEN NOT MATCHED BY SOURCE AND id = 3 THEN DELETE
-        WHEN NOT MATCHED BY SOURCE THEN UPDATE SET n = -1 WHEN NOT MATCHED BY TARGET THEN INSERT VALUES (id, 7)"""))
-.isEqualTo("MERGE 4, I");
-assertThat(CLUSTER.query(2, ROWS)).containsExactly("1:0 2:-1 7:7");
-assertThat(first.query("MERGE INTO stock t USING (VALUES (7)) s(id) ON s.id = t.id WHEN MATCHED THEN DELETE RETURNING *")).isEqualTo("(7|7|7), MERGE 1, I");
-}
+        WHEN NOT MATCHED BY SOURCE THEN UPDATE SET n = -1 WHEN NOT MATCHED BY TARGET THEN INSERT VALUES (id, 7)""")).isEqualTo("MERGE 4, I");
+        assertThat(CLUSTER.query(2, ROWS)).containsExactly("1:0 2:-1 7:7");
+        assertThat(
+                        first.query(
+                                "MERGE INTO stock t USING (VALUES (7)) s(id) ON s.id = t.id WHEN MATCHED THEN DELETE RETURNING *"))
+                .isEqualTo("(7|7|7), MERGE 1, I");
+    }
 }

@@ -62,22 +62,28 @@ class ErasedMeansErasedTest {
                     "ALTER TABLE people DROP COLUMN phone",
                     "TRUNCATE gone");
             assertThat(old.query("SELECT count(*) FROM people")).startsWith("(100000)");
-            assertThat(cluster.query(0, "SELECT deleted_rows > 0, to_purge > 0 FROM system.erasure WHERE table_name = 'people'"))
+            assertThat(cluster.query(
+                            0, "SELECT deleted_rows > 0, to_purge > 0 FROM system.erasure WHERE table_name = 'people'"))
                     .containsExactly("t|t");
 
             Thread.sleep(BOUND.minusNanos(System.nanoTime() - startNanos));
             assertThat(holders()).isNotEmpty().allMatch(file -> file.contains("/node-" + AWAY + "/"));
-            assertThat(cluster.query(0, "SELECT text, error FROM system.queries")).noneMatch(row -> row.contains(MARK));
+            assertThat(cluster.query(0, "SELECT text, error FROM system.queries"))
+                    .noneMatch(row -> row.contains(MARK));
             assertThat(old.query("SELECT count(*) FROM people")).isEqualTo("error 72000, E");
             assertThat(cursor.query("FETCH ALL FROM c")).endsWith("error 72000, E");
         }
 
         cluster.restart(AWAY);
         for (long startNanos = System.nanoTime(); !holders().isEmpty(); Thread.sleep(1000)) {
-            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).as("%s", holders()).isLessThan(BOUND);
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                    .as("%s", holders())
+                    .isLessThan(BOUND);
         }
-        assertThat(cluster.query(AWAY, "SELECT count(*), sum(id), count(note) FROM people")).containsExactly("99900|4995099300|0");
-        assertThat(cluster.query(AWAY, "SELECT id FROM people WHERE email = 'known-77777'")).containsExactly("77777");
+        assertThat(cluster.query(AWAY, "SELECT count(*), sum(id), count(note) FROM people"))
+                .containsExactly("99900|4995099300|0");
+        assertThat(cluster.query(AWAY, "SELECT id FROM people WHERE email = 'known-77777'"))
+                .containsExactly("77777");
         assertThat(cluster.query(0, "SELECT sum(to_purge) FROM system.erasure")).containsExactly("0");
     }
 
@@ -85,14 +91,17 @@ class ErasedMeansErasedTest {
     void oldRowsExpireAndStatusListsWhatIsNeverErased() throws Exception {
         cluster.execute(0, "CREATE TABLE visits (day DATE, at TIMESTAMP, n INTEGER)");
         for (String refused : List.of("'90', retention_column = day", "'-1 day', retention_column = day", "'1 day'")) {
-            TestCluster.assertFails("22023", () -> cluster.execute(0, "ALTER TABLE visits SET (retention = " + refused + ")"));
+            TestCluster.assertFails(
+                    "22023", () -> cluster.execute(0, "ALTER TABLE visits SET (retention = " + refused + ")"));
         }
         TestCluster.assertFails(
-                "42804", () -> cluster.execute(0, "ALTER TABLE visits SET (retention = '1 day', retention_column = n)"));
+                "42804",
+                () -> cluster.execute(0, "ALTER TABLE visits SET (retention = '1 day', retention_column = n)"));
         TestCluster.assertFails("22023", () -> cluster.execute(0, "ALTER SYSTEM SET erase_within = '1 second'"));
 
         // Days either side of the limit are left out, in case midnight passes.
-        String insert = "INSERT INTO visits SELECT current_date - n, current_date - n, n FROM (VALUES (0), (5), (15), (400)) v(n)";
+        String insert =
+                "INSERT INTO visits SELECT current_date - n, current_date - n, n FROM (VALUES (0), (5), (15), (400)) v(n)";
         cluster.execute(
                 0,
                 insert,
@@ -106,9 +115,11 @@ class ErasedMeansErasedTest {
         Thread.sleep(5000);
         awaitVisits("0", "5", "15", "400");
 
-        Path kept = Files.createDirectories(cluster.directory().resolve("node-2/storage/set-aside")).resolve("kept");
+        Path kept = Files.createDirectories(cluster.directory().resolve("node-2/storage/set-aside"))
+                .resolve("kept");
         Files.writeString(kept, "rows");
-        assertThat(Finished.tideline("status", "--url", cluster.url(0)).output()).contains("node 2, 4 bytes, " + kept);
+        assertThat(Finished.tideline("status", "--url", cluster.url(0)).output())
+                .contains("node 2, 4 bytes, " + kept);
     }
 
     private void awaitVisits(String... numbers) throws SQLException, InterruptedException {

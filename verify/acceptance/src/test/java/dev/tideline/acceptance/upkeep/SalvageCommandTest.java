@@ -66,18 +66,29 @@ class SalvageCommandTest {
     }
 
     @Test
-void deletedRowsStayDeletedWhereTheirFileIsFound() throws Exception {
-try (TestCluster cluster = TestCluster.start(5, "512m")) {
-cluster.execute(0, "CREATE TABLE t" + COLUMNS, "CREATE TABLE saved" + COLUMNS,
-"INSERT INTO t SELECT i % 100, 'note ' || i FROM generate_series(1, 900) g(i)", "DELETE FROM t WHERE note LIKE '%07'");
-List<List<Path>> copies = copiesOfEachSegment(cluster);
-setAsideMerged(List.of(copies.get(0).getFirst(), copies.get(1).getFirst(), copies.get(2).getFirst()), cluster, 0);
-assertThat(salvage(cluster, "--into", "saved").output()).contains("9 are deleted", "Saved 891 rows");
-assertThat(cluster.query(0, "SELECT * FROM saved EXCEPT ALL SELECT * FROM t")).isEmpty();
-}
-}
+    void deletedRowsStayDeletedWhereTheirFileIsFound() throws Exception {
+        try (TestCluster cluster = TestCluster.start(5, "512m")) {
+            cluster.execute(
+                    0,
+                    "CREATE TABLE t" + COLUMNS,
+                    "CREATE TABLE saved" + COLUMNS,
+                    "INSERT INTO t SELECT i % 100, 'note ' || i FROM generate_series(1, 900) g(i)",
+                    "DELETE FROM t WHERE note LIKE '%07'");
+            List<List<Path>> copies = copiesOfEachSegment(cluster);
+            setAsideMerged(
+                    List.of(
+                            copies.get(0).getFirst(),
+                            copies.get(1).getFirst(),
+                            copies.get(2).getFirst()),
+                    cluster,
+                    0);
+            assertThat(salvage(cluster, "--into", "saved").output()).contains("9 are deleted", "Saved 891 rows");
+            assertThat(cluster.query(0, "SELECT * FROM saved EXCEPT ALL SELECT * FROM t"))
+                    .isEmpty();
+        }
+    }
 
-private static Finished salvage(TestCluster cluster, String... options) {
+    private static Finished salvage(TestCluster cluster, String... options) {
         List<String> words = new ArrayList<>(List.of("salvage", "--url", cluster.url(0), "t"));
         cluster.local().nodes().forEach(node -> words.add(cluster.local().dataDirectory(node) + "/storage"));
         words.addAll(List.of(options));

@@ -48,11 +48,13 @@ final class Corrections {
             violations.add(new Violation(Promise.ENOUGH_EVIDENCE, "no correction of owner " + owner + " was saved"));
         }
         for (Event.Audit audit : history.all(Event.Audit.class)) {
-history.all(Event.Recount.class).stream()
-.filter(read -> read.owner() == owner && read.call().start() >= audit.start() && !read.call().succeeded())
-.forEach(read -> report(Promise.DURABLE, "the claims cannot be read at the end", read.call()));
-}
-Claims claims = new Claims(owner);
+            history.all(Event.Recount.class).stream()
+                    .filter(read -> read.owner() == owner
+                            && read.call().start() >= audit.start()
+                            && !read.call().succeeded())
+                    .forEach(read -> report(Promise.DURABLE, "the claims cannot be read at the end", read.call()));
+        }
+        Claims claims = new Claims(owner);
         List<List<String>> after = new ArrayList<>(List.of(claims.rows()));
         int steps = attempts.stream().mapToInt(Event.Correction::step).max().orElse(0);
         while (after.size() <= steps) {
@@ -71,13 +73,17 @@ Claims claims = new Claims(owner);
         Call call = read.call();
         int fewest = IntStream.concat(
                         attempts.stream()
-                                .filter(attempt -> attempt.showsItSaved() && attempt.call().end() < call.start())
+                                .filter(attempt ->
+                                        attempt.showsItSaved() && attempt.call().end() < call.start())
                                 .mapToInt(Event.Correction::step),
-                        earlier.stream().filter(seen -> seen.call().end() < call.start()).mapToInt(Seen::steps))
+                        earlier.stream()
+                                .filter(seen -> seen.call().end() < call.start())
+                                .mapToInt(Seen::steps))
                 .max()
                 .orElse(0);
         int most = attempts.stream()
-                .filter(attempt -> attempt.call().mayHaveSaved() && attempt.call().start() <= call.end())
+                .filter(attempt ->
+                        attempt.call().mayHaveSaved() && attempt.call().start() <= call.end())
                 .mapToInt(Event.Correction::step)
                 .max()
                 .orElse(0);
@@ -90,7 +96,9 @@ Claims claims = new Claims(owner);
                 .ifPresentOrElse(
                         steps -> earlier.add(new Seen(call, steps)),
                         () -> report(
-                                hasDeletedRow(read, after.subList(0, fewest + 1)) ? Promise.STAYS_DELETED : Promise.CORRECTED,
+                                hasDeletedRow(read, after.subList(0, fewest + 1))
+                                        ? Promise.STAYS_DELETED
+                                        : Promise.CORRECTED,
                                 "owner %d has %d rows that no step from %d to %d leaves"
                                         .formatted(read.owner(), answer.count(), fewest, most),
                                 call));
@@ -111,7 +119,8 @@ Claims claims = new Claims(owner);
                         && other.call().mayHaveSaved());
         if (call.ended(Call.CONFLICT)) {
             boolean wasAway = history.all(Event.Fault.class).stream()
-                    .anyMatch(fault -> fault.nodes().contains(call.node()) && call.overlaps(fault.start(), fault.settled()));
+                    .anyMatch(fault ->
+                            fault.nodes().contains(call.node()) && call.overlaps(fault.start(), fault.settled()));
             if (!isRepeat && !wasAway) {
                 report(Promise.CONFLICTS, "nobody else changed its rows", call);
             }

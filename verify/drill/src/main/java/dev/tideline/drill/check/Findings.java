@@ -38,7 +38,7 @@ public record Findings(ClientHistory history, List<Violation> violations) {
         finished.completeAsync(
                 () -> {
                     violations.addAll(new Service(history).violations());
-violations.addAll(new Corrections(history).violations());
+                    violations.addAll(new Corrections(history).violations());
                     List<Event.Block> blocks = history.all(Event.Block.class);
                     blocks.forEach(block -> BlockReads.check(block, blocks).ifPresent(violations::add));
                     Censuses censuses = new Censuses(history);
@@ -107,7 +107,7 @@ violations.addAll(new Corrections(history).violations());
                         .filter(Service::namesAPartition)
                         .count(),
                 outcomes(history.all(Event.Drop.class).stream().map(Event.Drop::call)),
-outcomes(history.all(Event.Correction.class).stream().map(Event.Correction::call)),
+                outcomes(history.all(Event.Correction.class).stream().map(Event.Correction::call)),
                 outcomes(history.all(Event.Block.class).stream().map(Event.Block::call)),
                 tally(history.all(Event.Block.class).stream()
                         .map(block -> block.script().ending().name())));

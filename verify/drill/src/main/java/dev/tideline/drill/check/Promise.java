@@ -14,9 +14,9 @@ public enum Promise {
     BLOCK_READS(
             "A block sees its own writes once, beside any saved attempt's, and under REPEATABLE READ nobody else's new ones."),
     CORRECTED("A DELETE, an UPDATE or a MERGE changes just its rows, whole and once, however often it is repeated."),
-STAYS_DELETED("No row that was deleted or replaced comes back."),
-CONFLICTS("Upkeep, and changes to other rows, cause no conflict."),
-DURABLE("Every acknowledged write is there after the last fault."),
+    STAYS_DELETED("No row that was deleted or replaced comes back."),
+    CONFLICTS("Upkeep, and changes to other rows, cause no conflict."),
+    DURABLE("Every acknowledged write is there after the last fault."),
     THREE_COPIES("An acknowledged write has three copies."),
     DROPPED("A table is there until it is dropped, and stays gone afterwards."),
     EXPLICIT_ERRORS("A statement ends, with a documented error if it fails; an unreachable partition is named."),

@@ -11,7 +11,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Takes one owner's steps, each under a load id and through any node, until it is known to be saved. */
 final class ClaimCorrector {
-    private static final String SETTINGS = "SET tideline.partition_deadline = '10s'; SET tideline.task_failure_rate = 0.05";
+    private static final String SETTINGS =
+            "SET tideline.partition_deadline = '10s'; SET tideline.task_failure_rate = 0.05";
 
     private final Gateways gateways;
     private final Recorder recorder;

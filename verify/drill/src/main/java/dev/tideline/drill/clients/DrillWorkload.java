@@ -1,8 +1,8 @@
 package dev.tideline.drill.clients;
 
-import dev.tideline.drill.model.Claims;
 import dev.tideline.drill.history.Call;
 import dev.tideline.drill.history.Recorder;
+import dev.tideline.drill.model.Claims;
 import dev.tideline.drill.model.Load;
 import dev.tideline.drill.model.ModelQuery;
 import dev.tideline.drill.model.Roads;
@@ -27,7 +27,7 @@ public final class DrillWorkload {
     private static final int WINDOW = 60;
     private static final int MOST_ATTEMPTS = 4;
     private static final int SELECT_WRITERS = 2;
-private static final int CORRECTORS = 3;
+    private static final int CORRECTORS = 3;
     private static final Duration RUSH = Duration.ofMillis(300);
     private static final Duration LONGEST_PAUSE = Duration.ofMinutes(15);
 
@@ -37,8 +37,8 @@ private static final int CORRECTORS = 3;
     private final SplittableRandom seeds;
     private final SplittableRandom blockSeeds;
     private final SplittableRandom selectSeeds;
-private final SplittableRandom claimSeeds;
-private final List<ClaimCorrector> correctors = new ArrayList<>();
+    private final SplittableRandom claimSeeds;
+    private final List<ClaimCorrector> correctors = new ArrayList<>();
     private final AtomicInteger nextWrite = new AtomicInteger(Load.BASE.size());
     private final Queue<String> dropped = new ConcurrentLinkedQueue<>();
     private final List<CompletableFuture<Void>> running = new ArrayList<>();
@@ -58,7 +58,7 @@ private final List<ClaimCorrector> correctors = new ArrayList<>();
         this.seeds = new SplittableRandom(seed);
         this.blockSeeds = new SplittableRandom(~seed);
         this.selectSeeds = new SplittableRandom(Long.reverse(seed));
-this.claimSeeds = new SplittableRandom(Long.reverseBytes(~seed));
+        this.claimSeeds = new SplittableRandom(Long.reverseBytes(~seed));
     }
 
     /** Creates and fills the tables, which must not exist, and starts the clients. */
@@ -85,13 +85,17 @@ this.claimSeeds = new SplittableRandom(Long.reverseBytes(~seed));
             repeat(Duration.ofSeconds(1), () -> stopping, selectSeeds.split(), selects::write);
         }
         require(client.gateways().run(0, Claims.CREATE));
-for (int owner = 0; owner < CORRECTORS; owner++) {
-ClaimCorrector corrector = new ClaimCorrector(client.gateways(), client.recorder(), owner);
-correctors.add(corrector);
-repeat(Duration.ofSeconds(1), () -> stopping, claimSeeds.split(), corrector::attempt);
-repeat(Duration.ofSeconds(1), () -> stopping, claimSeeds.split(), random -> corrector.recount(random.nextInt(nodes)));
-}
-BlockWriter blocks = new BlockWriter(client.gateways(), client.recorder(), nextWrite);
+        for (int owner = 0; owner < CORRECTORS; owner++) {
+            ClaimCorrector corrector = new ClaimCorrector(client.gateways(), client.recorder(), owner);
+            correctors.add(corrector);
+            repeat(Duration.ofSeconds(1), () -> stopping, claimSeeds.split(), corrector::attempt);
+            repeat(
+                    Duration.ofSeconds(1),
+                    () -> stopping,
+                    claimSeeds.split(),
+                    random -> corrector.recount(random.nextInt(nodes)));
+        }
+        BlockWriter blocks = new BlockWriter(client.gateways(), client.recorder(), nextWrite);
         for (int each = 0; each < teams(); each++) {
             int team = each;
             repeat(
@@ -139,7 +143,7 @@ BlockWriter blocks = new BlockWriter(client.gateways(), client.recorder(), nextW
     public void audit(List<Integer> serving) {
         serving.forEach(node -> client.read(node, ModelQuery.census(Load.TABLES, 0), ""));
         serving.forEach(node -> correctors.forEach(corrector -> corrector.recount(node)));
-dropped.forEach(table -> client.read(serving.getFirst(), ModelQuery.census(List.of(table), 0), ""));
+        dropped.forEach(table -> client.read(serving.getFirst(), ModelQuery.census(List.of(table), 0), ""));
     }
 
     private int teams() {

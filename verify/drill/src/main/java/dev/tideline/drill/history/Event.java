@@ -1,10 +1,10 @@
 package dev.tideline.drill.history;
 
-import dev.tideline.drill.model.Claims;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tideline.drill.model.BlockScript;
+import dev.tideline.drill.model.Claims;
 import dev.tideline.drill.model.Load;
 import dev.tideline.drill.model.ModelQuery;
 import java.util.List;
@@ -15,8 +15,8 @@ import java.util.List;
     @Type(Event.Write.class),
     @Type(Event.Block.class),
     @Type(Event.Read.class),
-@Type(Event.Correction.class),
-@Type(Event.Recount.class),
+    @Type(Event.Correction.class),
+    @Type(Event.Recount.class),
     @Type(Event.Drop.class),
     @Type(Event.Copies.class),
     @Type(Event.Fault.class),
@@ -38,16 +38,16 @@ public sealed interface Event {
     record Read(Call call, ModelQuery query, String settings, Answer answer) implements Event {}
 
     /** One attempt at a step of an owner's {@link Claims}, counting from 1. */
-record Correction(Call call, int owner, int step) implements Event {
-public boolean showsItSaved() {
-return call.succeeded() || call.ended(Call.ID_IS_SAVED);
-}
-}
+    record Correction(Call call, int owner, int step) implements Event {
+        public boolean showsItSaved() {
+            return call.succeeded() || call.ended(Call.ID_IS_SAVED);
+        }
+    }
 
-/** All the rows of an owner. */
-record Recount(Call call, int owner, List<String> rows) implements Event {}
+    /** All the rows of an owner. */
+    record Recount(Call call, int owner, List<String> rows) implements Event {}
 
-record Drop(Call call, String table) implements Event {}
+    record Drop(Call call, String table) implements Event {}
 
     /** What system.replicas said straight after an acknowledgement. */
     record Copies(Call call, int segmentsShortOfThree) implements Event {}

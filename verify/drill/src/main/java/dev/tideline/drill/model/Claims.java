@@ -74,7 +74,8 @@ public final class Claims {
 
     private String update(int modulus) {
         amounts.replaceAll((n, amount) -> n % modulus == 0 ? amount + steps : amount);
-        return "UPDATE claims SET amount = amount + %d WHERE owner = %d AND n %% %d = 0".formatted(steps, owner, modulus);
+        return "UPDATE claims SET amount = amount + %d WHERE owner = %d AND n %% %d = 0"
+                .formatted(steps, owner, modulus);
     }
 
     private String merge(int first, int modulus) {

@@ -37,14 +37,21 @@ class CorrectionsTest {
     @Test
     void aRowThatComesBackIsFound() {
         List<String> rows = new ArrayList<>(after.getLast());
-        rows.add(after.stream().flatMap(List::stream).filter(row -> !rows.contains(row)).findFirst().orElseThrow());
+        rows.add(after.stream()
+                .flatMap(List::stream)
+                .filter(row -> !rows.contains(row))
+                .findFirst()
+                .orElseThrow());
         events.add(new Event.Recount(call(1000, Call.OK), 0, rows));
         assertThat(broken()).containsExactly(Promise.STAYS_DELETED);
     }
 
     @Test
     void soIsOneThatIsLost() {
-        events.add(new Event.Recount(call(1000, Call.OK), 0, after.getLast().subList(1, after.getLast().size())));
+        events.add(new Event.Recount(
+                call(1000, Call.OK),
+                0,
+                after.getLast().subList(1, after.getLast().size())));
         assertThat(broken()).containsExactly(Promise.CORRECTED);
     }
 
