@@ -1,5 +1,7 @@
 package dev.tideline.storage;
 
+import dev.tideline.columns.kept.StateFiles;
+import dev.tideline.columns.kept.KeptStates;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.segment.ChunkCache;
@@ -87,7 +89,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         this.catalog = catalog;
         scratch = directory.resolve("scratch");
         background = new Background(options.beat());
-        store = new SegmentStore(directory.resolve(SEGMENTS), cache);
+        store = new SegmentStore(directory.resolve(SEGMENTS), cache, new KeptStates(KeptStates.Limits.forHeap(Runtime.getRuntime().maxMemory()), new StateFiles(directory.resolve("states"), background.pool("states", 1))));
         memory = new LoadMemory(options.bufferBytes(), options.segmentBytes());
         peers = new PeerHealth(catalog);
         pins = new Pins(transport, catalog, peers);
@@ -142,7 +144,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("tiler", whenServing(tiler::tend));
         background.everyBeat(
                 "rewriter",
-                whenServing(new Rewriter(catalog, peers, uploads, store, replicator, memory, scratch)::tend));
+                whenServing(new Rewriter(catalog, peers, uploads, store, replicator, memory, scratch, rewrites)::tend));
     }
 
     /** Whether there are segment files in a folder, before a storage is started on it. */
@@ -169,6 +171,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
     public void findMissingFiles() {
         store.findMissingFiles();
     }
+
+    @Override
+ public KeptStates states() {
+ return store.states();
+ }
 
     @Override
     public SegmentReader open(long id, long checksum) {

@@ -1,5 +1,6 @@
 package dev.tideline.storage.disk;
 
+import dev.tideline.columns.kept.KeptStates;
 import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.NotReadException;
@@ -40,6 +41,7 @@ public final class SegmentStore implements SegmentSource {
 
     private final Path directory;
     private final ChunkCache cache;
+    private final KeptStates states;
     private final DiskWatch disk = new DiskWatch(Duration.ofSeconds(10));
     private final Map<Long, ReplicaFile> copies = new ConcurrentHashMap<>();
     private final AtomicLong changes = new AtomicLong();
@@ -47,6 +49,11 @@ public final class SegmentStore implements SegmentSource {
     private long quietUntilNanos = System.nanoTime();
 
     public SegmentStore(Path directory, ChunkCache cache) {
+        this(directory, cache, KeptStates.NONE);
+    }
+
+    public SegmentStore(Path directory, ChunkCache cache, KeptStates states) {
+        this.states = states;
         this.directory = directory;
         this.cache = cache;
         if (!Files.exists(directory)) {
@@ -70,6 +77,11 @@ public final class SegmentStore implements SegmentSource {
         }
         return SegmentReader.open(copy.path(), checksum, cache, () -> markDamaged(copy));
     }
+
+    @Override
+ public KeptStates states() {
+ return states;
+ }
 
     /** The copy of a segment, unless there is none or it is known to be damaged. */
     public Optional<ReplicaFile> goodCopy(long id, long checksum) {
@@ -210,6 +222,7 @@ public final class SegmentStore implements SegmentSource {
             Files.deleteIfExists(copy.path());
             copies.remove(copy.segment());
             cache.forget(copy.path(), copy.checksum());
+ states.forget(copy.segment());
         }
     }
 

@@ -70,7 +70,7 @@ public record FreshPolicy(long mostDealBytes) {
         long segments = 0;
         for (SegmentPage page : content.pages(Segment.FRESH)) {
             rows += page.rows();
-            bytes += page.segments().stream().mapToLong(Segment::plainBytes).sum();
+            bytes += page.plainBytes();
             segments += page.size();
         }
         double deals = Math.max(

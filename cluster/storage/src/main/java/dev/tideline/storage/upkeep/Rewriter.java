@@ -1,5 +1,6 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.storage.deletes.Rewrites;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
@@ -52,6 +53,7 @@ public final class Rewriter {
     private final Replicator replicator;
     private final LoadMemory memory;
     private final Path scratch;
+    private final Rewrites rewrites;
     private long resumeAtBeat;
 
     public Rewriter(
@@ -61,7 +63,8 @@ public final class Rewriter {
             SegmentStore store,
             Replicator replicator,
             LoadMemory memory,
-            Path scratch) {
+            Path scratch, Rewrites rewrites) {
+ this.rewrites = rewrites;
         this.catalog = catalog;
         this.peers = peers;
         this.uploads = uploads;
@@ -148,9 +151,7 @@ public final class Rewriter {
                 if (shipped.replicas().size() < COPIES) {
                     return false;
                 }
-                var swap = new Command.Merge(List.of(old.id()), shipped);
-                catalog.submit(new Command.MergeSegments(ticket.upload(), table.id(), List.of(swap)))
-                        .orThrow();
+rewrites.merge(ticket.upload(), table.id(), List.of(new Rewrites.Rewrite(List.of(old), List.of(shipped))));
                 return catalog.local().segment(old.id()).isEmpty();
             }
         }

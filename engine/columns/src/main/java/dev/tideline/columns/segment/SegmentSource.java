@@ -1,5 +1,6 @@
 package dev.tideline.columns.segment;
 
+import dev.tideline.columns.kept.KeptStates;
 import dev.tideline.columns.table.Table;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +10,11 @@ import java.util.concurrent.CompletableFuture;
 public interface SegmentSource {
     /** Throws {@link SegmentUnavailableException} unless a copy with that checksum is here. */
     SegmentReader open(long id, long checksum);
+
+    /** What has been computed from them. */
+    default KeptStates states() {
+ return KeptStates.NONE;
+ }
 
     /**
      * Readies a fresh segment, so that it can be opened here for a while and read by partition. A source that can reach

@@ -54,6 +54,7 @@ public final class SegmentPage {
     private final Summary[] summaries;
     private final ZoneMaps[] marks;
     private volatile long digest;
+    private volatile long plainBytes;
 
     /** A small page as queries last unpacked it. A table has many, and each query would unpack them all again. */
     private final Droppable<Unpacked> kept = new Droppable<>();
@@ -192,6 +193,14 @@ public final class SegmentPage {
     /** Of the segments' files. */
     public long bytes() {
         return bytes;
+    }
+
+    /** The sum of {@link Segment#plainBytes}. */
+    public long plainBytes() {
+        if (plainBytes == 0) {
+            plainBytes = bytes + IntStream.range(0, columns).mapToLong(column -> statistics(column).textBytes()).sum();
+        }
+        return plainBytes;
     }
 
     /** The nodes that hold any of the segments, in rising order. */

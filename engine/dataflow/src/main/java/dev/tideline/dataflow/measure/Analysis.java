@@ -87,7 +87,7 @@ public final class Analysis {
             return JobMeter.OFF;
         }
         StepAccount consumer = form instanceof OutputForm.Rows ? null : consumerOf(fragment);
-        return new JobMeter(this, stepsOfOperators(fragment), consumer);
+        return new JobMeter(this, stepsOfOperators(fragment), consumer, scanOf(fragment));
     }
 
     /** Empty if the step never ran by itself. */
@@ -102,7 +102,7 @@ public final class Analysis {
                         Math.max(1, account.passes),
                         account.attempts.tasks(),
                         account.attempts.retries(),
-                        account.attempts.hedges()));
+                        account.attempts.hedges(), account.reusedRows));
     }
 
     long now() {
@@ -137,6 +137,10 @@ public final class Analysis {
         return Gauges.places(fragment).stream()
                 .map(place -> Optional.ofNullable(givenAt.get(place)))
                 .toList();
+    }
+
+    private synchronized StepAccount scanOf(PlanFragment fragment) {
+        return givenAt.get(new Gauges.Place(fragment.source().id(), true));
     }
 
     private StepAccount consumerOf(PlanFragment fragment) {

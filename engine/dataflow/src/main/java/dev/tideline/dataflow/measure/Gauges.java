@@ -91,6 +91,13 @@ public final class Gauges {
         }
     }
 
+    /** For so many stored rows whose result an earlier query left. They are counted in the place of the output's form. */
+    public void reused(long storedRows) {
+        if (this != OFF) {
+            rows[exit] += storedRows;
+        }
+    }
+
     public Sink leaving(Sink out) {
         return this == OFF ? out : stopwatch.charging(exit, out);
     }

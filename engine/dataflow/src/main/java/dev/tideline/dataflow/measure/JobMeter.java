@@ -8,7 +8,7 @@ import java.util.Optional;
 
 /** Books one job's news to the steps that it runs. Called on the control thread. */
 public final class JobMeter {
-    static final JobMeter OFF = new JobMeter(null, List.of(), null);
+    static final JobMeter OFF = new JobMeter(null, List.of(), null, null);
 
     private final Analysis analysis;
     /** For each of {@link Gauges#places}, the step whose rows it counts, if any. */
@@ -16,10 +16,13 @@ public final class JobMeter {
 
     private final List<StepAccount> steps = new ArrayList<>();
     private final StepAccount consumer;
+    private final StepAccount scan;
     private long lateSince = StepAccount.NEVER;
 
-    /** @param consumer the step for which workers merge or sort the job's rows, or null */
-    JobMeter(Analysis analysis, List<Optional<StepAccount>> operators, StepAccount consumer) {
+    /** @param consumer the step for which workers merge or sort the job's rows, or null
+ * @param scan the step that reads the job's source, or null */
+    JobMeter(Analysis analysis, List<Optional<StepAccount>> operators, StepAccount consumer, StepAccount scan) {
+ this.scan = scan;
         this.analysis = analysis;
         this.operators = operators;
         this.consumer = consumer;
@@ -66,6 +69,9 @@ public final class JobMeter {
                 step.gave(readings.rows()[place], now);
                 step.workerNanos += readings.nanos()[place];
             }
+        }
+        if (scan != null) {
+            scan.reusedRows += readings.rows()[operators.size()];
         }
         if (consumer != null) {
             consumer.workerNanos += readings.nanos()[operators.size()];

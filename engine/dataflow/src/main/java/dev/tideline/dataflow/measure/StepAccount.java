@@ -12,6 +12,7 @@ final class StepAccount {
 
     boolean seen;
     long rows;
+    long reusedRows;
     long firstRowAt = NEVER;
     long lastNewsAt;
     long workerNanos;

@@ -91,8 +91,11 @@ public sealed interface Message {
     /** The answer to a repeated fetch: it is in line, and the line is moving. */
     record Queued(long request) implements Message {}
 
-    /** A worker is running low, as of the assignment with this sequence number. Rivals are other work waiting there. */
-    record Progress(JobId job, int sequence, long remainingWeight, int rivals, Optional<NodeLoad> load)
+    /** A worker is running low, as of the assignment with this sequence number. Rivals are other work waiting there.
+     *
+     * @param reusing it has had the states of most of its splits already
+     */
+    record Progress(JobId job, int sequence, long remainingWeight, int rivals, Optional<NodeLoad> load, boolean reusing)
             implements ToCoordinator {}
 
     /** @param processorNanos what the job has taken on this worker since it last said */

@@ -58,7 +58,8 @@ public final class ScanSplits extends AbstractList<Split> {
                 .mapToLong(slice ->
                         slice.page().rows() * slice.size() / slice.page().size())
                 .sum();
-        int morsels = Math.clamp(rows / nodeCount / MORSEL_ROWS / MOST_SPLITS_PER_NODE, 1, MOST_MORSELS_PER_SPLIT);
+        // A power of two, so that splits, whose states are kept, seldom change as a table grows or dates move.
+ int morsels = Integer.highestOneBit(Math.clamp(rows / nodeCount / MORSEL_ROWS / MOST_SPLITS_PER_NODE, 1, MOST_MORSELS_PER_SPLIT));
         return new ScanSplits(new SplitListing.Cut(morsels * MORSEL_ROWS, order), slices, false, List.of(), Map.of());
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import java.util.Arrays;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
@@ -43,28 +44,39 @@ final class Backlog {
     private final Map<Integer, Share> shares = new TreeMap<>();
     private int size;
 
+    /** A share this heavy is no longer given splits just for being their home. */
+    private final long fullWeight;
+
+    private boolean isReusing;
+
     /** @param inOrder each split goes to the first of its best-ranked replicas */
     Backlog(List<Split> splits, RangeAffinity affinity, long[] weights, boolean inOrder, Host host) {
         this.inOrder = inOrder;
         this.splits = splits;
         this.affinity = affinity;
         this.weights = weights;
+        long nodes = splits.stream().flatMap(split -> split.replicas().stream()).distinct().count();
+        this.fullWeight = Arrays.stream(weights).sum() / Math.max(1, nodes) * 9 / 8;
         this.leastNanos = Cells.count(host.nodeCount()) > 1 ? LEAST_DISTANT_PORTION_NANOS : LEAST_PORTION_NANOS;
         this.leastPortion = host.sizes().leastPortionRows();
         this.mostPortion = host.sizes().mostPortionRows() * host.cores();
     }
 
-    /** Adds a split to the lightest share among its best-ranked replicas. False if none may have it. */
+    /**
+     * Adds a split to a share among its best-ranked replicas: its {@linkplain Homes home}'s, unless that has more than its
+     * part of the job, and else the lightest. False if none may have it.
+     */
     boolean deal(int split, IntUnaryOperator rank) {
         Share lightest = null;
         int bestRank = Rank.UNUSABLE;
-        for (int node : splits.get(split).replicas()) {
+        boolean hasHome = !inOrder && !affinity.applies() && Homes.applyTo(splits.get(split));
+        for (int node : hasHome ? Homes.inOrder(splits.get(split)) : splits.get(split).replicas()) {
             int nodeRank = rank.applyAsInt(node);
             if (nodeRank == Rank.UNUSABLE || nodeRank > bestRank) {
                 continue;
             }
             Share share = shares.computeIfAbsent(node, _ -> new Share());
-            if (nodeRank < bestRank || !inOrder && suitsBetter(split, share, lightest)) {
+            if (nodeRank < bestRank || !inOrder && (!hasHome || lightest.weight >= fullWeight) && suitsBetter(split, share, lightest)) {
                 lightest = share;
                 bestRank = nodeRank;
             }
@@ -119,10 +131,23 @@ final class Backlog {
         if (taker.crawling) {
             return take(share, 1);
         }
+        if (isReusing) {
+            return take(share, Long.MAX_VALUE);
+        }
         long least = least(taker);
         return take(
                 share,
                 Math.min(share.weight < least * 3 / 2 ? share.weight : Math.max(share.weight / 2, least), mostPortion));
+    }
+
+    /**
+     * Notes that a node has found most of its splits' states kept. From now on each takes its whole share at once, since a
+     * node that took over another's would have to read it. True the first time.
+     */
+    boolean noteReuse() {
+        boolean isNews = !isReusing;
+        isReusing = true;
+        return isNews;
     }
 
     List<Integer> takeWholeShare(int node) {

@@ -1,5 +1,8 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.dataflow.reuse.Reuse;
+import java.util.stream.Stream;
+import java.util.Optional;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
@@ -48,6 +51,7 @@ final class AttemptOutput implements AutoCloseable {
     private final RevocableMemory looseMemory;
     private MemoryBudget combinedMemory;
     private Collector combined;
+    private List<Batch> finished = List.of();
     private long rowsAdded;
 
     AttemptOutput(Job job, ShuffleStore store, MemoryBudget budget, Gauges gauges, Sizes sizes) {
@@ -130,6 +134,27 @@ final class AttemptOutput implements AutoCloseable {
         }
     }
 
+    /** Finishes the attempt's rows by themselves, as a piece merges them. Empty if some have gone to the store. */
+    Optional<Reuse.State> state() {
+        if (!parts.isEmpty()) {
+            return Optional.empty();
+        }
+        if (combined == null && shrinks) {
+            startCombining();
+            takeLoose().forEach(combined::add);
+        }
+        if (combined != null) {
+            finished = combined.drain();
+            combined = null;
+        }
+        return Optional.of(new Reuse.State(Stream.concat(loose.stream(), finished.stream()).toList()));
+    }
+
+    /** Takes what an earlier attempt's {@link #state} was, in place of any rows. */
+    void restore(Reuse.State state) {
+        finished = state.batches();
+    }
+
     Gauges gauges() {
         return gauges;
     }
@@ -144,6 +169,7 @@ final class AttemptOutput implements AutoCloseable {
     /** Gives the rest of the rows. */
     void pourInto(Collector collector) {
         takeLoose().forEach(collector::add);
+ finished.forEach(collector::merge);
         if (combined != null) {
             combined.drain().forEach(collector::merge);
         }
@@ -154,6 +180,7 @@ final class AttemptOutput implements AutoCloseable {
     public void close() {
         store.discard(takeParts());
         loose.clear();
+ finished = List.of();
         combined = null;
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.dataflow.reuse.Reuse;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -72,6 +73,7 @@ final class Driver {
     private boolean mergesAtOnce;
 
     private boolean isLookup;
+    private boolean hasReused;
 
     Driver(TaskQueue taskQueue, Host host, boolean alone) {
         this.taskQueue = taskQueue;
@@ -92,13 +94,17 @@ final class Driver {
     /** @param scratch for this task alone */
     void run(Task task, MemoryBudget scratch) {
         Job job = taskQueue.fragment().job();
-        InjectedFailure injectedFailure =
-                InjectedFailure.draw(host, job.policy().failureRate());
         try {
+            Reuse.Slot slot = taskQueue.isRollCall() ? Reuse.Slot.NONE : taskQueue.reuse().slot(task.work());
+            hasReused |= slot.isQuick() && taskQueue.reuse().expectsHits();
+            if (taskQueue.putsOff(task, slot.isQuick())) {
+                return;
+            }
+            InjectedFailure injectedFailure = InjectedFailure.draw(host, job.policy().failureRate());
             if (job.output().route() instanceof OutputSpec.Route.Store route) {
                 write(task, route, injectedFailure, scratch);
             } else {
-                collect(task, job, injectedFailure, scratch);
+                collect(task, job, slot, injectedFailure, scratch);
             }
         } catch (InjectedFailure.Failure _) {
             taskQueue.giveBack(task.split(), Reason.FAILED);
@@ -156,11 +162,15 @@ final class Driver {
         taskQueue.store(task.split(), route, segments);
     }
 
-    private void collect(Task task, Job job, InjectedFailure injectedFailure, MemoryBudget scratch) {
+    private void collect(Task task, Job job, Reuse.Slot slot, InjectedFailure injectedFailure, MemoryBudget scratch) {
         try (AttemptOutput result =
                 new AttemptOutput(job, taskQueue.shuffleStore(), scratch, Gauges.of(job, host::nanos), host.sizes())) {
             try {
-                if (!attempt(task, injectedFailure, scratch, result.gauges(), untilEnough(task, result))) {
+                if (slot.find().orElse(null) instanceof Reuse.State kept) {
+                    reuse(task, kept, injectedFailure, result);
+                } else if (attempt(task, injectedFailure, scratch, result.gauges(), untilEnough(task, result))) {
+                    slot.offer(result::state);
+                } else {
                     result.close();
                 }
             } catch (AttemptOutput.Enough _) {
@@ -187,6 +197,12 @@ final class Driver {
                         && rows >= Math.max(LEAST_ROWS_MERGED_AT_ONCE, LEAST_ROWS_PER_GROUP * first.rows());
             }
         }
+    }
+
+    private void reuse(Task task, Reuse.State kept, InjectedFailure injectedFailure, AttemptOutput result) {
+        List.of(InjectedFailure.BEFORE_READING, InjectedFailure.MIDWAY, InjectedFailure.BEFORE_DELIVERY).forEach(injectedFailure::failAt);
+        result.restore(kept);
+        result.gauges().reused(task.work().weight());
     }
 
     /** A join may make billions of rows from one batch, so beneath a LIMIT it is stopped as soon as it has given enough. */
@@ -224,7 +240,10 @@ final class Driver {
             taskQueue.deliver(apart);
             apart = null;
         }
-        if (first != null && (next == null || isDue(first))) {
+        // Were this node hedged while it reads, whatever it had not delivered would be read by another.
+ boolean endsHits = hasReused && taskQueue.hasOnlyMisses();
+ hasReused &= !endsHits;
+ if (first != null && (next == null || endsHits || isDue(first))) {
             taskQueue.deliver(first);
             first = null;
             earlyInterval = Math.clamp(3 * earlyInterval, 4 * MILLISECOND, MOST_EARLY_INTERVAL);

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.dataflow.reuse.Reuse;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.FullHeapException;
@@ -73,13 +74,16 @@ final class TaskQueue {
 
     private final AtomicInteger running = new AtomicInteger();
     private final Object building = new Object();
+    private final SegmentSource segments;
     private volatile Fragment fragment;
+    private volatile Reuse reuse;
     private volatile boolean rollCall;
     private volatile boolean stopped;
 
     // Guarded by this.
     private final ArrayDeque<Task> queue = new ArrayDeque<>();
     private final ArrayDeque<Driver> idleDrivers = new ArrayDeque<>();
+    private final HitsFirst hitsFirst = new HitsFirst();
     private int sequence;
     private long queuedWeight;
     private long reportBelowWeight;
@@ -99,6 +103,7 @@ final class TaskQueue {
             IntFunction<IndexCache> indexes,
             Siblings siblings) {
         this.siblings = siblings;
+ this.segments = segments;
         this.alone = siblings.runAlone();
         this.post = requests.post();
         this.host = post.host();
@@ -245,11 +250,42 @@ final class TaskQueue {
                 if (fragment == null) {
                     // Broadcast rows stay here both encoded and decoded.
                     budget.reserve(2L * definition.length);
-                    fragment = new Fragment(Outbox.JOBS.decode(definition), budget);
+                    Job job = Outbox.JOBS.decode(definition);
+ reuse = new Reuse(job, segments);
+ fragment = new Fragment(job, budget);
                 }
             }
         }
         return fragment;
+    }
+
+    /** Once the {@link #fragment} has been built. */
+    Reuse reuse() {
+        return reuse;
+    }
+
+    /** True if the task has gone back to the end of the queue, since others may find their states kept. */
+    boolean putsOff(Task task, boolean isHit) {
+        if (!reuse.expectsHits()) {
+            return false;
+        }
+        synchronized (this) {
+            if (isHit) {
+                hitsFirst.hit(task);
+                return false;
+            }
+            hitsFirst.missed(task);
+            if (task.apart() || rollCall || !hitsFirst.mayHitAny(queue)) {
+                return false;
+            }
+            queue.addLast(task);
+            queuedWeight += task.work().weight();
+            return true;
+        }
+    }
+
+    synchronized boolean hasOnlyMisses() {
+        return !hitsFirst.mayHitAny(queue);
     }
 
     ReadAhead readAhead() {
@@ -489,7 +525,7 @@ final class TaskQueue {
             running.incrementAndGet();
             if (queuedWeight <= reportBelowWeight) {
                 reportBelowWeight = 0;
-                post.reply(new Message.Progress(id, sequence, queuedWeight, host.computeBacklog(), siblings.load()));
+                post.reply(new Message.Progress(id, sequence, queuedWeight, host.computeBacklog(), siblings.load(), hitsFirst.areMostHits()));
             }
             queuedWeight -= task.work().weight();
         }
@@ -500,7 +536,8 @@ final class TaskQueue {
         if (awaitedPass() instanceof PartitionPass pass) {
             return pass.prepare(readAhead);
         }
-        return rollCall ? null : readAhead.prepare(queue);
+        boolean mayHit = reuse != null && reuse.expectsHits() && !hasOnlyMisses();
+ return rollCall || mayHit ? null : readAhead.prepare(queue);
     }
 
     private synchronized PartitionPass awaitedPass() {

@@ -9,6 +9,7 @@ import java.util.Locale;
  * @param waitedNanos from its first row in to its first row out; for a scan, the time that it waited for late nodes
  * @param doneNanos from the start of the query
  * @param passes more than one if it ran again for late rows of a join, or for more of a recursion; rows add up over them
+ * @param reusedRows stored rows that a scan did not read, since earlier queries had left their partial results
  */
 public record Figures(
         long rows,
@@ -18,7 +19,7 @@ public record Figures(
         int passes,
         long tasks,
         long retries,
-        long hedges) {
+        long hedges, long reusedRows) {
 
     String text() {
         String attempts = "; %s, %s, %s"
@@ -27,6 +28,7 @@ public record Figures(
                         count(retries, "retry", "retries"),
                         count(hedges, "hedge", "hedges"));
         return count(rows, "row", "rows")
+                + (reusedRows == 0 ? "" : " read and " + count(reusedRows, "row", "rows") + " reused")
                 + (passes == 1 ? "" : " in " + passes + " passes")
                 + ", busy %s ms, waited %s ms, done at %s ms"
                         .formatted(millis(busyNanos), millis(waitedNanos), millis(doneNanos))
@@ -35,7 +37,7 @@ public record Figures(
 
     String json() {
         return ("{\"rows\": %s, \"busy_ms\": %s, \"waited_ms\": %s, \"done_ms\": %s,"
-                        + " \"passes\": %s, \"tasks\": %s, \"retries\": %s, \"hedges\": %s}")
+                        + " \"passes\": %s, \"tasks\": %s, \"retries\": %s, \"hedges\": %s, \"reused_rows\": %s}")
                 .formatted(
                         rows,
                         millis(busyNanos),
@@ -44,7 +46,7 @@ public record Figures(
                         passes,
                         tasks,
                         retries,
-                        hedges);
+                        hedges, reusedRows);
     }
 
     private static String count(long number, String one, String many) {

@@ -1,0 +1,249 @@
+package dev.tideline.columns.kept;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What earlier queries computed from this node's segments. The longest unused states go from memory to a file for their
+ * segment, and the longest unused files are deleted. Losing any costs only time. Thread-safe: its lock guards all its
+ * fields, and is never held while the disk is used.
+ */
+public final class KeptStates {
+    public static final KeptStates NONE = new KeptStates(new Limits(0, 0, Integer.MAX_VALUE), null);
+
+    /** @param leastRows fewer are as quickly read again */
+    public record Limits(long memoryBytes, long diskBytes, int leastRows) {
+        public static Limits forHeap(long heapBytes) {
+            return new Limits(heapBytes / 32, 2 * heapBytes, 4096);
+        }
+    }
+
+    /** What has come of one computation so far, whatever rows it was applied to. */
+    public static final class History {
+        public final AtomicInteger jobs = new AtomicInteger();
+        public final AtomicInteger tooLargeInARow = new AtomicInteger();
+        public volatile boolean hasKeptAny;
+    }
+
+    /** For an entry and its places in the maps. */
+    private static final int ENTRY_BYTES = 256;
+
+    /** Histories take at most this fraction of the memory, beside the states. */
+    private static final int HISTORIES_SHARE = 16;
+
+    private static final class Entry {
+        final Fingerprint key;
+        final Shelf shelf;
+        final boolean mayGoToDisk;
+        byte @Nullable [] state;
+        StateFiles.@Nullable Place place;
+
+        Entry(Fingerprint key, Shelf shelf, boolean mayGoToDisk) {
+            this.key = key;
+            this.shelf = shelf;
+            this.mayGoToDisk = mayGoToDisk;
+        }
+    }
+
+    /** One segment's states. */
+    private static final class Shelf {
+        final long segment;
+        final Map<Fingerprint, Entry> entries = new HashMap<>();
+        long file;
+        long fileBytes;
+
+        Shelf(long segment) {
+            this.segment = segment;
+        }
+    }
+
+    private final Limits limits;
+    private final @Nullable StateFiles files;
+    private final Map<Long, Shelf> shelves = new HashMap<>();
+
+    // Each has the longest unused first.
+    private final SequencedSet<Entry> inMemory = new LinkedHashSet<>();
+    private final SequencedSet<Shelf> onDisk = new LinkedHashSet<>();
+    private final SequencedMap<Fingerprint, History> histories = new LinkedHashMap<>(16, 0.75f, true);
+
+    private long stateBytes;
+    private long entryBytes;
+    private long diskBytes;
+    private long unwrittenBytes;
+    private long lastFile;
+
+    /** @param files null if states stay in memory */
+    public KeptStates(Limits limits, @Nullable StateFiles files) {
+        this.limits = limits;
+        this.files = files;
+    }
+
+    public Limits limits() {
+        return limits;
+    }
+
+    public synchronized History history(Fingerprint computation) {
+        History history = histories.computeIfAbsent(computation, _ -> new History());
+        if ((long) histories.size() * ENTRY_BYTES > Math.max(limits.memoryBytes() / HISTORIES_SHARE, 1 << 20)) {
+            histories.pollFirstEntry();
+        }
+        return history;
+    }
+
+    /** Whether {@link #find} will probably succeed. It does not use the disk. */
+    public synchronized boolean has(long segment, Fingerprint key) {
+        return entry(segment, key) != null;
+    }
+
+    /** The array must not be changed. */
+    public Optional<byte[]> find(long segment, Fingerprint key) {
+        Entry entry;
+        StateFiles.Place place;
+        synchronized (this) {
+            entry = entry(segment, key);
+            if (entry == null) {
+                return Optional.empty();
+            }
+            if (entry.shelf.fileBytes > 0) {
+                onDisk.addLast(entry.shelf);
+            }
+            if (entry.state != null) {
+                inMemory.addLast(entry);
+                return Optional.of(entry.state);
+            }
+            place = entry.place;
+        }
+        Optional<byte[]> state = place == null || files == null ? Optional.empty() : files.read(place, key);
+        synchronized (this) {
+            if (place != null && isListed(entry) && entry.state == null) {
+                state.ifPresentOrElse(bytes -> hold(entry, bytes), () -> remove(entry));
+            }
+        }
+        return state;
+    }
+
+    /** @param mayGoToDisk false if it has values from elsewhere, whose erasure would not reach its file */
+    public synchronized void keep(long segment, Fingerprint key, byte[] state, boolean mayGoToDisk) {
+        if (!has(segment, key)) {
+            Shelf shelf = shelves.computeIfAbsent(segment, Shelf::new);
+            Entry entry = new Entry(key, shelf, mayGoToDisk);
+            shelf.entries.put(key, entry);
+            entryBytes += ENTRY_BYTES;
+            hold(entry, state);
+        }
+    }
+
+    /** For a segment whose file has been deleted. Its rows must not live on in states. */
+    public synchronized void forget(long segment) {
+        if (shelves.get(segment) instanceof Shelf shelf) {
+            deleteFile(shelf);
+            List.copyOf(shelf.entries.values()).forEach(this::remove);
+        }
+    }
+
+    /** For a heap that is crowded. */
+    public synchronized void releaseMemory() {
+        while (!inMemory.isEmpty()) {
+            Entry entry = inMemory.getFirst();
+            letGo(entry);
+            if (entry.place == null) {
+                remove(entry);
+            }
+        }
+    }
+
+    public synchronized long memoryBytes() {
+        return stateBytes + entryBytes;
+    }
+
+    public synchronized long diskBytes() {
+        return diskBytes;
+    }
+
+    private @Nullable Entry entry(long segment, Fingerprint key) {
+        return shelves.get(segment) instanceof Shelf shelf ? shelf.entries.get(key) : null;
+    }
+
+    private boolean isListed(Entry entry) {
+        return entry.shelf.entries.get(entry.key) == entry;
+    }
+
+    private void hold(Entry entry, byte[] state) {
+        entry.state = state;
+        stateBytes += state.length;
+        inMemory.addLast(entry);
+        while (memoryBytes() > limits.memoryBytes() && !inMemory.isEmpty()) {
+            evict(inMemory.getFirst());
+            while (!onDisk.isEmpty() && (diskBytes > limits.diskBytes() || entryBytes > limits.memoryBytes() / 2)) {
+                deleteFile(onDisk.getFirst());
+            }
+        }
+    }
+
+    private void evict(Entry entry) {
+        byte[] state = letGo(entry);
+        if (entry.place != null) {
+            return;
+        }
+        if (files == null || !entry.mayGoToDisk || unwrittenBytes > limits.memoryBytes() / 4) {
+            remove(entry);
+            return;
+        }
+        Shelf shelf = entry.shelf;
+        shelf.file = shelf.fileBytes == 0 ? ++lastFile : shelf.file;
+        long offset = shelf.fileBytes;
+        shelf.fileBytes += state.length;
+        diskBytes += state.length;
+        unwrittenBytes += state.length;
+        onDisk.add(shelf);
+        files.write(shelf.file, offset, entry.key, state, place -> written(entry, state.length, place));
+    }
+
+    private synchronized void written(Entry entry, int length, Optional<StateFiles.Place> place) {
+        unwrittenBytes -= length;
+        if (isListed(entry)) {
+            place.ifPresentOrElse(found -> entry.place = found, () -> remove(entry));
+        }
+    }
+
+    private byte[] letGo(Entry entry) {
+        byte[] state = entry.state == null ? new byte[0] : entry.state;
+        entry.state = null;
+        stateBytes -= state.length;
+        inMemory.remove(entry);
+        return state;
+    }
+
+    private void remove(Entry entry) {
+        letGo(entry);
+        entry.shelf.entries.remove(entry.key);
+        entryBytes -= ENTRY_BYTES;
+        if (entry.shelf.entries.isEmpty()) {
+            deleteFile(entry.shelf);
+            shelves.remove(entry.shelf.segment);
+        }
+    }
+
+    private void deleteFile(Shelf shelf) {
+        if (files != null && onDisk.remove(shelf)) {
+            files.delete(shelf.file);
+            diskBytes -= shelf.fileBytes;
+            shelf.fileBytes = 0;
+            for (Entry entry : new ArrayList<>(shelf.entries.values())) {
+                entry.place = null;
+                if (entry.state == null) {
+                    remove(entry);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package dev.tideline.dataflow.reuse;
+
+import dev.tideline.columns.LittleEndian;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.kept.Fingerprint;
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.columns.wire.WireWriter;
+import java.lang.reflect.Method;
+import java.lang.reflect.RecordComponent;
+import java.math.BigInteger;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hashes plain data by reflection. Every component of every record counts unless it is named as left out, so a component
+ * that is added later is in each key without anybody thinking of it. Fingerprints hold within one process. Thread-safe.
+ */
+final class Fingerprinter {
+    /** A component of a record. */
+    record Part(Class<?> owner, String name) {
+        Part {
+            if (Arrays.stream(owner.getRecordComponents()).noneMatch(own -> own.getName().equals(name))) {
+                throw new IllegalArgumentException(owner + " has no component " + name);
+            }
+        }
+    }
+
+    /** It has met a value that it cannot look into, so no fingerprint would be safe. */
+    static final class OpaqueException extends RuntimeException {
+        OpaqueException(Object value) {
+            super("Cannot look into a " + value.getClass());
+        }
+    }
+
+    private static final Codec<Type> TYPES = Codec.of(Type.class);
+
+    /** @param number tells the class from every other */
+    private record Layout(int number, List<Method> accessors) {}
+
+    private final ClassValue<Layout> layouts;
+
+    Fingerprinter(Set<Part> leftOut) {
+        AtomicInteger classes = new AtomicInteger();
+        layouts = new ClassValue<>() {
+            @Override
+            protected Layout computeValue(Class<?> type) {
+                RecordComponent[] components = type.isRecord() ? type.getRecordComponents() : new RecordComponent[0];
+                List<Method> accessors = Arrays.stream(components)
+                        .filter(component -> !leftOut.contains(new Part(type, component.getName())))
+                        .map(RecordComponent::getAccessor)
+                        .toList();
+                accessors.forEach(accessor -> accessor.setAccessible(true));
+                return new Layout(classes.incrementAndGet(), accessors);
+            }
+        };
+    }
+
+    Fingerprint of(Object value) {
+        WireWriter out = new WireWriter();
+        write(out, value);
+        try {
+            byte[] hash = MessageDigest.getInstance("SHA-256").digest(out.toBytes());
+            return new Fingerprint(LittleEndian.getLong(hash, 0), LittleEndian.getLong(hash, Long.BYTES));
+        } catch (NoSuchAlgorithmException impossible) {
+            throw new AssertionError(impossible);
+        }
+    }
+
+    /** No two different values give the same bytes, nor does one give the start of another's. */
+    private void write(WireWriter out, @Nullable Object value) {
+        if (value == null) {
+            out.writeUnsigned(0);
+            return;
+        }
+        Layout layout = layouts.get(
+                switch (value) {
+                    case Collection<?> _ -> Collection.class;
+                    case Map<?, ?> _ -> Map.class;
+                    case Map.Entry<?, ?> _ -> Map.Entry.class;
+                    default -> value.getClass();
+                });
+        out.writeUnsigned(layout.number());
+        switch (value) {
+            case Integer number -> out.writeSigned(number);
+            case Long number -> out.writeSigned(number);
+            case Boolean truth -> out.writeBoolean(truth);
+            case Double number -> out.writeFixed(Double.doubleToRawLongBits(number));
+            case BigInteger number -> out.writeSizedBytes(number.toByteArray());
+            case String text -> out.writeString(text);
+            case Enum<?> constant -> out.writeUnsigned(constant.ordinal());
+            case Type type -> out.writeSizedBytes(TYPES.encode(type));
+            case byte[] bytes -> out.writeSizedBytes(bytes);
+            case int[] numbers -> write(out, Arrays.stream(numbers).boxed().toList());
+            case long[] numbers -> write(out, Arrays.stream(numbers).boxed().toList());
+            case BitSet bits -> out.writeSizedBytes(bits.toByteArray());
+            case Optional<?> optional -> write(out, optional.orElse(null));
+            case Map<?, ?> map -> write(out, map.entrySet());
+            case Map.Entry<?, ?> entry -> write(out, Arrays.asList(entry.getKey(), entry.getValue()));
+            case Collection<?> items -> {
+                out.writeUnsigned(items.size());
+                for (Object item : items) {
+                    write(out, item);
+                }
+            }
+            case Record record -> {
+                for (Method accessor : layout.accessors()) {
+                    write(out, component(record, accessor));
+                }
+            }
+            default -> throw new OpaqueException(value);
+        }
+    }
+
+    private static @Nullable Object component(Record record, Method accessor) {
+        try {
+            return accessor.invoke(record);
+        } catch (ReflectiveOperationException failure) {
+            if (failure.getCause() instanceof RuntimeException stopped) {
+                throw stopped;
+            }
+            if (failure.getCause() instanceof Error error) {
+                throw error;
+            }
+            throw new IllegalStateException(failure);
+        }
+    }
+}

@@ -1,0 +1,199 @@
+package dev.tideline.dataflow.reuse;
+
+import java.util.function.Supplier;
+import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
+import dev.tideline.columns.kept.Fingerprint;
+import dev.tideline.columns.kept.KeptStates;
+import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.dataflow.protocol.Job;
+import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.plan.physical.Operation;
+import dev.tideline.plan.physical.OutputForm;
+import dev.tideline.plan.physical.PlanFragment;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One job's use of a node's {@link KeptStates}. A split's result is kept when the node meets its computation for the
+ * second time, so a query that is never repeated pays only for its key. Thread-safe.
+ */
+public final class Reuse {
+    /** A state is worth keeping if it is this much smaller than the values that it was made from. */
+    private static final int VALUES_PER_STATE_BYTE = 4;
+
+    private static final int ALWAYS_SMALL_BYTES = 4096;
+
+    /** After so many states in a row were too large, a computation's are made only in every so-manieth job. */
+    private static final int MOST_TOO_LARGE = 3;
+
+    private static final int JOBS_BETWEEN_TRIES = 32;
+
+    private static final Codec<State> STATES = Codec.of(State.class);
+
+    /** Only the fuzzer replaces it, to show that it notices a key with a part left out. */
+    static volatile Fingerprinter fingerprinter = new Fingerprinter(StateKeys.LEFT_OUT);
+
+    /** What a split adds to a piece, in the form in which pieces are merged. */
+    public record State(List<Batch> batches) {}
+
+    private record Computation(Fingerprint print, KeptStates.History history, boolean isRepeat) {}
+
+    private final SegmentSource segments;
+    private final KeptStates states;
+    private final @Nullable StateKeys keys;
+    private final int columns;
+    private final boolean joins;
+    private final Map<BitSet, Computation> computations = new ConcurrentHashMap<>();
+    private volatile boolean expectsHits;
+
+    public Reuse(Job job, SegmentSource segments) {
+        this.segments = segments;
+        this.states = segments.states();
+        this.keys = states.limits().memoryBytes() > 0 && mayReuse(job) ? keysOf(job) : null;
+        this.columns = job.fragment().source().operation() instanceof Operation.Scan read
+                ? Math.max(1, read.scan().ordinals().size())
+                : 1;
+        this.joins = !job.broadcasts().isEmpty();
+    }
+
+    /** What there is to know of one split's result before it is computed. */
+    public sealed interface Slot {
+        Slot NONE = new Unkept(false);
+
+        /** Whether its result will probably take next to no time. */
+        boolean isQuick();
+
+        default Optional<State> find() {
+            return Optional.empty();
+        }
+
+        /** @param state makes the split's result by itself; empty if that is too large to have in memory */
+        default void offer(Supplier<Optional<State>> state) {}
+    }
+
+    private record Unkept(boolean isQuick) implements Slot {}
+
+    private final class Keyed implements Slot {
+        private final SplitData.Morsel morsel;
+        private final Fingerprint key;
+        private final KeptStates.History history;
+
+        Keyed(SplitData.Morsel morsel, Fingerprint key, KeptStates.History history) {
+            this.morsel = morsel;
+            this.key = key;
+            this.history = history;
+        }
+
+        @Override
+        public boolean isQuick() {
+            return states.has(morsel.segment(), key);
+        }
+
+        @Override
+        public Optional<State> find() {
+            return states.find(morsel.segment(), key).map(STATES::decode);
+        }
+
+        @Override
+        public void offer(Supplier<Optional<State>> state) {
+            if (history.tooLargeInARow.get() >= MOST_TOO_LARGE) {
+                return;
+            }
+            long values = (long) columns * (morsel.toRow() - morsel.fromRow());
+            long most = Math.max(ALWAYS_SMALL_BYTES, values / VALUES_PER_STATE_BYTE);
+            // Encoding narrows numbers, by up to eight times.
+            Optional<byte[]> encoded = state.get()
+                    .filter(made -> made.batches().stream().mapToLong(Batches::rowBytes).sum() <= Long.BYTES * most)
+                    .map(STATES::encode)
+                    .filter(bytes -> bytes.length <= most);
+            if (encoded.isPresent()) {
+                states.keep(morsel.segment(), key, encoded.get(), !joins);
+                history.tooLargeInARow.set(0);
+                history.hasKeptAny = true;
+            } else {
+                history.tooLargeInARow.incrementAndGet();
+            }
+        }
+    }
+
+    /** It may open the segment, and then fails unless a copy is here. */
+    public Slot slot(SplitData work) {
+        if (keys == null
+                || !(work instanceof SplitData.Scan split)
+                || split.morsels().size() != 1
+                || !split.partners().isEmpty()
+                || split.storedRows() < states.limits().leastRows()) {
+            return Slot.NONE;
+        }
+        StateKeys known = keys;
+        SplitData.Morsel morsel = split.morsels().getFirst();
+        Optional<BitSet> open = known.openConjuncts(morsel, segments.open(morsel.segment(), morsel.checksum()));
+        if (open.isEmpty()) {
+            return new Unkept(true);
+        }
+        Computation computation = computations.computeIfAbsent(open.get(), own -> meet(known.computation(own)));
+        return computation.isRepeat()
+                ? new Keyed(morsel, known.key(computation.print(), split), computation.history())
+                : Slot.NONE;
+    }
+
+    /** Whether earlier jobs have left states for any computation that this one has met so far. */
+    public boolean expectsHits() {
+        return expectsHits;
+    }
+
+    private Computation meet(Fingerprint print) {
+        KeptStates.History history = states.history(print);
+        int earlierJobs = history.jobs.getAndIncrement();
+        if (earlierJobs % JOBS_BETWEEN_TRIES == 0) {
+            history.tooLargeInARow.set(0);
+        }
+        if (history.hasKeptAny) {
+            expectsHits = true;
+        }
+        return new Computation(print, history, earlierJobs > 0);
+    }
+
+    private static @Nullable StateKeys keysOf(Job job) {
+        try {
+            return new StateKeys(job, fingerprinter);
+        } catch (Fingerprinter.OpaqueException | StackOverflowError _) {
+            return null;
+        }
+    }
+
+    /** Whatever is not known to be safe is left out: a sample, or rows under a LIMIT, may be any of many. */
+    private static boolean mayReuse(Job job) {
+        boolean keepsWhole = switch (job.output().form()) {
+            case OutputForm.Partials _, OutputForm.States _, OutputForm.Top _, OutputForm.TopPerKey _ -> true;
+            case OutputForm form -> form.equals(OutputForm.Rows.ALL);
+        };
+        OutputSpec.Route route = job.output().route();
+        return job.policy().reuse()
+                && !job.policy().brief()
+                && keepsWhole
+                && (route instanceof OutputSpec.Route.Send || route instanceof OutputSpec.Route.Hold)
+                && readsOneMorsel(job.fragment(), job);
+    }
+
+    private static boolean readsOneMorsel(PlanFragment node, Job job) {
+        return switch (node.operation()) {
+            case Operation.Scan read ->
+                read.cut() instanceof Operation.Scan.RowRanges || read.cut() instanceof Operation.Scan.LowestFirst;
+            case Operation.Filter _, Operation.Project _, Operation.Union _, Operation.Aggregate _ ->
+                node.inputs().size() == 1 && readsOneMorsel(node.input(), job);
+            case Operation.Join _ ->
+                node.inputs().getLast().operation() instanceof Operation.Exchange
+                        && job.broadcasts().containsKey(node.inputs().getLast().id())
+                        && readsOneMorsel(node.input(), job);
+            default -> false;
+        };
+    }
+}
