@@ -1,0 +1,112 @@
+package dev.tideline.acceptance.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.TestCluster;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** With no ANALYZE, plans go by what the data is like, and do no work twice. */
+class EstimatesTest {
+    private static final Pattern ESTIMATE = Pattern.compile("\\(about ([0-9,]+) rows?\\)");
+    private static TestCluster cluster;
+
+    /** Sales fill 1,000 days of a calendar of 60,000. Half are of one item, and an item's brand follows from its kind. */
+    @BeforeAll
+    static void start() throws SQLException, InterruptedException {
+        cluster = TestCluster.start(5);
+        cluster.execute(
+                0, "CREATE TABLE days AS SELECT n AS day, n / 365 AS year FROM generate_series(0, 59999) n", """
+                CREATE TABLE items AS SELECT n AS item, 'kind ' || n % 20 AS kind, 'brand ' || n % 20 AS brand,
+                  CASE WHEN n % 200 = 7 THEN 'fragile, glass' ELSE 'plain' END || n AS note
+                FROM generate_series(0, 9999) n""", """
+                CREATE TABLE sales AS SELECT n AS sale, n / 3 AS basket, 36500 + n % 1000 AS day,
+                  CASE WHEN n % 2 = 0 THEN 0 ELSE n / 2 % 10000 END AS item, n % 97 AS amount
+                FROM generate_series(1, 400000) n""");
+        // A query waits only a moment for a first sample, and then goes without.
+        String days = "SELECT sale FROM sales JOIN days USING (day) WHERE day < 36600 AND year < 100";
+        String items = "SELECT sale FROM sales JOIN items USING (item) WHERE kind = 'kind 1' AND brand = 'brand 2'";
+        for (int tries = 0; tries < 300 && Math.max(estimate(days), estimate(items)) > 200; tries++) {
+            Thread.sleep(100);
+        }
+        Thread.sleep(1000);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sale FROM sales JOIN days USING (day) WHERE year = 101",
+                "SELECT sale FROM sales JOIN items USING (item) WHERE kind = 'kind 0'",
+                "SELECT sale FROM sales JOIN items USING (item) WHERE kind = 'kind 3' AND brand = 'brand 3'",
+                "SELECT sale FROM sales JOIN items USING (item) WHERE note LIKE '%glass%'",
+                "SELECT kind, brand, year, count(*) FROM sales JOIN items USING (item) JOIN days USING (day) GROUP BY 1, 2, 3"
+            })
+    void anEstimateIsWithinThreeTimesTheTruth(String sql) throws SQLException {
+        double actual = Long.parseLong(
+                cluster.query(1, "SELECT count(*) FROM (" + sql + ") q").getFirst());
+        assertThat(estimate(sql) / actual).isBetween(1 / 3.0, 3.0);
+    }
+
+    @Test
+    void aQueryThatIsReadTwiceRunsOnce() throws SQLException {
+        String sql = """
+                WITH totals AS (SELECT item, day, sum(amount) AS total, count(*) AS n FROM sales GROUP BY item, day)
+                SELECT count(*), sum(n) FROM totals WHERE total > (SELECT avg(total) FROM totals)""";
+        assertThat(scansOfSales(sql)).isEqualTo(1);
+        cluster.execute(
+                2, "CREATE TABLE totals AS SELECT sum(amount) AS total, count(*) AS n FROM sales GROUP BY item, day");
+        assertThat(cluster.query(1, sql)).isEqualTo(cluster.query(1, sql.substring(sql.indexOf("SELECT count(*)"))));
+    }
+
+    @Test
+    void aRollupStartsFromItsFinestGroups() throws SQLException {
+        String from = " FROM sales JOIN items USING (item)";
+        String sql = "SELECT kind, brand, avg(amount), count(*)" + from + " GROUP BY ROLLUP (kind, brand)";
+        assertThat(scansOfSales(sql + " ORDER BY 3")).isEqualTo(1);
+        assertThat(cluster.query(1, sql + " ORDER BY 3"))
+                .containsExactlyInAnyOrderElementsOf(cluster.query(
+                        1,
+                        "SELECT kind, brand, avg(amount), count(*)" + from + " GROUP BY 1, 2 UNION ALL"
+                                + " SELECT kind, NULL, avg(amount), count(*)" + from + " GROUP BY 1 UNION ALL"
+                                + " SELECT NULL, NULL, avg(amount), count(*)" + from));
+    }
+
+    @Test
+    void aFewRowsPassTheirKeysToALargeSubquery() throws SQLException {
+        String sql = """
+                SELECT count(*) FROM sales a JOIN items USING (item) WHERE note LIKE '%glass%'
+                AND NOT EXISTS (SELECT 1 FROM sales b WHERE b.basket = a.basket AND b.amount > a.amount)""";
+        assertThat(stages(sql)).noneMatch(line -> line.contains("shuffles"));
+        assertThat(cluster.query(1, sql)).isEqualTo(cluster.query(1, """
+                SELECT count(*) FROM (SELECT *, max(amount) OVER (PARTITION BY basket) AS most FROM sales) a
+                JOIN items USING (item) WHERE note LIKE '%glass%' AND amount = most"""));
+    }
+
+    private static long scansOfSales(String sql) throws SQLException {
+        return stages(sql).stream().filter(line -> line.contains("Scan sales")).count();
+    }
+
+    private static long estimate(String sql) throws SQLException {
+        Matcher rows = ESTIMATE.matcher(stages(sql).get(1));
+        assertThat(rows.find()).isTrue();
+        return Long.parseLong(rows.group(1).replace(",", ""));
+    }
+
+    private static List<String> stages(String sql) throws SQLException {
+        return cluster.query(1, "EXPLAIN " + sql).stream()
+                .dropWhile(line -> !line.startsWith("Stage 1 "))
+                .toList();
+    }
+}
