@@ -16,14 +16,14 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 
 /** Five nodes in this JVM, where a debugger reaches them. A node cannot be stopped, so they last until the JVM ends. */
-final class InProcessCluster {
+public final class InProcessCluster {
     private static final long CACHE_BYTES = 16 << 20;
     private static final long QUERY_BYTES = 256 << 20;
 
     /** It starts no process, and only holds the ports. */
     private final TestCluster ports = TestCluster.create(5, "768m");
 
-    InProcessCluster() throws Exception {
+    public InProcessCluster() throws Exception {
         // Not a folder that is deleted on exit, since a node that loses its folder halts the JVM.
         Path folder = Files.createTempDirectory(Path.of("target").toAbsolutePath(), "in-process");
         List<Future<?>> starts = new ArrayList<>();
@@ -40,7 +40,7 @@ final class InProcessCluster {
         }
     }
 
-    Connection connect() throws SQLException {
+    public Connection connect() throws SQLException {
         return ports.connect(0);
     }
 
