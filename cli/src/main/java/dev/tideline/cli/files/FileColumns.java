@@ -7,6 +7,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.server.copy.ColumnMapping;
 import java.nio.file.Path;
 import java.text.Normalizer;
@@ -165,6 +166,8 @@ final class FileColumns {
             boolean inFile = given.contains(column);
             if (text != null && !inFile) {
                 constants.put(column, FolderColumns.value(file, column, text, options));
+            } else if (!inFile && options.defaults.get(column.name()) instanceof String value) {
+                constants.put(column, Vector.of(column.type(), List.of(ValueText.parse(column.type(), value))));
             }
             warn(column, inFile, text);
         }
@@ -182,7 +185,10 @@ final class FileColumns {
 
     private void warn(Column column, boolean inFile, @Nullable String folderText) {
         if (folderText == null && !inFile) {
-            warnings.accept("Column \"%s\" is not given, so it is NULL".formatted(column.name()));
+            warnings.accept("Column \"%s\" is not given, so it %s"
+                    .formatted(
+                            column.name(),
+                            options.defaults.containsKey(column.name()) ? "has its default" : "is NULL"));
         } else if (folderText != null && inFile) {
             warnings.accept(
                     "Column \"%s\" is read from the file, and not from its folder's name".formatted(column.name()));

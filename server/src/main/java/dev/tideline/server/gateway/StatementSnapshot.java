@@ -5,6 +5,7 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Rights;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.server.session.Database.Caller;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The one snapshot that a statement sees, with its transaction's changes on top. It is taken when the first table is
@@ -39,6 +41,9 @@ final class StatementSnapshot implements AutoCloseable {
     private final WriteSet changes;
     private final Zone timeZone;
     private final Instant now;
+    /** Whether its transaction took one a moment ago. */
+    private final boolean followsASnapshot;
+
     private final Function<CatalogState, HeldCatalogs.Hold> holding;
     private HeldCatalogs.Hold hold = HeldCatalogs.Hold.NONE;
     private PinnedSnapshot pinned;
@@ -54,7 +59,9 @@ final class StatementSnapshot implements AutoCloseable {
             Instant now,
             Caller caller,
             Rights rights,
+            boolean followsASnapshot,
             Function<CatalogState, HeldCatalogs.Hold> holding) {
+        this.followsASnapshot = followsASnapshot;
         this.rights = rights;
         this.holding = holding;
         this.now = now;
@@ -106,6 +113,26 @@ final class StatementSnapshot implements AutoCloseable {
             rights.check(fresh);
             hold = holding.apply(fresh);
             committed = fresh;
+        }
+    }
+
+    /**
+     * For a statement that reads no rows, as each of a driver's batch: a round trip to the voters would take longer than all
+     * its work. Just after the transaction has taken a snapshot, this node's copy will do, since the commit checks the table
+     * and the rights again. Empty if it will not, or if the work fails, as it may for want of the latest change.
+     */
+    <T> Optional<T> tryWithLocalCopy(Supplier<T> work) {
+        if (committed != null || !followsASnapshot || changes.isEmpty()) {
+            return Optional.empty();
+        }
+        try {
+            committed = catalog.local();
+            rights.check(committed);
+            return Optional.of(work.get());
+        } catch (SqlException _) {
+            return Optional.empty();
+        } finally {
+            committed = null;
         }
     }
 
