@@ -163,6 +163,9 @@ public final class Scheduler implements StageScheduler {
                 }
                 nodeProgress.rivals = progress.rivals();
                 suspicion.loads().note(from, progress.load().orElse(NodeLoad.NONE));
+                if (progress.reusing() && backlog.noteReuse()) {
+                    assignees.values().forEach(node -> feed(node, false));
+                }
                 if (progress.sequence() == nodeProgress.sequence) {
                     noteProgress(nodeProgress, progress.remainingWeight());
                     feed(nodeProgress, true);

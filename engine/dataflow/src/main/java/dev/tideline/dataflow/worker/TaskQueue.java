@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.reuse.Reuse;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.CrowdedOutException;

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.reuse;
 
+import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.sql.InProcessCluster;
@@ -161,7 +162,7 @@ class ReuseFuzzTest {
 
     private static void awaitUpkeep() throws SQLException {
         while (!answer("SELECT to_compact FROM system.storage WHERE table_name = 'e'", false).equals(List.of("|0"))) {
-            java.util.concurrent.locks.LockSupport.parkNanos(100_000_000);
+            LockSupport.parkNanos(100_000_000);
         }
     }
 
