@@ -63,7 +63,7 @@ final class DictionaryChunk extends OrderedChunk {
 
     @Override
     public long bytes() {
-        return super.bytes() + dictionary.usedBytes();
+        return super.bytes() + dictionary.retainedBytes();
     }
 
     @Override

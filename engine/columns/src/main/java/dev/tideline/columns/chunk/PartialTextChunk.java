@@ -43,6 +43,6 @@ final class PartialTextChunk implements Chunk {
 
     @Override
     public long bytes() {
-        return 128 + nulls.bytes() + strings.usedBytes() + (codes == null ? 0 : codes.bytes());
+        return 128 + nulls.bytes() + strings.retainedBytes() + (codes == null ? 0 : codes.bytes());
     }
 }

@@ -54,6 +54,6 @@ record PlainTextChunk(NullMask nulls, Dictionary strings) implements Chunk {
 
     @Override
     public long bytes() {
-        return 128 + nulls.bytes() + strings.usedBytes();
+        return 128 + nulls.bytes() + strings.retainedBytes();
     }
 }

@@ -7,7 +7,7 @@ import dev.tideline.acceptance.sql.InProcessCluster;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.reuse.Fingerprinter.Part;
 import dev.tideline.plan.AggregateCall;
-import dev.tideline.plan.AggregateFunction;
+import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import java.sql.Connection;
