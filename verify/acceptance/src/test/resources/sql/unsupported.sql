@@ -110,7 +110,9 @@ CREATE TABLE z9 (a text COLLATE "C")
 CREATE TABLE z10 (a serial)
 CREATE TABLE z11 (a int) INHERITS (nothing)
 CREATE TABLE z12 (a int) PARTITION BY HASH (a)
-CREATE INDEX ON nothing (i)
+CREATE UNIQUE INDEX ON nothing (i)
+CREATE INDEX ON nothing (abs(i))
+CREATE INDEX ON nothing (i) WHERE i > 0
 INSERT INTO nothing AS n SELECT * FROM nothing
 ANALYSE nothing
 DISCARD PLANS

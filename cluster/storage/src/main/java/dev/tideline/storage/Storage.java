@@ -138,7 +138,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("staged", whenServing(stagedFiles::repair));
         background.everyBeat("watch", peers::beat, leases::endIfOver, spare::sample);
         background.everyBeat("scrub", scrubber::scrub);
-        background.everyBeat("preload", new Preloader(store, cache)::preload);
+        background.everyBeat("preload", whenServing(new Preloader(catalog, store, cache)::preload));
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
         background.everyBeat(
                 "withdraw", whenServing(withdrawals::reportOwnDamage), whenServing(withdrawals::reportGoneNodes));

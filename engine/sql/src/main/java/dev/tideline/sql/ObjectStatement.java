@@ -6,7 +6,7 @@ import dev.tideline.columns.table.Privilege;
 import java.util.List;
 import java.util.Optional;
 
-/** A statement about schemas, owners, privileges or comments, or an ALTER of a table or a view. */
+/** A statement about schemas, indexes, owners, privileges or comments, or an ALTER of a table or a view. */
 public sealed interface ObjectStatement {
     /** In place of a user's name, whoever runs the statement. No name is empty. */
     String CURRENT_USER = "";
@@ -26,6 +26,10 @@ public sealed interface ObjectStatement {
 
     /** Without a text, it takes the comment away. */
     record Comment(Kind kind, String name, Optional<String> column, Optional<String> text) implements ObjectStatement {}
+
+    record CreateIndex(Optional<String> name, boolean ifNotExists, String table, List<String> columns) implements ObjectStatement {}
+
+    record DropIndex(List<String> names, boolean ifExists) implements ObjectStatement {}
 
     record ReassignOwned(List<String> from, String to) implements ObjectStatement {}
 

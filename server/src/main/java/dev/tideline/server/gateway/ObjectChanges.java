@@ -26,6 +26,8 @@ record ObjectChanges(ColumnChanges columns, WriteStatement write) {
             case ObjectStatement.CreateSchema create -> createSchema(create);
             case ObjectStatement.DropSchema drop -> dropSchemas(drop);
             case ObjectStatement.Alter alter -> alter(alter);
+            case ObjectStatement.CreateIndex create -> new IndexChanges(write).create(create);
+            case ObjectStatement.DropIndex drop -> new IndexChanges(write).drop(drop);
             case ObjectStatement.Comment comment -> comment(comment);
             case ObjectStatement.Grant grant -> grant(grant);
             case ObjectStatement.ReassignOwned(List<String> from, String to) -> {

@@ -1,5 +1,9 @@
 package dev.tideline.server.system;
 
+import java.util.function.IntFunction;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.table.Index;
 import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.INTEGER;
@@ -72,6 +76,24 @@ final class ObjectTables {
     }
 
     private record Granted(CatalogObject object, String owner, String grantee, Privilege privilege) {}
+
+    private record Indexed(RelationName table, TableSnapshot content, Index index) {
+        String columnNames() {
+            return index.columns().stream().map(column -> content.table().column(column).name()).collect(Collectors.joining(", "));
+        }
+
+        long segmentsToIndex() {
+            return content.pages()
+                    .filter(page -> !isIn(page::statistics))
+                    .flatMap(page -> page.segments().stream())
+                    .filter(segment -> !isIn(segment.statistics()::get))
+                    .count();
+        }
+
+        private boolean isIn(IntFunction<ColumnStatistics> statistics) {
+            return index.columns().stream().allMatch(column -> statistics.apply(column).has(ColumnStatistics.INDEXED));
+        }
+    }
 
     private record Membership(String group, User member) {}
 
@@ -174,6 +196,12 @@ final class ObjectTables {
                                 BOOLEAN,
                                 entry -> entry.column().refusesRounding())
                         .column("column_default", TEXT, Attribute::defaultText),
+                new SystemTable<Indexed>("system.indexes", (_, viewer) -> indexes(viewer))
+                        .column("schema_name", TEXT, entry -> entry.table().schema())
+                        .column("table_name", TEXT, entry -> entry.table().name())
+                        .column("index_name", TEXT, entry -> entry.index().name())
+                        .column("column_names", TEXT, Indexed::columnNames)
+                        .column("segments_to_index", BIGINT, Indexed::segmentsToIndex),
                 new SystemTable<Granted>("system.grants", (_, viewer) -> grants(viewer))
                         .column("schema_name", TEXT, grant -> grant.object().schema())
                         .column(
@@ -251,6 +279,13 @@ final class ObjectTables {
                     Listing.of(relation, viewer),
                     directory.details(relation).defaults());
         });
+    }
+
+    private static Stream<Indexed> indexes(Viewer viewer) {
+        return known(viewer)
+                .flatMap(relation -> viewer.get().table(relation.id()).stream())
+                .flatMap(content -> content.table().indexes().stream()
+                        .map(index -> new Indexed(RelationName.of(content.table().name()), content, index)));
     }
 
     private static Stream<CatalogObject> known(Viewer viewer) {

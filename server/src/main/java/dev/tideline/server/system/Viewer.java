@@ -1,5 +1,6 @@
 package dev.tideline.server.system;
 
+import java.util.List;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.Permissions;
@@ -62,6 +63,13 @@ public final class Viewer implements Supplier<CatalogState> {
                 .map(schema -> new RelationName(schema, written))
                 .filter(this::exists)
                 .findFirst();
+    }
+
+    /** The schemas in which to look for an object of this name, in order. */
+    public List<String> schemasOf(String written) {
+        return written.contains(".")
+                ? qualified(RelationName.of(written)).map(RelationName::schema).stream().toList()
+                : path.searched(account.name(), this::mayUse);
     }
 
     /** Whether a system table may tell of this table or view. */

@@ -62,6 +62,18 @@ public final class Directory {
         return relations().filter(relation -> relation.schema().equals(schema)).toList();
     }
 
+    public Optional<CatalogObject> tableOfIndex(String schema, String index) {
+        return relationsIn(schema).stream()
+                .filter(relation -> relation.kind() == CatalogObject.Kind.TABLE
+                        && definition(relation).indexes().stream().anyMatch(own -> own.name().equals(index)))
+                .findFirst();
+    }
+
+    /** Whether a table, a view or an index of the schema has it. */
+    public boolean hasName(String schema, String name) {
+        return relation(new RelationName(schema, name).key()).isPresent() || tableOfIndex(schema, name).isPresent();
+    }
+
     public Optional<CatalogObject> find(long id) {
         return Optional.ofNullable(tables.byId().get(id))
                 .map(stored -> CatalogObject.of(stored.table()))

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.state;
 
+import dev.tideline.columns.table.Index;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import java.util.List;
@@ -27,6 +28,10 @@ public sealed interface ObjectChange {
 
     /** The column may be {@link Details#WHOLE}. */
     record Comment(long object, int column, Optional<String> text) implements ObjectChange {}
+
+    record CreateIndex(long table, Index index) implements ObjectChange {}
+
+    record DropIndex(long table, String name) implements ObjectChange {}
 
     /** {@link ColumnRules} has the rules. */
     sealed interface ColumnChange extends ObjectChange {

@@ -28,6 +28,9 @@ public final class BlockIndex {
     /** A section covers at most this many rows, which bounds the memory for making it. */
     public static final int SECTION_ROWS = 1 << 20;
 
+    /** More values than this are in most blocks, and in most parts of the index. */
+    public static final int MOST_VALUES_SOUGHT = 256;
+
     static final int KIND = 'I';
 
     private static final int BLOCK_BITS = Integer.numberOfTrailingZeros(SECTION_ROWS / BLOCK_ROWS);

@@ -1,5 +1,6 @@
 package dev.tideline.columns.segment;
 
+import java.util.Set;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.Parts;
 import java.lang.ref.SoftReference;
@@ -36,6 +37,12 @@ public final class ChunkCache {
     /** For a chunk's or a section's place, statistics and slot. */
     private static final int RECORD_BYTES = 192;
 
+    /** Dropped tables' columns must not pile up for ever. */
+    private static final int MOST_COLUMNS_IN_USE = 1 << 14;
+
+    private record TableColumn(long table, int column) {}
+
+    private final Set<TableColumn> columnsInUse = ConcurrentHashMap.newKeySet();
     private final long mostBytes;
     private final Map<Key, Shelf> shelves = new ConcurrentHashMap<>();
     private final List<Entry> entries = new ArrayList<>();
@@ -80,6 +87,10 @@ public final class ChunkCache {
 
         private Slot(Shelf shelf) {
             this.shelf = shelf;
+        }
+
+        boolean isEmpty() {
+            return content == null;
         }
 
         /** Null if it is not cached. */
@@ -144,6 +155,35 @@ public final class ChunkCache {
     /** Whether there is room for chunks that nobody has asked for yet. */
     public synchronized boolean hasRoomToSpare() {
         return usedBytes < roomBytes() * 3 / 4;
+    }
+
+    /** Whether so much would leave room to spare, were nothing else cached. */
+    public synchronized boolean couldHold(long bytes) {
+        return bytes < roomBytes() * 3 / 4;
+    }
+
+    /** Whether a query has ever had to read this column of a table here. */
+    public boolean isInUse(long table, int column) {
+        return columnsInUse.contains(new TableColumn(table, column));
+    }
+
+    public int columnsInUse() {
+        return columnsInUse.size();
+    }
+
+    void noteUse(long table, int column) {
+        if (columnsInUse.size() >= MOST_COLUMNS_IN_USE) {
+            columnsInUse.clear();
+        }
+        columnsInUse.add(new TableColumn(table, column));
+    }
+
+    /** For what nobody has asked for. It displaces nothing, and the first request for anything else displaces it. */
+    synchronized <T> void offerUnasked(Slot<T> slot, T content, long bytes) {
+        if (slot.content == null && usedBytes + bytes <= roomBytes()) {
+            offer(slot, content, bytes);
+            slot.lastUsed = -1;
+        }
     }
 
     /** Gives up so many bytes if it can, and does not grow again for a few seconds. */
@@ -216,7 +256,7 @@ public final class ChunkCache {
 
     synchronized <T> void offer(Slot<T> slot, T content, long bytes) {
         if (slot.content == null) {
-            long previousUse = slot.lastUsed;
+            long previousUse = Math.max(0, slot.lastUsed);
             slot.lastUsed = ++clock;
             slot.content = new SoftReference<>(content);
             slot.shelf.dependents++;

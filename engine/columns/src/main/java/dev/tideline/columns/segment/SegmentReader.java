@@ -1,5 +1,6 @@
 package dev.tideline.columns.segment;
 
+import java.util.function.IntPredicate;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.DiskWatch;
@@ -165,6 +166,7 @@ public final class SegmentReader {
         if (chunk != null) {
             return chunk;
         }
+        cache.noteUse(table.id(), column);
         if (isReadWhole(stripe, wanted)
                 || known.page().chunks().get(stripe).length() <= MOST_BYTES_ALWAYS_WHOLE
                 || cache.isWorthKeeping(known.slots().get(stripe), known.page().decodedBytes(stripe))) {
@@ -205,7 +207,7 @@ public final class SegmentReader {
                     && section.fromRow() <= row
                     && row < toRow) {
                 try {
-                    BitSet blocks = BlockIndex.find(section(number, false), section.rows(), hashes);
+                    BitSet blocks = BlockIndex.find(section(number), section.rows(), hashes);
                     return Optional.of(new Matches(section.fromRow(), toRow, blocks));
                 } catch (IOException | MalformedException failure) {
                     throw unavailable(failure);
@@ -245,16 +247,20 @@ public final class SegmentReader {
         return readDisk;
     }
 
-    /** Reads one stripe into the cache, with the sections that begin there. */
-    public void preload(int stripe) {
+    /** Reads some columns of one stripe into the cache's spare room, with their sections that begin there. */
+    public void preload(int stripe, IntPredicate columns) {
         for (int column = 0; column < columns(); column++) {
-            chunk(stripe, column);
+            if (columns.test(column) && column(column).slots().get(stripe).isEmpty()) {
+                Chunk chunk = load(stripe, column, null);
+                cache.offerUnasked(column(column).slots().get(stripe), chunk, chunk.bytes());
+            }
         }
         List<Directory.Section> sections = shelf.directory.sections();
         try {
             for (int number = 0; number < sections.size(); number++) {
-                if (sections.get(number).fromRow() / Chunk.MAX_ROWS == stripe) {
-                    section(number, true);
+                Directory.Section section = sections.get(number);
+                if (section.fromRow() / Chunk.MAX_ROWS == stripe && columns.test(section.column()) && shelf.sections.get(number).isEmpty()) {
+                    cache.offerUnasked(shelf.sections.get(number), loadWhole(section.extent()), section.extent().length());
                 }
             }
         } catch (IOException | MalformedException failure) {
@@ -347,18 +353,22 @@ public final class SegmentReader {
         }
     }
 
-    private Parts section(int number, boolean whole) throws IOException {
+    private Parts section(int number) throws IOException {
         ChunkCache.Slot<Parts> slot = shelf.sections.get(number);
         Extent extent = shelf.directory.sections().get(number).extent();
         Parts parts = slot.get();
         if (parts == null) {
-            if (!whole && !cache.isWorthKeeping(slot, extent.length())) {
+            if (!cache.isWorthKeeping(slot, extent.length())) {
                 return extent.readHead(content);
             }
-            parts = Headroom.call(extent.length(), () -> extent.readWhole(content));
-            cache.offer(slot, parts, extent.length() + 16L * parts.count());
+            parts = loadWhole(extent);
+            cache.offer(slot, parts, extent.length());
         }
         return parts;
+    }
+
+    private Parts loadWhole(Extent extent) throws IOException {
+        return Headroom.call(extent.length(), () -> extent.readWhole(content));
     }
 
     /** @param wanted null for all its rows */

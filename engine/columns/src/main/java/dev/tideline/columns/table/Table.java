@@ -28,7 +28,8 @@ public record Table(
         List<Column> columns,
         List<Integer> partitionKey,
         int partitions,
-        @Since(6) List<Alteration> alterations) {
+        @Since(6) List<Alteration> alterations,
+ @Since(6) List<Index> indexes) {
     public static final int MOST_PARTITIONS = 65536;
 
     /** As in PostgreSQL. Tables that earlier builds made may have more. */
@@ -49,7 +50,7 @@ public record Table(
     public static final List<Column> HIDDEN = List.of(PLACE, SEGMENT, POSITION);
 
     public Table(long id, String name, List<Column> columns, List<Integer> partitionKey, int partitions) {
-        this(id, name, columns, partitionKey, partitions, List.of());
+        this(id, name, columns, partitionKey, partitions, List.of(), List.of());
     }
 
     public Table withName(String changed) {
@@ -64,11 +65,26 @@ public record Table(
         return with(
                 name,
                 changed,
-                Stream.concat(alterations.stream(), Stream.of(why)).toList());
+                Stream.concat(alterations.stream(), Stream.of(why)).toList()).withIndexes(indexesAfter(why));
+    }
+
+    public Table withIndexes(List<Index> changed) {
+        return new Table(id, name, columns, partitionKey, partitions, alterations, changed);
+    }
+
+    /** As in PostgreSQL, an index is dropped with any of its columns. It follows one that is widened. */
+    private List<Index> indexesAfter(Alteration change) {
+        return switch (change) {
+            case Alteration.Added _ -> indexes;
+            case Alteration.Dropped(int column) -> indexes.stream().filter(index -> !index.columns().contains(column)).toList();
+            case Alteration.Widened(int column, int from) -> indexes.stream()
+                    .map(index -> new Index(index.name(), index.columns().stream().map(own -> own == from ? column : own).toList()))
+                    .toList();
+        };
     }
 
     private Table with(String newName, List<Column> newColumns, List<Alteration> newAlterations) {
-        return new Table(id, newName, newColumns, partitionKey, partitions, newAlterations);
+        return new Table(id, newName, newColumns, partitionKey, partitions, newAlterations, indexes);
     }
 
     /** The columns that users see, in the order in which they see them. */
@@ -93,7 +109,7 @@ public record Table(
 
     /** The columns of which a new segment has indexes. */
     public List<Integer> indexedColumns() {
-        return partitionKey;
+        return indexes.isEmpty() ? partitionKey : Stream.concat(partitionKey.stream(), indexes.stream().flatMap(index -> index.columns().stream())).distinct().toList();
     }
 
     /** What made a column; null if the table has always had it. */

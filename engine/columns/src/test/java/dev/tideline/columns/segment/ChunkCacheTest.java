@@ -111,6 +111,14 @@ class ChunkCacheTest {
         assertThat(hitsInScan(cache, 60, SEGMENTS)).isGreaterThanOrEqualTo(36);
     }
 
+    @Test
+    void whatWasOnlyPreloadedGivesWayAtOnce() {
+        ChunkCache cache = cacheFor(40);
+        IntStream.range(0, 40).forEach(number -> SegmentReader.open(folder.resolve("" + number), checksums[number], cache, () -> {}).preload(0, _ -> true));
+        hitsInScan(cache, 60, 80);
+        assertThat(hitsInScan(cache, 60, 80)).isGreaterThanOrEqualTo(18);
+    }
+
     private ChunkCache cacheFor(int segments) {
         ChunkCache roomy = new ChunkCache(Long.MAX_VALUE);
         IntStream.range(0, segments).forEach(number -> chunk(roomy, number));

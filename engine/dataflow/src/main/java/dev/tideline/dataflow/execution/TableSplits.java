@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.execution;
 
+import dev.tideline.plan.estimate.Pruning;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.dataflow.gateway.Pipeline;
@@ -115,14 +116,15 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
     }
 
     private ScanSplits rowRanges(int id, Operation.Scan scan) {
-        record Cutting(int order, int nodeCount) {}
+        record Cutting(int order, int nodeCount, boolean usesIndex) {}
         int order =
                 scan.cut() instanceof Operation.Scan.LowestFirst(int ordinal) ? ordinal : SplitListing.Cut.AS_ARRIVED;
         SegmentList segments = segments(id);
+        boolean usesIndex = scan.cut() instanceof Operation.Scan.RowRanges && Pruning.usesIndex(scan.scan(), scan.condition());
         return segments.derived(
-                new Cutting(order, nodeCount),
+                new Cutting(order, nodeCount, usesIndex),
                 ScanSplits.class,
-                () -> ScanSplits.byMorsel(segments.slices(), order, nodeCount));
+                () -> usesIndex ? ScanSplits.byIndexSection(segments.slices()) : ScanSplits.byMorsel(segments.slices(), order, nodeCount));
     }
 
     private SegmentList segments(int scan) {

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.roster;
 
+import dev.tideline.columns.segment.BlockIndex;
 import static dev.tideline.dataflow.protocol.SplitListing.Cut.MORSEL_ROWS;
 
 import dev.tideline.columns.table.ColumnStatistics;
@@ -61,6 +62,12 @@ public final class ScanSplits extends AbstractList<Split> {
         // A power of two, so that splits, whose states are kept, seldom change as a table grows or dates move.
  int morsels = Integer.highestOneBit(Math.clamp(rows / nodeCount / MORSEL_ROWS / MOST_SPLITS_PER_NODE, 1, MOST_MORSELS_PER_SPLIT));
         return new ScanSplits(new SplitListing.Cut(morsels * MORSEL_ROWS, order), slices, false, List.of(), Map.of());
+    }
+
+    /** For a search, which reads little but each section of an index, and should read that once. */
+    public static ScanSplits byIndexSection(List<Slice> slices) {
+        SplitListing.Cut cut = new SplitListing.Cut(BlockIndex.SECTION_ROWS, SplitListing.Cut.AS_ARRIVED);
+        return new ScanSplits(cut, slices, false, List.of(), Map.of());
     }
 
     /** A split for each partition, given as slices that share their replicas. */

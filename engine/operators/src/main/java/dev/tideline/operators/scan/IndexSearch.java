@@ -1,5 +1,6 @@
 package dev.tideline.operators.scan;
 
+import dev.tideline.columns.segment.BlockIndex;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
@@ -12,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Drops the blocks that, by a segment's index, have none of the values that a condition lists for a column. */
 final class IndexSearch {
-    /** More values than this are in most blocks, and in most parts of the index. */
-    private static final int MOST_VALUES = 256;
-
     private final int ordinal;
     private final long[] hashes;
 
@@ -35,7 +33,7 @@ final class IndexSearch {
         }
         return test.whenTrue()
                 .listed()
-                .filter(values -> values.size() <= MOST_VALUES)
+                .filter(values -> values.size() <= BlockIndex.MOST_VALUES_SOUGHT)
                 .map(values -> Vector.of(scan.table().column(ordinal).type(), values))
                 .map(values -> new IndexSearch(ordinal, RowHash.of(List.of(values), values.size())));
     }

@@ -1,5 +1,6 @@
 package dev.tideline.plan.estimate;
 
+import dev.tideline.columns.segment.BlockIndex;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
@@ -85,6 +86,15 @@ public final class Pruning {
     /** The hashes of the only partition keys that can meet the condition, if it lists them. */
     public static Optional<long[]> keyHashes(Plan.Scan scan, Expression condition) {
         return keyHashes(scan.table(), Expressions.conjuncts(Expressions.remap(condition, scan.ordinals()::get)));
+    }
+
+    /** Whether the condition lists the only values of a column that segments have an index of. */
+    public static boolean usesIndex(Plan.Scan scan, Expression condition) {
+        List<Expression> conjuncts = Expressions.conjuncts(condition);
+        return scan.table().indexedColumns().stream()
+                .map(scan.ordinals()::indexOf)
+                .anyMatch(column -> firstListing(conjuncts, column) instanceof List<Object> values
+                        && values.size() <= BlockIndex.MOST_VALUES_SOUGHT);
     }
 
     /** If the conditions list the partition key's possible values, only their partitions. */

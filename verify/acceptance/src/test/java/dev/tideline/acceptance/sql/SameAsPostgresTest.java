@@ -50,7 +50,7 @@ class SameAsPostgresTest {
             "rare-forms",
             "sums",
             "unasked");
-    static final List<String> SCRIPT_FILES = List.of("views", "columns", "orders", "corrections", "schemas", "alter");
+    static final List<String> SCRIPT_FILES = List.of("views", "columns", "orders", "corrections", "schemas", "indexes", "alter");
 
     private static Postgres postgres;
     private static TestCluster cluster;

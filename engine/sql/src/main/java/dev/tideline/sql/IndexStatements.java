@@ -1,0 +1,58 @@
+package dev.tideline.sql;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.sql.ObjectStatement.Action;
+import dev.tideline.sql.ObjectStatement.Kind;
+import dev.tideline.sql.parse.TypeGrammar;
+import dev.tideline.sql.syntax.TableNames;
+import dev.tideline.sql.syntax.Token;
+import dev.tideline.sql.syntax.Tokens;
+import dev.tideline.sql.syntax.TypeName;
+import java.util.List;
+import java.util.Optional;
+
+/** Parses CREATE INDEX and DROP INDEX. Neither ever blocks writes, so CONCURRENTLY changes nothing. */
+final class IndexStatements {
+    private IndexStatements() {}
+
+    static Statement create(Tokens tokens) {
+        tokens.accept("concurrently");
+        boolean ifNotExists = tokens.accept("if", "not", "exists");
+        Optional<String> name = !ifNotExists && tokens.sees("on")
+                ? Optional.empty()
+                : Optional.of(TableNames.ofNew(List.of(tokens.name())));
+        tokens.expect("on");
+        tokens.accept("only");
+        String table = TableNames.of(tokens.dottedName());
+        if (tokens.accept("using") && !tokens.accept("btree") && !tokens.accept("hash")) {
+            throw SqlException.notSupported("An index USING " + tokens.name());
+        }
+        List<String> columns = tokens.list(() -> column(tokens));
+        tokens.refuse("CREATE INDEX ... %s", "include", "nulls", "with", "tablespace", "where");
+        return new Statement.ChangeObjects(new ObjectStatement.CreateIndex(name, ifNotExists, table, columns));
+    }
+
+    static Statement drop(Tokens tokens) {
+        tokens.accept("concurrently");
+        boolean ifExists = tokens.accept("if", "exists");
+        List<String> names = tokens.separated(() -> TableNames.of(tokens.dottedName()));
+        // Nothing can depend on an index.
+        boolean _ = TableStatements.cascades(tokens);
+        return new Statement.ChangeObjects(new ObjectStatement.DropIndex(names, ifExists));
+    }
+
+    /** An index finds values and never sorts them, so an order is passed over. */
+    private static String column(Tokens tokens) {
+        String name = tokens.sees("(") ? null : tokens.name();
+        if (name == null || tokens.sees("(")) {
+            throw SqlException.notSupported("An index on an expression");
+        }
+        boolean _ = tokens.accept("asc") || tokens.accept("desc");
+        boolean _ = tokens.accept("nulls", "first") || tokens.accept("nulls", "last");
+        if (tokens.peek().isName()) {
+            throw SqlException.notSupported("A collation or an operator class in an index");
+        }
+        return name;
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tideline.server.gateway;
+
+import dev.tideline.catalog.state.CatalogObject;
+import dev.tideline.catalog.state.CatalogObject.Kind;
+import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Details;
+import dev.tideline.catalog.state.Directory;
+import dev.tideline.catalog.state.ObjectChange;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.RelationName;
+import dev.tideline.server.access.SearchPath;
+import dev.tideline.sql.ObjectStatement;
+import dev.tideline.sql.syntax.TableNames;
+import dev.tideline.columns.table.Index;
+import dev.tideline.columns.table.Table;
+import dev.tideline.server.system.Viewer;
+import java.util.List;
+import java.util.Optional;
+
+/** Runs CREATE INDEX and DROP INDEX. Each returns its command tag. */
+record IndexChanges(WriteStatement write) {
+    /** So that a made-up name stays within PostgreSQL's 63 characters. */
+    private static final int LONGEST_STEM = 56;
+
+    String create(ObjectStatement.CreateIndex create) {
+        CatalogObject relation = write.view().names().existing(create.table());
+        viewer().permissions().requireOwner(relation);
+        Table table = viewer().directory().definition(relation);
+        List<Integer> columns = create.columns().stream()
+                .distinct()
+                .map(column -> ColumnChanges.ordinal(table, column))
+                .toList();
+        String name = create.name().orElseGet(() -> freeName(relation, create.columns()));
+        if (!create.ifNotExists() || !viewer().directory().hasName(relation.schema(), name)) {
+            write.step(new ObjectChange.CreateIndex(relation.id(), new Index(name, columns)));
+        }
+        return "CREATE INDEX";
+    }
+
+    String drop(ObjectStatement.DropIndex drop) {
+        for (String written : drop.names().stream().distinct().toList()) {
+            String name = RelationName.of(written).name();
+            Optional<CatalogObject> table = viewer().schemasOf(written).stream()
+                    .flatMap(schema -> viewer().directory().tableOfIndex(schema, name).stream())
+                    .findFirst();
+            if (table.isPresent()) {
+                write.step(new ObjectChange.DropIndex(table.get().id(), name));
+            } else if (viewer().resolve(written).isPresent()) {
+                throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not an index");
+            } else if (!drop.ifExists()) {
+                throw new SqlException(SqlState.UNDEFINED_OBJECT, "index \"" + name + "\" does not exist");
+            }
+        }
+        return "DROP INDEX";
+    }
+
+    /** As in PostgreSQL: the table, the columns, "idx", and a number if that is taken. */
+    private String freeName(CatalogObject relation, List<String> columns) {
+        int[] stem = (RelationName.of(relation.name()).name() + "_" + String.join("_", columns))
+                .replace('.', '_')
+                .codePoints()
+                .limit(LONGEST_STEM)
+                .toArray();
+        String first = new String(stem, 0, stem.length) + "_idx";
+        String name = first;
+        for (int number = 1; viewer().directory().hasName(relation.schema(), name); number++) {
+            name = first + number;
+        }
+        return name;
+    }
+
+    private Viewer viewer() {
+        return write.view().names().viewer();
+    }
+}
