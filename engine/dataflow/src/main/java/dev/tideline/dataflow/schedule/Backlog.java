@@ -1,9 +1,8 @@
 package dev.tideline.dataflow.schedule;
 
 import java.util.Arrays;
-import dev.tideline.columns.table.Cells;
-import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Split;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,11 +19,6 @@ import java.util.function.IntUnaryOperator;
  * shrinking portions, then takes over from whoever has most left, so all finish together.
  */
 final class Backlog {
-
-    private static final long LEAST_PORTION_NANOS = 2 * Durations.MILLISECOND;
-
-    /** A cluster of several cells spans a real network, and its relays take longer to answer. */
-    private static final long LEAST_DISTANT_PORTION_NANOS = 6 * Durations.MILLISECOND;
 
     private static final class Share {
         final ArrayDeque<Integer> splits = new ArrayDeque<>();
@@ -57,7 +51,7 @@ final class Backlog {
         this.weights = weights;
         long nodes = splits.stream().flatMap(split -> split.replicas().stream()).distinct().count();
         this.fullWeight = Arrays.stream(weights).sum() / Math.max(1, nodes) * 9 / 8;
-        this.leastNanos = Cells.count(host.nodeCount()) > 1 ? LEAST_DISTANT_PORTION_NANOS : LEAST_PORTION_NANOS;
+        this.leastNanos = Tempo.of(host).portionNanos();
         this.leastPortion = host.sizes().leastPortionRows();
         this.mostPortion = host.sizes().mostPortionRows() * host.cores();
     }
@@ -208,9 +202,12 @@ final class Backlog {
         return List.of();
     }
 
-    /** A portion must outlast the round trip for the next, or the node would run dry and deliver in scraps. */
-    private long least(NodeProgress taker) {
-        return Math.clamp((long) (leastNanos / taker.nanosPerWeight()), leastPortion, mostPortion);
+    /**
+     * A portion must outlast the round trip for the next, or the node would run dry and deliver in scraps. In a crowd it
+     * must also be worth its messages, so only the node's time on this query counts.
+     */
+    long least(NodeProgress taker) {
+        return Math.clamp((long) (leastNanos * taker.queries / taker.nanosPerWeight()), leastPortion, mostPortion);
     }
 
     private List<Integer> take(Share share, long weight) {

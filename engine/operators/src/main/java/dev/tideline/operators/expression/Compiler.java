@@ -6,6 +6,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.function.Implementation;
 import dev.tideline.plan.function.Implementation.IntervalKernel;
 import dev.tideline.plan.function.Implementation.Kernel;
 import dev.tideline.plan.function.Implementation.OfDouble;
@@ -16,10 +17,15 @@ import dev.tideline.plan.function.Implementation.RoundingKernel;
 import dev.tideline.plan.function.Implementation.TimeKernel;
 import dev.tideline.plan.function.Implementation.ZoneKernel;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /** Chooses an evaluator for each part of an expression. */
 final class Compiler {
+    /** A dictionary may have an empty entry for its NULLs, which is a value of only these. */
+    private static final Set<Type.Kind> TABULATED = EnumSet.of(Type.Kind.TEXT, Type.Kind.BYTEA, Type.Kind.ARRAY);
+
     private final boolean byDictionary;
 
     /** @param byDictionary whether parts that read just one text column may work on its dictionary */
@@ -33,7 +39,8 @@ final class Compiler {
             case Literal literal -> new Constant(literal);
             case Call call -> {
                 List<Reference> read = byDictionary ? references(call) : List.of();
-                yield read.size() == 1 && read.getFirst().type().equals(Type.TEXT)
+                yield read.size() == 1
+                                && TABULATED.contains(read.getFirst().type().kind())
                         ? new ByDictionary(read.getFirst().column(), new Compiler(false).compileCall(call))
                         : compileCall(call);
             }
@@ -47,7 +54,8 @@ final class Compiler {
             arguments.add(compile(argument));
         }
         return switch (call.function().declaration().implementation()) {
-            case OfValues plain -> RowByRow.of(call, arguments, plain);
+            case OfValues plain -> RowByRow.of(call, arguments, plain, false);
+            case Implementation.SeeingNulls(OfValues body) -> RowByRow.of(call, arguments, body, true);
             case OfTexts body -> new TextRows(call.type(), arguments, body);
             case OfDouble plain -> NumberFunctions.onDoubles(arguments.getFirst(), plain.body());
             case RoundingKernel kernel -> NumberFunctions.rounding(kernel, call, arguments);
@@ -92,6 +100,8 @@ final class Compiler {
             case PARTITION_OF -> new PartitionOf(call, arguments);
             case SORT_KEY -> new SortKeyText(call, arguments.getFirst());
             case REGEXP_EXTRACT -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::extract);
+            case REGEXP_MATCH -> RowByRow.of(call, arguments, new RegularExpressions()::match, false);
+            case REGEXP_SPLIT -> RowByRow.of(call, arguments, new RegularExpressions()::split, false);
             case LIKE -> new Like(arguments);
             case REGEXP_LIKE -> new TextRows(Type.BOOLEAN, arguments, new RegularExpressions()::like);
             case REGEXP_REPLACE -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::replace);

@@ -2,10 +2,14 @@ package dev.tideline.operators.pattern;
 
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
+import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.TextView;
+import dev.tideline.columns.Utf8Span;
+import dev.tideline.plan.function.Arguments;
 import dev.tideline.plan.function.CallLimits;
 import dev.tideline.plan.function.TextCall;
 import java.util.ArrayList;
@@ -54,6 +58,51 @@ public final class RegularExpressions {
         } else {
             call.giveNull();
         }
+    }
+
+    /** The array of the first match's groups, or of the match if there is no group. */
+    public @Nullable Utf8Span match(Arguments in) {
+        TextView text = in.view(0);
+        Search matches = searchOnce(in, true);
+        int[] bounds = matches.bounds();
+        if (!matches.find(text, text.from())) {
+            return null;
+        }
+        ByteBuilder groups = new ByteBuilder();
+        for (int at = bounds.length > 2 ? 2 : 0; at < bounds.length; at += 2) {
+            PackedArray.add(
+                    groups,
+                    bounds[at] == Automaton.NONE ? null : new Utf8Span(text.bytes(), bounds[at], bounds[at + 1]));
+        }
+        return groups.span();
+    }
+
+    /** As in PostgreSQL, an empty match does not count at either end of the text, or just after another match. */
+    public Utf8Span split(Arguments in) {
+        TextView text = in.view(0);
+        Search matches = searchOnce(in, false);
+        int[] bounds = matches.bounds();
+        ByteBuilder parts = new ByteBuilder();
+        int copied = text.from();
+        for (int next = copied; next < text.to() && matches.find(text, next) && bounds[0] < text.to(); ) {
+            Cancellation.check();
+            if (bounds[1] > copied) {
+                PackedArray.add(parts, new Utf8Span(text.bytes(), copied, bounds[0]));
+                copied = bounds[1];
+            }
+            next = bounds[0] < bounds[1] ? bounds[1] : text.next(bounds[1]);
+        }
+        PackedArray.add(parts, new Utf8Span(text.bytes(), copied, text.to()));
+        return parts.span();
+    }
+
+    private Search searchOnce(Arguments in, boolean sharesGroups) {
+        if (replacesAll(in.view(2))) {
+            throw new SqlException(SqlState.INVALID_PARAMETER, "this function does not support the \"global\" option");
+        }
+        Search matches = search(compiled(in.view(1), in.view(2)), sharesGroups);
+        matches.begin(in.view(0));
+        return matches;
     }
 
     public void replace(TextCall call) {

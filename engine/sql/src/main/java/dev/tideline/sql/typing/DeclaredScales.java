@@ -2,6 +2,8 @@ package dev.tideline.sql.typing;
 
 import dev.tideline.algebra.AggregateFunction.BuiltIn;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.AggregateCall;
 import dev.tideline.plan.Expression;
@@ -80,6 +82,11 @@ public final class DeclaredScales {
         List<Scale> scales = scales(plan);
         List<Column> columns = new ArrayList<>();
         for (Column column : plan.columns()) {
+            if (column.type().element().equals(Type.RECORD)) {
+                throw new SqlException(
+                        SqlState.INVALID_TABLE_DEFINITION,
+                        "column \"%s\" has pseudo-type record. Cast it to text.".formatted(column.name()));
+            }
             Column plain = new Column(column.name(), column.type(), true);
             boolean open = column.type().kind() == Type.Kind.DECIMAL && scales.get(columns.size()) != Scale.DECLARED;
             columns.add(open ? plain.withoutRounding() : plain);
@@ -109,7 +116,7 @@ public final class DeclaredScales {
                         .mapToObj(column ->
                                 Scale.of(inputs.stream().allMatch(input -> input.get(column) == Scale.DECLARED)))
                         .toList();
-            case Plan.Unary _, Plan.Join _ ->
+            case Plan.Unary _, Plan.Join _, Plan.Unnest _ ->
                 inputs.stream().flatMap(List::stream).toList();
             case Plan.Leaf _, Plan.Recursion _ -> List.of();
         };

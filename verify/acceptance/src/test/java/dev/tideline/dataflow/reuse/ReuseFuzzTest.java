@@ -65,26 +65,26 @@ class ReuseFuzzTest {
                 .isEmpty();
     }
 
-    static Stream<Set<Part>> parts() {
+    static Stream<Part> parts() {
         return Stream.of(
-                Set.of(new Part(Expression.Literal.class, "value")),
-                Set.of(new Part(Expression.Call.class, "function")),
-                Set.of(new Part(Plan.Scan.class, "ordinals")),
-                Set.of(new Part(AggregateCall.class, "function")),
-                Set.of(new Part(AggregateFunction.Defined.class, "definition")),
-                Set.of(new Part(StateKeys.Computation.class, "openConjuncts")),
-                Set.of(new Part(StateKeys.Key.class, "broadcasts")),
-                Set.of(new Part(SplitData.Morsel.class, "deleted")),
-                Set.of(new Part(SplitData.Morsel.class, "fromRow"), new Part(SplitData.Morsel.class, "toRow")));
+                new Part(Expression.Literal.class, "value"),
+                new Part(Expression.Call.class, "function"),
+                new Part(Plan.Scan.class, "ordinals"),
+                new Part(AggregateCall.class, "function"),
+                new Part(AggregateFunction.Defined.class, "definition"),
+                new Part(StateKeys.Computation.class, "openConjuncts"),
+                new Part(StateKeys.Key.class, "broadcasts"),
+                new Part(SplitData.Morsel.class, "deleted"),
+                new Part(StateKeys.Key.class, "split"));
     }
 
     @ParameterizedTest
     @MethodSource("parts")
-    void aKeyWithAPartLeftOutIsCaught(Set<Part> parts) throws SQLException {
+    void aKeyWithAPartLeftOutIsCaught(Part part) throws SQLException {
         Set<Part> leftOut = new HashSet<>(StateKeys.LEFT_OUT);
-        leftOut.addAll(parts);
+        leftOut.add(part);
         Reuse.fingerprinter = new Fingerprinter(leftOut);
-        assertThat(firstDifference(1, 1000)).isPresent();
+        assertThat(firstDifference(part.toString().hashCode() & 0xFFFFF, 1000)).isPresent();
     }
 
     @Test
