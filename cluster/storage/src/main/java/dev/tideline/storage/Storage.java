@@ -39,7 +39,7 @@ import dev.tideline.storage.upkeep.Maintenance;
 import dev.tideline.storage.upkeep.Mover;
 import dev.tideline.storage.upkeep.Preloader;
 import dev.tideline.storage.upkeep.Reconciler;
-import dev.tideline.storage.upkeep.Rewriter;
+import dev.tideline.storage.upkeep.SegmentRewriter;
 import dev.tideline.storage.upkeep.Rollbacks;
 import dev.tideline.storage.upkeep.Salvage;
 import dev.tideline.storage.upkeep.Scrubber;
@@ -151,7 +151,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("tiler", whenServing(tiler::tend));
         background.everyBeat(
                 "rewriter",
-                whenServing(new Rewriter(catalog, peers, uploads, store, replicator, memory, scratch, rewrites)::tend));
+                whenServing(new SegmentRewriter(catalog, peers, uploads, store, replicator, memory, scratch, rewrites)::tend));
     }
 
     /** Whether there are segment files in a folder, before a storage is started on it. */
@@ -258,7 +258,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                                 .mapToInt(merge -> merge.segments().size())
                                 .sum()
                         + toTile
-                        + (int) Rewriter.due(table, peers::isUp).count()
+                        + (int) SegmentRewriter.due(table, peers::isUp).count()
                         + table.pages(Segment.FRESH).stream()
                                 .mapToInt(SegmentPage::size)
                                 .sum(),

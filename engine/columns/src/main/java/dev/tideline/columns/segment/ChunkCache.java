@@ -115,12 +115,12 @@ public final class ChunkCache {
 
     /** One segment's directory, and the columns that have been asked for. It goes on working for its readers if evicted. */
     final class Shelf extends Entry {
-        final Directory directory;
+        final SegmentDirectory directory;
         final AtomicReferenceArray<CachedColumn> columns;
         final List<Slot<Parts>> sections;
         private final Key key;
 
-        private Shelf(Key key, Directory directory) {
+        private Shelf(Key key, SegmentDirectory directory) {
             this.key = key;
             this.directory = directory;
             columns = new AtomicReferenceArray<>(directory.columns());
@@ -216,7 +216,7 @@ public final class ChunkCache {
     }
 
     /** Directories need no second request: they are small, and their slots remember what was asked for. */
-    synchronized Shelf add(Key key, Directory directory) {
+    synchronized Shelf add(Key key, SegmentDirectory directory) {
         Shelf shelf = new Shelf(key, directory);
         Shelf earlier = shelves.putIfAbsent(key, shelf);
         if (earlier != null) {

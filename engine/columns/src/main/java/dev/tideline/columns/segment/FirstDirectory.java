@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The {@link Directory} of segment format 1. The segment's checksum is the directory's, which holds each chunk's.
+ * The {@link SegmentDirectory} of segment format 1. The segment's checksum is the directory's, which holds each chunk's.
  *
  * <pre>
  * file      = directory, then the chunks of each stripe of 65,536 rows, column by column
@@ -26,9 +26,9 @@ final class FirstDirectory {
 
     private FirstDirectory() {}
 
-    static Directory.Encoded encode(Directory.Shape shape, List<ColumnPage> columns) {
+    static SegmentDirectory.Encoded encode(SegmentDirectory.Shape shape, List<ColumnPage> columns) {
         WireWriter out = new WireWriter();
-        out.writeFixed(VERSION << 56 | Directory.MAGIC);
+        out.writeFixed(VERSION << 56 | SegmentDirectory.MAGIC);
         out.writeFixed(0);
         shape.writeColumns(out);
         for (int stripe = 0; stripe < Math.ceilDiv(shape.tiles().rows(), Chunk.MAX_ROWS); stripe++) {
@@ -46,16 +46,16 @@ final class FirstDirectory {
         }
         byte[] bytes = out.toBytes();
         LittleEndian.putLong(bytes, Long.BYTES, bytes.length);
-        return new Directory.Encoded(bytes, Extent.checksum(bytes, 0, bytes.length));
+        return new SegmentDirectory.Encoded(bytes, Extent.checksum(bytes, 0, bytes.length));
     }
 
-    static Directory read(byte[] bytes, int length, long checksum, long fileLength) throws IOException {
+    static SegmentDirectory read(byte[] bytes, int length, long checksum, long fileLength) throws IOException {
         if (Extent.checksum(bytes, 0, length) != checksum) {
             throw new IOException("a checksum differs");
         }
-        WireReader in = new WireReader(bytes, Directory.PREFIX_BYTES, length);
+        WireReader in = new WireReader(bytes, SegmentDirectory.PREFIX_BYTES, length);
         int rows = in.readBelow(Integer.MAX_VALUE);
-        List<Type.Layout> layouts = Directory.Shape.readLayouts(in);
+        List<Type.Layout> layouts = SegmentDirectory.Shape.readLayouts(in);
         List<List<Extent>> columns =
                 layouts.stream().<List<Extent>>map(_ -> new ArrayList<>()).toList();
         long offset = length;
@@ -69,15 +69,15 @@ final class FirstDirectory {
         int section = nextSection(in);
         TileIndex tiles = section == TILES_SECTION ? TileIndex.read(in, rows) : new TileIndex(rows);
         section = section == TILES_SECTION ? nextSection(in) : section;
-        boolean numbered = section == ARRIVALS_SECTION && Directory.Shape.canBeNumbered(layouts);
+        boolean numbered = section == ARRIVALS_SECTION && SegmentDirectory.Shape.canBeNumbered(layouts);
         if (in.remaining() > 0 || (section != NO_SECTION && !numbered)) {
             throw new NotReadException("its directory has more in it than this build knows");
         }
         if (offset != fileLength) {
             throw new IOException("it has the wrong length");
         }
-        Directory.Pages pages = (_, column) -> new ColumnPage(columns.get(column), List.of());
-        return new Directory(false, new Directory.Shape(layouts, tiles, numbered), pages, List.of(), length, 0);
+        SegmentDirectory.Pages pages = (_, column) -> new ColumnPage(columns.get(column), List.of());
+        return new SegmentDirectory(false, new SegmentDirectory.Shape(layouts, tiles, numbered), pages, List.of(), length, 0);
     }
 
     private static int nextSection(WireReader in) {

@@ -61,7 +61,7 @@ public final class SegmentReader {
         this.onDamage = onDamage;
         ChunkCache.Shelf cached = cache.shelf(key);
         try {
-            shelf = cached != null ? cached : cache.add(key, Directory.read(content, key.checksum()));
+            shelf = cached != null ? cached : cache.add(key, SegmentDirectory.read(content, key.checksum()));
         } catch (IOException | MalformedException failure) {
             throw unavailable(failure);
         }
@@ -88,7 +88,7 @@ public final class SegmentReader {
 
     /** @param afterRead hears the size of each read */
     public static boolean verify(Path file, long checksum, LongConsumer afterRead) throws NotReadException {
-        Exception flaw = Verifier.findFlaw(new Content.InFile(file), checksum, afterRead);
+        Exception flaw = SegmentVerifier.findFlaw(new Content.InFile(file), checksum, afterRead);
         if (flaw instanceof NotReadException notRead) {
             throw notRead;
         }
@@ -102,7 +102,7 @@ public final class SegmentReader {
     }
 
     public static boolean verify(byte[] bytes, long checksum) {
-        return Verifier.findFlaw(new Content.InMemory(bytes), checksum, _ -> {}) == null;
+        return SegmentVerifier.findFlaw(new Content.InMemory(bytes), checksum, _ -> {}) == null;
     }
 
     public int rows() {
@@ -198,9 +198,9 @@ public final class SegmentReader {
 
     /** Searches the index of a column that covers this row, if there is one. Takes {@link RowHash}'s hashes. */
     public Optional<Matches> search(int column, int row, long[] hashes) {
-        List<Directory.Section> sections = shelf.directory.sections();
+        List<SegmentDirectory.Section> sections = shelf.directory.sections();
         for (int number = 0; number < sections.size(); number++) {
-            Directory.Section section = sections.get(number);
+            SegmentDirectory.Section section = sections.get(number);
             int toRow = section.fromRow() + section.rows();
             if (section.kind() == BlockIndex.KIND
                     && section.column() == column
@@ -255,10 +255,10 @@ public final class SegmentReader {
                 cache.offerUnasked(column(column).slots().get(stripe), chunk, chunk.bytes());
             }
         }
-        List<Directory.Section> sections = shelf.directory.sections();
+        List<SegmentDirectory.Section> sections = shelf.directory.sections();
         try {
             for (int number = 0; number < sections.size(); number++) {
-                Directory.Section section = sections.get(number);
+                SegmentDirectory.Section section = sections.get(number);
                 if (section.fromRow() / Chunk.MAX_ROWS == stripe && columns.test(section.column()) && shelf.sections.get(number).isEmpty()) {
                     cache.offerUnasked(shelf.sections.get(number), loadWhole(section.extent()), section.extent().length());
                 }

@@ -21,24 +21,24 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Encodes rows as a segment, holding one stripe at a time. {@link Directory} describes the file. */
+/** Encodes rows as a segment, holding one stripe at a time. {@link SegmentDirectory} describes the file. */
 public final class SegmentWriter {
     /** The bytes that go before the chunks in the file, and what the catalog records of it. */
     public record Head(byte[] directory, long checksum, List<ColumnStatistics> statistics) {
         /** For a file in format 2 that ends in so many zeros. */
         public Head withPadding(long bytes) {
-            return new Head(Directory.withPadding(directory, bytes), checksum, statistics);
+            return new Head(SegmentDirectory.withPadding(directory, bytes), checksum, statistics);
         }
     }
 
-    private final Directory.Shape shape;
+    private final SegmentDirectory.Shape shape;
     private final int rows;
     private final SegmentFormat format;
     private final Consumer<byte[]> out;
     private final List<StatisticsCollector> collectors;
     private final List<ColumnPage> pages;
     private final Map<Integer, BlockIndex> indexes = new TreeMap<>();
-    private final List<Directory.Section> sections = new ArrayList<>();
+    private final List<SegmentDirectory.Section> sections = new ArrayList<>();
     private final ValueDigest digest = new ValueDigest();
     private final List<Batch> stripe = new ArrayList<>();
     private long stripeBytes;
@@ -55,7 +55,7 @@ public final class SegmentWriter {
         List<Type.Layout> layouts = Stream.concat(types.stream(), numbered ? Stream.of(Type.BIGINT) : Stream.empty())
                 .map(Type::layout)
                 .toList();
-        this.shape = new Directory.Shape(layouts, tiles, numbered);
+        this.shape = new SegmentDirectory.Shape(layouts, tiles, numbered);
         this.rows = tiles.rows();
         this.format = format;
         this.out = out;
@@ -113,8 +113,8 @@ public final class SegmentWriter {
         if (written != rows) {
             throw new IllegalStateException(written + " rows came for a segment of " + rows);
         }
-        Directory.Encoded directory = format instanceof SegmentFormat.Blocks
-                ? Directory.encode(shape, digest.value(), pages, sections, length)
+        SegmentDirectory.Encoded directory = format instanceof SegmentFormat.Blocks
+                ? SegmentDirectory.encode(shape, digest.value(), pages, sections, length)
                 : FirstDirectory.encode(shape, pages);
         List<ColumnStatistics> statistics = IntStream.range(0, pages.size() - (shape.numbered() ? 1 : 0))
                 .mapToObj(this::statisticsOf)
@@ -152,7 +152,7 @@ public final class SegmentWriter {
         if (written % BlockIndex.SECTION_ROWS == 0 || written == rows) {
             int from = (written - 1) / BlockIndex.SECTION_ROWS * BlockIndex.SECTION_ROWS;
             indexes.forEach((column, index) -> sections.add(
-                    new Directory.Section(BlockIndex.KIND, column, from, written - from, append(index.finish()))));
+                    new SegmentDirectory.Section(BlockIndex.KIND, column, from, written - from, append(index.finish()))));
         }
     }
 

@@ -139,7 +139,7 @@ class SegmentTest {
         System.arraycopy(own, length, longerDirectory, length + 1, own.length - length);
         LittleEndian.putLong(longerDirectory, Long.BYTES, length + 1);
         for (byte[] later : List.of(laterVersion, longerDirectory)) {
-            Directory.seal(later);
+            SegmentDirectory.seal(later);
             long checksum = numbers(1, 2, 3).checksum();
             Path file = Files.write(folder.resolve("segment"), later);
             AtomicInteger reports = new AtomicInteger();

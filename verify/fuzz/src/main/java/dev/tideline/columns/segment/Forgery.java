@@ -19,14 +19,14 @@ public record Forgery(byte[] bytes, long checksum) {
     /** Vouches for as much of the file as it says is its directory. */
     public static Forgery ofFile(byte[] input) {
         byte[] file = input.clone();
-        long claimed = file.length < Directory.PREFIX_BYTES ? 0 : LittleEndian.getLong(file, Long.BYTES);
+        long claimed = file.length < SegmentDirectory.PREFIX_BYTES ? 0 : LittleEndian.getLong(file, Long.BYTES);
         int length = Math.clamp(claimed, 0, file.length);
-        if (length != claimed || length < Directory.PREFIX_BYTES || file[7] == FirstDirectory.VERSION) {
+        if (length != claimed || length < SegmentDirectory.PREFIX_BYTES || file[7] == FirstDirectory.VERSION) {
             return new Forgery(file, Extent.checksum(file, 0, length));
         }
-        Directory.seal(file);
+        SegmentDirectory.seal(file);
         try {
-            return new Forgery(file, Directory.identity(file));
+            return new Forgery(file, SegmentDirectory.identity(file));
         } catch (MalformedException _) {
             return new Forgery(file, 0);
         }
@@ -64,12 +64,12 @@ public record Forgery(byte[] bytes, long checksum) {
         }
         PartsWriter.Written parts = out.finish();
         int length = parts.bytes().length;
-        Directory.Encoded directory = Directory.encode(
+        SegmentDirectory.Encoded directory = SegmentDirectory.encode(
                 shape(type, rows),
                 0,
                 List.of(new ColumnPage(
                         List.of(Extent.of(0, parts)), List.of(new ColumnStatistics(null, null, rows, 0, 0)))),
-                List.of(new Directory.Section(BlockIndex.KIND, 0, 0, rows, Extent.of(length, parts))),
+                List.of(new SegmentDirectory.Section(BlockIndex.KIND, 0, 0, rows, Extent.of(length, parts))),
                 2L * length);
         return joined(directory, parts.bytes(), parts.bytes());
     }
@@ -81,11 +81,11 @@ public record Forgery(byte[] bytes, long checksum) {
                 FirstDirectory.encode(shape(type, rows), List.of(new ColumnPage(List.of(extent), List.of()))), chunk);
     }
 
-    private static Directory.Shape shape(Type type, int rows) {
-        return new Directory.Shape(List.of(type.layout()), new TileIndex(rows), false);
+    private static SegmentDirectory.Shape shape(Type type, int rows) {
+        return new SegmentDirectory.Shape(List.of(type.layout()), new TileIndex(rows), false);
     }
 
-    private static Forgery joined(Directory.Encoded directory, byte[]... rest) {
+    private static Forgery joined(SegmentDirectory.Encoded directory, byte[]... rest) {
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         file.writeBytes(directory.bytes());
         Arrays.stream(rest).forEach(file::writeBytes);

@@ -37,8 +37,8 @@ import org.slf4j.LoggerFactory;
  * Does this node's share of rewriting the segments that are in format 1, or lack one of their table's indexes. A new
  * file has the same rows in the same places, on the same nodes, and is swapped in as a merge of one part.
  */
-public final class Rewriter {
-    private static final Logger LOG = LoggerFactory.getLogger(Rewriter.class);
+public final class SegmentRewriter {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentRewriter.class);
     private static final int IDLE_BEATS = 4;
     private static final int BEATS_AFTER_FAILURE = 60;
     private static final int MOST_SEGMENTS_IN_TURN = 64;
@@ -56,7 +56,7 @@ public final class Rewriter {
     private final Rewrites rewrites;
     private long resumeAtBeat;
 
-    public Rewriter(
+    public SegmentRewriter(
             Catalog catalog,
             PeerHealth peers,
             Uploads uploads,

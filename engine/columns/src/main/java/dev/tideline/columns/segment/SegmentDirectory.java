@@ -30,7 +30,7 @@ import java.util.List;
  * @param firstChunk where the chunks and sections begin
  * @param padding how many zeros the file ends in
  */
-record Directory(boolean inBlocks, Shape shape, Pages pages, List<Section> sections, long firstChunk, long padding) {
+record SegmentDirectory(boolean inBlocks, Shape shape, Pages pages, List<Section> sections, long firstChunk, long padding) {
     static final long MAGIC = 0x47_45_53_45_44_49_54L;
     static final int PREFIX_BYTES = 2 * Long.BYTES;
     private static final long VERSION = 2;
@@ -116,7 +116,7 @@ record Directory(boolean inBlocks, Shape shape, Pages pages, List<Section> secti
         LittleEndian.putLong(file, at, Extent.checksum(file, 0, at));
     }
 
-    static Directory read(Content content, long checksum) throws IOException {
+    static SegmentDirectory read(Content content, long checksum) throws IOException {
         long fileLength = content.length();
         byte[] start = content.read(0, Math.clamp(fileLength, PREFIX_BYTES, FIRST_READ_BYTES));
         long mark = LittleEndian.getLong(start, 0);
@@ -169,7 +169,7 @@ record Directory(boolean inBlocks, Shape shape, Pages pages, List<Section> secti
         return Math.min(Chunk.MAX_ROWS, rows() - stripe * Chunk.MAX_ROWS);
     }
 
-    private static Directory parse(byte[] bytes, int end, long checksum, long fileLength) throws IOException {
+    private static SegmentDirectory parse(byte[] bytes, int end, long checksum, long fileLength) throws IOException {
         WireReader in = new WireReader(bytes, PREFIX_BYTES, end);
         long padding = in.readFixed();
         Shape shape = readIdentity(in);
@@ -208,7 +208,7 @@ record Directory(boolean inBlocks, Shape shape, Pages pages, List<Section> secti
                     : page.read(content);
             return ColumnPage.decode(encoded, shape.layouts().get(column), rows, firstChunk);
         };
-        return new Directory(true, shape, reader, List.copyOf(sections), firstChunk, padding);
+        return new SegmentDirectory(true, shape, reader, List.copyOf(sections), firstChunk, padding);
     }
 
     private static Shape readIdentity(WireReader in) {

@@ -9,22 +9,22 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Checks every byte of a segment's file, from start to end, without decoding it. */
-final class Verifier {
+final class SegmentVerifier {
     private static final int PADDING_READ_BYTES = 1 << 20;
 
-    private Verifier() {}
+    private SegmentVerifier() {}
 
     /** Null if there is none. */
     static @Nullable Exception findFlaw(Content content, long checksum, LongConsumer afterRead) {
         try {
-            verify(content, Directory.read(content, checksum), afterRead);
+            verify(content, SegmentDirectory.read(content, checksum), afterRead);
             return null;
         } catch (IOException | MalformedException flaw) {
             return flaw;
         }
     }
 
-    private static void verify(Content content, Directory directory, LongConsumer afterRead) throws IOException {
+    private static void verify(Content content, SegmentDirectory directory, LongConsumer afterRead) throws IOException {
         List<Extent> extents = new ArrayList<>();
         for (int column = 0; column < directory.columns(); column++) {
             extents.addAll(directory.pages().read(content, column).chunks());
