@@ -124,7 +124,7 @@ public final class Node {
         MemoryBudget budget = new MemoryBudget(options.queryBytes(), cache::fitInto);
         Heap.whenCrowded(bytes -> {
             cache.shrink(bytes);
- storage.states().releaseMemory();
+            storage.states().releaseMemory();
             budget.easeOff();
         });
         Activity activity = new Activity(catalog, transport, budget);

@@ -1,9 +1,9 @@
 package dev.tideline.storage;
 
-import dev.tideline.columns.kept.StateFiles;
-import dev.tideline.columns.kept.KeptStates;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.columns.kept.KeptStates;
+import dev.tideline.columns.kept.StateFiles;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.PartitionRuns;
 import dev.tideline.columns.segment.SegmentReader;
@@ -39,10 +39,10 @@ import dev.tideline.storage.upkeep.Maintenance;
 import dev.tideline.storage.upkeep.Mover;
 import dev.tideline.storage.upkeep.Preloader;
 import dev.tideline.storage.upkeep.Reconciler;
-import dev.tideline.storage.upkeep.SegmentRewriter;
 import dev.tideline.storage.upkeep.Rollbacks;
 import dev.tideline.storage.upkeep.Salvage;
 import dev.tideline.storage.upkeep.Scrubber;
+import dev.tideline.storage.upkeep.SegmentRewriter;
 import dev.tideline.storage.upkeep.SpareCapacity;
 import dev.tideline.storage.upkeep.Survey;
 import dev.tideline.storage.upkeep.Sweeper;
@@ -93,7 +93,12 @@ public final class Storage implements SegmentSource, AutoCloseable {
         this.catalog = catalog;
         scratch = directory.resolve("scratch");
         background = new Background(options.beat());
-        store = new SegmentStore(directory.resolve(SEGMENTS), cache, new KeptStates(KeptStates.Limits.forHeap(Runtime.getRuntime().maxMemory()), new StateFiles(directory.resolve("states"), background.pool("states", 1))));
+        store = new SegmentStore(
+                directory.resolve(SEGMENTS),
+                cache,
+                new KeptStates(
+                        KeptStates.Limits.forHeap(Runtime.getRuntime().maxMemory()),
+                        new StateFiles(directory.resolve("states"), background.pool("states", 1))));
         memory = new LoadMemory(options.bufferBytes(), options.segmentBytes());
         peers = new PeerHealth(catalog);
         pins = new Pins(transport, catalog, peers);
@@ -151,7 +156,9 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("tiler", whenServing(tiler::tend));
         background.everyBeat(
                 "rewriter",
-                whenServing(new SegmentRewriter(catalog, peers, uploads, store, replicator, memory, scratch, rewrites)::tend));
+                whenServing(
+                        new SegmentRewriter(catalog, peers, uploads, store, replicator, memory, scratch, rewrites)
+                                ::tend));
     }
 
     /** Whether there are segment files in a folder, before a storage is started on it. */
@@ -180,9 +187,9 @@ public final class Storage implements SegmentSource, AutoCloseable {
     }
 
     @Override
- public KeptStates states() {
- return store.states();
- }
+    public KeptStates states() {
+        return store.states();
+    }
 
     @Override
     public SegmentReader open(long id, long checksum) {

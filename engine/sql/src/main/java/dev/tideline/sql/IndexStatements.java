@@ -1,14 +1,8 @@
 package dev.tideline.sql;
 
 import dev.tideline.columns.SqlException;
-import dev.tideline.columns.SqlState;
-import dev.tideline.sql.ObjectStatement.Action;
-import dev.tideline.sql.ObjectStatement.Kind;
-import dev.tideline.sql.parse.TypeGrammar;
 import dev.tideline.sql.syntax.TableNames;
-import dev.tideline.sql.syntax.Token;
 import dev.tideline.sql.syntax.Tokens;
-import dev.tideline.sql.syntax.TypeName;
 import java.util.List;
 import java.util.Optional;
 

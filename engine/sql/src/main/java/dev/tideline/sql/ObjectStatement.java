@@ -27,7 +27,8 @@ public sealed interface ObjectStatement {
     /** Without a text, it takes the comment away. */
     record Comment(Kind kind, String name, Optional<String> column, Optional<String> text) implements ObjectStatement {}
 
-    record CreateIndex(Optional<String> name, boolean ifNotExists, String table, List<String> columns) implements ObjectStatement {}
+    record CreateIndex(Optional<String> name, boolean ifNotExists, String table, List<String> columns)
+            implements ObjectStatement {}
 
     record DropIndex(List<String> names, boolean ifExists) implements ObjectStatement {}
 

@@ -1,20 +1,14 @@
 package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.state.CatalogObject;
-import dev.tideline.catalog.state.CatalogObject.Kind;
-import dev.tideline.catalog.state.Command;
-import dev.tideline.catalog.state.Details;
-import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.columns.table.RelationName;
-import dev.tideline.server.access.SearchPath;
-import dev.tideline.sql.ObjectStatement;
-import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.columns.table.Index;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.server.system.Viewer;
+import dev.tideline.sql.ObjectStatement;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,9 +1,5 @@
 package dev.tideline.server.system;
 
-import java.util.function.IntFunction;
-import dev.tideline.columns.table.ColumnStatistics;
-import dev.tideline.columns.table.TableSnapshot;
-import dev.tideline.columns.table.Index;
 import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.INTEGER;
@@ -17,9 +13,12 @@ import dev.tideline.catalog.state.User;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Index;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.access.SearchPath;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -27,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -79,7 +79,9 @@ final class ObjectTables {
 
     private record Indexed(RelationName table, TableSnapshot content, Index index) {
         String columnNames() {
-            return index.columns().stream().map(column -> content.table().column(column).name()).collect(Collectors.joining(", "));
+            return index.columns().stream()
+                    .map(column -> content.table().column(column).name())
+                    .collect(Collectors.joining(", "));
         }
 
         long segmentsToIndex() {
@@ -91,7 +93,8 @@ final class ObjectTables {
         }
 
         private boolean isIn(IntFunction<ColumnStatistics> statistics) {
-            return index.columns().stream().allMatch(column -> statistics.apply(column).has(ColumnStatistics.INDEXED));
+            return index.columns().stream()
+                    .allMatch(column -> statistics.apply(column).has(ColumnStatistics.INDEXED));
         }
     }
 
@@ -291,7 +294,8 @@ final class ObjectTables {
         return known(viewer)
                 .flatMap(relation -> viewer.get().table(relation.id()).stream())
                 .flatMap(content -> content.table().indexes().stream()
-                        .map(index -> new Indexed(RelationName.of(content.table().name()), content, index)));
+                        .map(index ->
+                                new Indexed(RelationName.of(content.table().name()), content, index)));
     }
 
     private static Stream<CatalogObject> known(Viewer viewer) {

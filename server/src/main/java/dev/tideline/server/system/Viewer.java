@@ -1,6 +1,5 @@
 package dev.tideline.server.system;
 
-import java.util.List;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.Permissions;
@@ -9,6 +8,7 @@ import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.SearchPath;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +68,8 @@ public final class Viewer implements Supplier<CatalogState> {
     /** The schemas in which to look for an object of this name, in order. */
     public List<String> schemasOf(String written) {
         return written.contains(".")
-                ? qualified(RelationName.of(written)).map(RelationName::schema).stream().toList()
+                ? qualified(RelationName.of(written)).map(RelationName::schema).stream()
+                        .toList()
                 : path.searched(account.name(), this::mayUse);
     }
 

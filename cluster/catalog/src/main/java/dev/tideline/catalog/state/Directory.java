@@ -65,13 +65,15 @@ public final class Directory {
     public Optional<CatalogObject> tableOfIndex(String schema, String index) {
         return relationsIn(schema).stream()
                 .filter(relation -> relation.kind() == CatalogObject.Kind.TABLE
-                        && definition(relation).indexes().stream().anyMatch(own -> own.name().equals(index)))
+                        && definition(relation).indexes().stream()
+                                .anyMatch(own -> own.name().equals(index)))
                 .findFirst();
     }
 
     /** Whether a table, a view or an index of the schema has it. */
     public boolean hasName(String schema, String name) {
-        return relation(new RelationName(schema, name).key()).isPresent() || tableOfIndex(schema, name).isPresent();
+        return relation(new RelationName(schema, name).key()).isPresent()
+                || tableOfIndex(schema, name).isPresent();
     }
 
     public Optional<CatalogObject> find(long id) {

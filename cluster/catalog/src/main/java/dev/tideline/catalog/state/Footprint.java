@@ -79,7 +79,9 @@ public final class Footprint {
 
     static long of(Table table) {
         return table(table.name(), table.columns(), table.partitions())
-                + table.indexes().stream().mapToLong(index -> OBJECT + text(index.name())).sum()
+                + table.indexes().stream()
+                        .mapToLong(index -> OBJECT + text(index.name()))
+                        .sum()
                 + table.alterations().stream()
                         .mapToLong(change ->
                                 change instanceof Alteration.Added added && added.value() instanceof String value

@@ -10,7 +10,8 @@ import java.util.stream.Stream;
 record IndexRules(Directory directory, CatalogObject relation) {
     Directory create(Index index) {
         if (relation.kind() != CatalogObject.Kind.TABLE) {
-            throw new Refusal(SqlState.WRONG_OBJECT_TYPE, "cannot create index on relation \"" + relation.name() + "\"");
+            throw new Refusal(
+                    SqlState.WRONG_OBJECT_TYPE, "cannot create index on relation \"" + relation.name() + "\"");
         }
         Table table = directory.definition(relation);
         CommandRules.require(!index.columns().isEmpty(), "an index has no columns");
@@ -18,9 +19,14 @@ record IndexRules(Directory directory, CatalogObject relation) {
         if (directory.hasName(relation.schema(), index.name())) {
             throw new Refusal(SqlState.DUPLICATE_TABLE, "relation \"" + index.name() + "\" already exists");
         }
-        List<Index> all = Stream.concat(table.indexes().stream(), Stream.of(index)).toList();
+        List<Index> all =
+                Stream.concat(table.indexes().stream(), Stream.of(index)).toList();
         if (all.size() > Index.MOST_OF_A_TABLE
-                || all.stream().flatMap(each -> each.columns().stream()).distinct().count() > Index.MOST_INDEXED_COLUMNS) {
+                || all.stream()
+                                .flatMap(each -> each.columns().stream())
+                                .distinct()
+                                .count()
+                        > Index.MOST_INDEXED_COLUMNS) {
             throw new Refusal(
                     SqlState.RESOURCE_LIMIT,
                     "A table may have at most %d indexes, on at most %d columns in all."
@@ -31,7 +37,9 @@ record IndexRules(Directory directory, CatalogObject relation) {
 
     Directory drop(String name) {
         Table table = directory.definition(relation);
-        List<Index> left = table.indexes().stream().filter(index -> !index.name().equals(name)).toList();
+        List<Index> left = table.indexes().stream()
+                .filter(index -> !index.name().equals(name))
+                .toList();
         if (left.size() == table.indexes().size()) {
             throw new Refusal(SqlState.UNDEFINED_OBJECT, "index \"" + name + "\" does not exist");
         }

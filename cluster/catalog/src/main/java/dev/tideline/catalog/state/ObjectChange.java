@@ -1,8 +1,8 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.table.Index;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Index;
 import java.util.List;
 import java.util.Optional;
 

@@ -35,7 +35,8 @@ final class ObjectRules {
             case ObjectChange.SetFutureGrants grants -> setFutureGrants(grants);
             case ObjectChange.Comment(long object, int column, Optional<String> text) ->
                 comment(owned(object), column, text);
-            case ObjectChange.CreateIndex create -> new IndexRules(directory, owned(create.table())).create(create.index());
+            case ObjectChange.CreateIndex create ->
+                new IndexRules(directory, owned(create.table())).create(create.index());
             case ObjectChange.DropIndex(long table, String name) -> new IndexRules(directory, owned(table)).drop(name);
             case ObjectChange.ColumnChange column ->
                 new ColumnRules(directory, owned(column.relation()), version).apply(column);

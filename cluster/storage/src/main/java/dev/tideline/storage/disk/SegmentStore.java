@@ -1,7 +1,7 @@
 package dev.tideline.storage.disk;
 
-import dev.tideline.columns.kept.KeptStates;
 import dev.tideline.columns.DiskWatch;
+import dev.tideline.columns.kept.KeptStates;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.NotReadException;
 import dev.tideline.columns.segment.SegmentReader;
@@ -79,9 +79,9 @@ public final class SegmentStore implements SegmentSource {
     }
 
     @Override
- public KeptStates states() {
- return states;
- }
+    public KeptStates states() {
+        return states;
+    }
 
     /** The copy of a segment, unless there is none or it is known to be damaged. */
     public Optional<ReplicaFile> goodCopy(long id, long checksum) {
@@ -222,7 +222,7 @@ public final class SegmentStore implements SegmentSource {
             Files.deleteIfExists(copy.path());
             copies.remove(copy.segment());
             cache.forget(copy.path(), copy.checksum());
- states.forget(copy.segment());
+            states.forget(copy.segment());
         }
     }
 

@@ -1,20 +1,18 @@
 package dev.tideline.storage.upkeep;
 
-import java.util.stream.IntStream;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentUnavailableException;
-import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.disk.SegmentStore;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
-import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -67,13 +65,17 @@ public final class Preloader {
 
     private void listUnread() {
         Collection<TableSnapshot> tables = catalog.local().snapshot().tables().values();
-        boolean allFit = cache.couldHold(
-                tables.stream().flatMap(this::ownPages).mapToLong(SegmentPage::plainBytes).sum());
+        boolean allFit = cache.couldHold(tables.stream()
+                .flatMap(this::ownPages)
+                .mapToLong(SegmentPage::plainBytes)
+                .sum());
         for (TableSnapshot table : tables) {
             long id = table.table().id();
             IntPredicate columns = column -> allFit || cache.isInUse(id, column);
             if (IntStream.range(0, table.table().columns().size()).anyMatch(columns)) {
-                ownPages(table).flatMap(page -> page.segments().stream()).forEach(segment -> unread.add(new Wanted(segment.id(), segment.checksum(), columns)));
+                ownPages(table)
+                        .flatMap(page -> page.segments().stream())
+                        .forEach(segment -> unread.add(new Wanted(segment.id(), segment.checksum(), columns)));
             }
         }
     }

@@ -1,10 +1,8 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.storage.deletes.Rewrites;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
-import dev.tideline.catalog.state.Command;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.segment.SegmentFormat;
@@ -17,6 +15,7 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Uploads;
+import dev.tideline.storage.deletes.Rewrites;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.shipping.ReplicationFile;
@@ -63,8 +62,9 @@ public final class SegmentRewriter {
             SegmentStore store,
             Replicator replicator,
             LoadMemory memory,
-            Path scratch, Rewrites rewrites) {
- this.rewrites = rewrites;
+            Path scratch,
+            Rewrites rewrites) {
+        this.rewrites = rewrites;
         this.catalog = catalog;
         this.peers = peers;
         this.uploads = uploads;
@@ -151,7 +151,8 @@ public final class SegmentRewriter {
                 if (shipped.replicas().size() < COPIES) {
                     return false;
                 }
-rewrites.merge(ticket.upload(), table.id(), List.of(new Rewrites.Rewrite(List.of(old), List.of(shipped))));
+                rewrites.merge(
+                        ticket.upload(), table.id(), List.of(new Rewrites.Rewrite(List.of(old), List.of(shipped))));
                 return catalog.local().segment(old.id()).isEmpty();
             }
         }

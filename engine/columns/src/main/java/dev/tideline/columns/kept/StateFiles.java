@@ -40,7 +40,8 @@ public final class StateFiles {
 
     /** Returns at once. {@code then} gets nothing if the state could not be written. */
     void write(long file, long offset, Fingerprint key, byte[] state, Consumer<Optional<Place>> then) {
-        writer.execute(() -> then.accept(tryToWrite(new Place(file, offset, state.length, checksum(key, state)), state)));
+        writer.execute(() ->
+                then.accept(tryToWrite(new Place(file, offset, state.length, checksum(key, state)), state)));
     }
 
     /** Empty if it is damaged, or the disk fails or hangs. */
@@ -87,7 +88,10 @@ public final class StateFiles {
 
     private static int checksum(Fingerprint key, byte[] state) {
         CRC32C crc = new CRC32C();
-        crc.update(ByteBuffer.allocate(2 * Long.BYTES).putLong(key.high()).putLong(key.low()).array());
+        crc.update(ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(key.high())
+                .putLong(key.low())
+                .array());
         crc.update(state);
         return (int) crc.getValue();
     }

@@ -1,6 +1,5 @@
 package dev.tideline.columns.segment;
 
-import java.util.Set;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.Parts;
 import java.lang.ref.SoftReference;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;

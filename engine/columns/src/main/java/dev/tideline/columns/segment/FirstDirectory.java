@@ -77,7 +77,8 @@ final class FirstDirectory {
             throw new IOException("it has the wrong length");
         }
         SegmentDirectory.Pages pages = (_, column) -> new ColumnPage(columns.get(column), List.of());
-        return new SegmentDirectory(false, new SegmentDirectory.Shape(layouts, tiles, numbered), pages, List.of(), length, 0);
+        return new SegmentDirectory(
+                false, new SegmentDirectory.Shape(layouts, tiles, numbered), pages, List.of(), length, 0);
     }
 
     private static int nextSection(WireReader in) {

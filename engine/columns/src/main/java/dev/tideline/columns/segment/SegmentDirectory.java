@@ -30,7 +30,8 @@ import java.util.List;
  * @param firstChunk where the chunks and sections begin
  * @param padding how many zeros the file ends in
  */
-record SegmentDirectory(boolean inBlocks, Shape shape, Pages pages, List<Section> sections, long firstChunk, long padding) {
+record SegmentDirectory(
+        boolean inBlocks, Shape shape, Pages pages, List<Section> sections, long firstChunk, long padding) {
     static final long MAGIC = 0x47_45_53_45_44_49_54L;
     static final int PREFIX_BYTES = 2 * Long.BYTES;
     private static final long VERSION = 2;

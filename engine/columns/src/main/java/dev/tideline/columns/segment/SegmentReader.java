@@ -1,6 +1,5 @@
 package dev.tideline.columns.segment;
 
-import java.util.function.IntPredicate;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.DiskWatch;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -259,8 +259,13 @@ public final class SegmentReader {
         try {
             for (int number = 0; number < sections.size(); number++) {
                 SegmentDirectory.Section section = sections.get(number);
-                if (section.fromRow() / Chunk.MAX_ROWS == stripe && columns.test(section.column()) && shelf.sections.get(number).isEmpty()) {
-                    cache.offerUnasked(shelf.sections.get(number), loadWhole(section.extent()), section.extent().length());
+                if (section.fromRow() / Chunk.MAX_ROWS == stripe
+                        && columns.test(section.column())
+                        && shelf.sections.get(number).isEmpty()) {
+                    cache.offerUnasked(
+                            shelf.sections.get(number),
+                            loadWhole(section.extent()),
+                            section.extent().length());
                 }
             }
         } catch (IOException | MalformedException failure) {

@@ -13,8 +13,8 @@ public interface SegmentSource {
 
     /** What has been computed from them. */
     default KeptStates states() {
- return KeptStates.NONE;
- }
+        return KeptStates.NONE;
+    }
 
     /**
      * Readies a fresh segment, so that it can be opened here for a while and read by partition. A source that can reach

@@ -151,8 +151,8 @@ public final class SegmentWriter {
         }
         if (written % BlockIndex.SECTION_ROWS == 0 || written == rows) {
             int from = (written - 1) / BlockIndex.SECTION_ROWS * BlockIndex.SECTION_ROWS;
-            indexes.forEach((column, index) -> sections.add(
-                    new SegmentDirectory.Section(BlockIndex.KIND, column, from, written - from, append(index.finish()))));
+            indexes.forEach((column, index) -> sections.add(new SegmentDirectory.Section(
+                    BlockIndex.KIND, column, from, written - from, append(index.finish()))));
         }
     }
 

@@ -198,7 +198,10 @@ public final class SegmentPage {
     /** The sum of {@link Segment#plainBytes}. */
     public long plainBytes() {
         if (plainBytes == 0) {
-            plainBytes = bytes + IntStream.range(0, columns).mapToLong(column -> statistics(column).textBytes()).sum();
+            plainBytes = bytes
+                    + IntStream.range(0, columns)
+                            .mapToLong(column -> statistics(column).textBytes())
+                            .sum();
         }
         return plainBytes;
     }

@@ -29,7 +29,7 @@ public record Table(
         List<Integer> partitionKey,
         int partitions,
         @Since(6) List<Alteration> alterations,
- @Since(6) List<Index> indexes) {
+        @Since(6) List<Index> indexes) {
     public static final int MOST_PARTITIONS = 65536;
 
     /** As in PostgreSQL. Tables that earlier builds made may have more. */
@@ -63,9 +63,10 @@ public record Table(
 
     public Table withColumns(List<Column> changed, Alteration why) {
         return with(
-                name,
-                changed,
-                Stream.concat(alterations.stream(), Stream.of(why)).toList()).withIndexes(indexesAfter(why));
+                        name,
+                        changed,
+                        Stream.concat(alterations.stream(), Stream.of(why)).toList())
+                .withIndexes(indexesAfter(why));
     }
 
     public Table withIndexes(List<Index> changed) {
@@ -76,10 +77,18 @@ public record Table(
     private List<Index> indexesAfter(Alteration change) {
         return switch (change) {
             case Alteration.Added _ -> indexes;
-            case Alteration.Dropped(int column) -> indexes.stream().filter(index -> !index.columns().contains(column)).toList();
-            case Alteration.Widened(int column, int from) -> indexes.stream()
-                    .map(index -> new Index(index.name(), index.columns().stream().map(own -> own == from ? column : own).toList()))
-                    .toList();
+            case Alteration.Dropped(int column) ->
+                indexes.stream()
+                        .filter(index -> !index.columns().contains(column))
+                        .toList();
+            case Alteration.Widened(int column, int from) ->
+                indexes.stream()
+                        .map(index -> new Index(
+                                index.name(),
+                                index.columns().stream()
+                                        .map(own -> own == from ? column : own)
+                                        .toList()))
+                        .toList();
         };
     }
 
@@ -109,7 +118,11 @@ public record Table(
 
     /** The columns of which a new segment has indexes. */
     public List<Integer> indexedColumns() {
-        return indexes.isEmpty() ? partitionKey : Stream.concat(partitionKey.stream(), indexes.stream().flatMap(index -> index.columns().stream())).distinct().toList();
+        return indexes.isEmpty()
+                ? partitionKey
+                : Stream.concat(partitionKey.stream(), indexes.stream().flatMap(index -> index.columns().stream()))
+                        .distinct()
+                        .toList();
     }
 
     /** What made a column; null if the table has always had it. */

@@ -74,7 +74,8 @@ class KeptStatesTest {
                 case 0 -> states.forget(number % 4);
                 case 1 -> states.releaseMemory();
                 default -> {
-                    states.find(number % 4, key(number)).ifPresent(state -> assertThat(state).isEqualTo(state(number)));
+                    states.find(number % 4, key(number))
+                            .ifPresent(state -> assertThat(state).isEqualTo(state(number)));
                     states.keep(number % 4, key(number), state(number), true);
                 }
             }

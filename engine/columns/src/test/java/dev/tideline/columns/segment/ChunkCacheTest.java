@@ -114,7 +114,9 @@ class ChunkCacheTest {
     @Test
     void whatWasOnlyPreloadedGivesWayAtOnce() {
         ChunkCache cache = cacheFor(40);
-        IntStream.range(0, 40).forEach(number -> SegmentReader.open(folder.resolve("" + number), checksums[number], cache, () -> {}).preload(0, _ -> true));
+        IntStream.range(0, 40)
+                .forEach(number -> SegmentReader.open(folder.resolve("" + number), checksums[number], cache, () -> {})
+                        .preload(0, _ -> true));
         hitsInScan(cache, 60, 80);
         assertThat(hitsInScan(cache, 60, 80)).isGreaterThanOrEqualTo(18);
     }

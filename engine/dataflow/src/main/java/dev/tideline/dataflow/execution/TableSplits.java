@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.execution;
 
-import dev.tideline.plan.estimate.Pruning;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.dataflow.gateway.Pipeline;
@@ -10,6 +9,7 @@ import dev.tideline.dataflow.protocol.SplitListing;
 import dev.tideline.dataflow.roster.FreshScans;
 import dev.tideline.dataflow.roster.ScanSplits;
 import dev.tideline.dataflow.roster.ScannedPartition;
+import dev.tideline.plan.estimate.Pruning;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
@@ -120,11 +120,14 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
         int order =
                 scan.cut() instanceof Operation.Scan.LowestFirst(int ordinal) ? ordinal : SplitListing.Cut.AS_ARRIVED;
         SegmentList segments = segments(id);
-        boolean usesIndex = scan.cut() instanceof Operation.Scan.RowRanges && Pruning.usesIndex(scan.scan(), scan.condition());
+        boolean usesIndex =
+                scan.cut() instanceof Operation.Scan.RowRanges && Pruning.usesIndex(scan.scan(), scan.condition());
         return segments.derived(
                 new Cutting(order, nodeCount, usesIndex),
                 ScanSplits.class,
-                () -> usesIndex ? ScanSplits.byIndexSection(segments.slices()) : ScanSplits.byMorsel(segments.slices(), order, nodeCount));
+                () -> usesIndex
+                        ? ScanSplits.byIndexSection(segments.slices())
+                        : ScanSplits.byMorsel(segments.slices(), order, nodeCount));
     }
 
     private SegmentList segments(int scan) {

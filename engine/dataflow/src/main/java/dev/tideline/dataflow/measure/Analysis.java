@@ -111,7 +111,8 @@ public final class Analysis {
                         Math.max(1, account.passes),
                         account.attempts.tasks(),
                         account.attempts.retries(),
-                        account.attempts.hedges(), account.reusedRows));
+                        account.attempts.hedges(),
+                        account.reusedRows));
     }
 
     long now() {

@@ -20,9 +20,9 @@ public final class JobMeter {
     private long lateSince = StepAccount.NEVER;
 
     /** @param consumer the step for which workers merge or sort the job's rows, or null
- * @param scan the step that reads the job's source, or null */
+     * @param scan the step that reads the job's source, or null */
     JobMeter(Analysis analysis, List<Optional<StepAccount>> operators, StepAccount consumer, StepAccount scan) {
- this.scan = scan;
+        this.scan = scan;
         this.analysis = analysis;
         this.operators = operators;
         this.consumer = consumer;

@@ -28,7 +28,8 @@ final class Fingerprinter {
     /** A component of a record. */
     record Part(Class<?> owner, String name) {
         Part {
-            if (Arrays.stream(owner.getRecordComponents()).noneMatch(own -> own.getName().equals(name))) {
+            if (Arrays.stream(owner.getRecordComponents())
+                    .noneMatch(own -> own.getName().equals(name))) {
                 throw new IllegalArgumentException(owner + " has no component " + name);
             }
         }

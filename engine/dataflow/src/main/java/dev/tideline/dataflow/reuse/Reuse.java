@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.reuse;
 
-import java.util.function.Supplier;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.kept.Fingerprint;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +110,8 @@ public final class Reuse {
             long most = Math.max(ALWAYS_SMALL_BYTES, values / VALUES_PER_STATE_BYTE);
             // Encoding narrows numbers, by up to eight times.
             Optional<byte[]> encoded = state.get()
-                    .filter(made -> made.batches().stream().mapToLong(Batches::rowBytes).sum() <= Long.BYTES * most)
+                    .filter(made ->
+                            made.batches().stream().mapToLong(Batches::rowBytes).sum() <= Long.BYTES * most)
                     .map(STATES::encode)
                     .filter(bytes -> bytes.length <= most);
             if (encoded.isPresent()) {

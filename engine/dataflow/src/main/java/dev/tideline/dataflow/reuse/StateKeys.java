@@ -88,7 +88,8 @@ final class StateKeys {
 
     /** What is done to a morsel's rows, short of the rows that they are joined with. */
     Fingerprint computation(BitSet openConjuncts) {
-        return fingerprinter.of(new Computation(job, openConjuncts.stream().mapToObj(conjunctPrints::get).toList()));
+        return fingerprinter.of(new Computation(
+                job, openConjuncts.stream().mapToObj(conjunctPrints::get).toList()));
     }
 
     Fingerprint key(Fingerprint computation, SplitData.Scan split) {

@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.schedule;
 
-import java.util.Arrays;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Split;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -49,7 +49,10 @@ final class Backlog {
         this.splits = splits;
         this.affinity = affinity;
         this.weights = weights;
-        long nodes = splits.stream().flatMap(split -> split.replicas().stream()).distinct().count();
+        long nodes = splits.stream()
+                .flatMap(split -> split.replicas().stream())
+                .distinct()
+                .count();
         this.fullWeight = Arrays.stream(weights).sum() / Math.max(1, nodes) * 9 / 8;
         this.leastNanos = Tempo.of(host).portionNanos();
         this.leastPortion = host.sizes().leastPortionRows();
@@ -64,13 +67,15 @@ final class Backlog {
         Share lightest = null;
         int bestRank = Rank.UNUSABLE;
         boolean hasHome = !inOrder && !affinity.applies() && Homes.applyTo(splits.get(split));
-        for (int node : hasHome ? Homes.inOrder(splits.get(split)) : splits.get(split).replicas()) {
+        for (int node :
+                hasHome ? Homes.inOrder(splits.get(split)) : splits.get(split).replicas()) {
             int nodeRank = rank.applyAsInt(node);
             if (nodeRank == Rank.UNUSABLE || nodeRank > bestRank) {
                 continue;
             }
             Share share = shares.computeIfAbsent(node, _ -> new Share());
-            if (nodeRank < bestRank || !inOrder && (!hasHome || lightest.weight >= fullWeight) && suitsBetter(split, share, lightest)) {
+            if (nodeRank < bestRank
+                    || !inOrder && (!hasHome || lightest.weight >= fullWeight) && suitsBetter(split, share, lightest)) {
                 lightest = share;
                 bestRank = nodeRank;
             }

@@ -18,7 +18,9 @@ final class Homes {
     private Homes() {}
 
     static boolean applyTo(Split split) {
-        return split.work() instanceof SplitData.Scan scan && scan.morsels().size() == 1 && scan.neighbours().isEmpty();
+        return split.work() instanceof SplitData.Scan scan
+                && scan.morsels().size() == 1
+                && scan.neighbours().isEmpty();
     }
 
     /** Its replicas, home first. */

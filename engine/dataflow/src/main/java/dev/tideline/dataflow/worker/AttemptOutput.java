@@ -1,8 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.dataflow.reuse.Reuse;
-import java.util.stream.Stream;
-import java.util.Optional;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.MemoryBudget;
@@ -12,13 +9,16 @@ import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.reuse.Reuse;
 import dev.tideline.dataflow.shuffle.Run;
 import dev.tideline.dataflow.shuffle.ShuffleStore;
 import dev.tideline.operators.group.GroupingInput;
 import dev.tideline.plan.physical.OutputForm;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * One attempt's rows, kept apart until it has succeeded. A join can make a great many of them from one morsel. So
@@ -147,7 +147,8 @@ final class AttemptOutput implements AutoCloseable {
             finished = combined.drain();
             combined = null;
         }
-        return Optional.of(new Reuse.State(Stream.concat(loose.stream(), finished.stream()).toList()));
+        return Optional.of(
+                new Reuse.State(Stream.concat(loose.stream(), finished.stream()).toList()));
     }
 
     /** Takes what an earlier attempt's {@link #state} was, in place of any rows. */
@@ -169,7 +170,7 @@ final class AttemptOutput implements AutoCloseable {
     /** Gives the rest of the rows. */
     void pourInto(Collector collector) {
         takeLoose().forEach(collector::add);
- finished.forEach(collector::merge);
+        finished.forEach(collector::merge);
         if (combined != null) {
             combined.drain().forEach(collector::merge);
         }
@@ -180,7 +181,7 @@ final class AttemptOutput implements AutoCloseable {
     public void close() {
         store.discard(takeParts());
         loose.clear();
- finished = List.of();
+        finished = List.of();
         combined = null;
     }
 

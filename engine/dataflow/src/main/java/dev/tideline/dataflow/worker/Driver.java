@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.dataflow.reuse.Reuse;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -18,6 +17,7 @@ import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Message.Returned.Reason;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.SplitData;
+import dev.tideline.dataflow.reuse.Reuse;
 import dev.tideline.dataflow.write.SegmentMaker;
 import dev.tideline.dataflow.write.UnsentSegments;
 import dev.tideline.operators.scan.Scanner;
@@ -96,12 +96,14 @@ final class Driver {
     void run(Task task, MemoryBudget scratch) {
         Job job = taskQueue.fragment().job();
         try {
-            Reuse.Slot slot = taskQueue.isRollCall() ? Reuse.Slot.NONE : taskQueue.reuse().slot(task.work());
+            Reuse.Slot slot =
+                    taskQueue.isRollCall() ? Reuse.Slot.NONE : taskQueue.reuse().slot(task.work());
             hasReused |= slot.isQuick() && taskQueue.reuse().expectsHits();
             if (taskQueue.putsOff(task, slot.isQuick())) {
                 return;
             }
-            InjectedFailure injectedFailure = InjectedFailure.draw(host, job.policy().failureRate());
+            InjectedFailure injectedFailure =
+                    InjectedFailure.draw(host, job.policy().failureRate());
             if (job.output().route() instanceof OutputSpec.Route.Store route) {
                 write(task, route, injectedFailure, scratch);
             } else {
@@ -201,7 +203,8 @@ final class Driver {
     }
 
     private void reuse(Task task, Reuse.State kept, InjectedFailure injectedFailure, AttemptOutput result) {
-        List.of(InjectedFailure.BEFORE_READING, InjectedFailure.MIDWAY, InjectedFailure.BEFORE_DELIVERY).forEach(injectedFailure::failAt);
+        List.of(InjectedFailure.BEFORE_READING, InjectedFailure.MIDWAY, InjectedFailure.BEFORE_DELIVERY)
+                .forEach(injectedFailure::failAt);
         result.restore(kept);
         result.gauges().reused(task.work().weight());
     }
@@ -242,9 +245,9 @@ final class Driver {
             apart = null;
         }
         // Were this node hedged while it reads, whatever it had not delivered would be read by another.
- boolean endsHits = hasReused && taskQueue.hasOnlyMisses();
- hasReused &= !endsHits;
- if (first != null && (next == null || endsHits || isDue(first))) {
+        boolean endsHits = hasReused && taskQueue.hasOnlyMisses();
+        hasReused &= !endsHits;
+        if (first != null && (next == null || endsHits || isDue(first))) {
             taskQueue.deliver(first);
             first = null;
             earlyInterval = Math.clamp(3 * earlyInterval, Tempo.of(host).earlyNanos(), MOST_EARLY_INTERVAL);

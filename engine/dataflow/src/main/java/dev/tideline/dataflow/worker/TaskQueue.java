@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.dataflow.protocol.Job;
-import dev.tideline.dataflow.reuse.Reuse;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.FullHeapException;
@@ -18,6 +16,7 @@ import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.ProcessorMeter;
 import dev.tideline.dataflow.protocol.Errors;
+import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Message.Returned.Reason;
@@ -27,6 +26,7 @@ import dev.tideline.dataflow.protocol.Readings;
 import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.TaskOutput;
+import dev.tideline.dataflow.reuse.Reuse;
 import dev.tideline.dataflow.shuffle.FetchRequests;
 import dev.tideline.dataflow.shuffle.ShuffleStore;
 import dev.tideline.dataflow.write.UnsentSegments;
@@ -104,7 +104,7 @@ final class TaskQueue {
             IntFunction<IndexCache> indexes,
             Siblings siblings) {
         this.siblings = siblings;
- this.segments = segments;
+        this.segments = segments;
         this.alone = siblings.runAlone();
         this.post = requests.post();
         this.host = post.host();
@@ -252,8 +252,8 @@ final class TaskQueue {
                     // Broadcast rows stay here both encoded and decoded.
                     budget.reserve(2L * definition.length);
                     Job job = Outbox.JOBS.decode(definition);
- reuse = new Reuse(job, segments);
- fragment = new Fragment(job, budget);
+                    reuse = new Reuse(job, segments);
+                    fragment = new Fragment(job, budget);
                 }
             }
         }
@@ -526,7 +526,8 @@ final class TaskQueue {
             running.incrementAndGet();
             if (queuedWeight <= reportBelowWeight) {
                 reportBelowWeight = 0;
-                post.reply(new Message.Progress(id, sequence, queuedWeight, host.computeBacklog(), siblings.load(), hitsFirst.areMostHits()));
+                post.reply(new Message.Progress(
+                        id, sequence, queuedWeight, host.computeBacklog(), siblings.load(), hitsFirst.areMostHits()));
             }
             queuedWeight -= task.work().weight();
         }
@@ -538,7 +539,7 @@ final class TaskQueue {
             return pass.prepare(readAhead);
         }
         boolean mayHit = reuse != null && reuse.expectsHits() && !hasOnlyMisses();
- return rollCall || mayHit ? null : readAhead.prepare(queue);
+        return rollCall || mayHit ? null : readAhead.prepare(queue);
     }
 
     private synchronized PartitionPass awaitedPass() {

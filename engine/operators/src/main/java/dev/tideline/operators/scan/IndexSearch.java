@@ -1,10 +1,10 @@
 package dev.tideline.operators.scan;
 
-import dev.tideline.columns.segment.BlockIndex;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.RowMask;
+import dev.tideline.columns.segment.BlockIndex;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.plan.Plan;
 import java.util.List;

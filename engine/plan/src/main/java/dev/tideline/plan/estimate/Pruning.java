@@ -1,9 +1,9 @@
 package dev.tideline.plan.estimate;
 
-import dev.tideline.columns.segment.BlockIndex;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.segment.BlockIndex;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.columns.table.SegmentPage;

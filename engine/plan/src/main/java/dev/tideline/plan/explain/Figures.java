@@ -19,7 +19,8 @@ public record Figures(
         int passes,
         long tasks,
         long retries,
-        long hedges, long reusedRows) {
+        long hedges,
+        long reusedRows) {
 
     String text() {
         String attempts = "; %s, %s, %s"
@@ -46,7 +47,8 @@ public record Figures(
                         passes,
                         tasks,
                         retries,
-                        hedges, reusedRows);
+                        hedges,
+                        reusedRows);
     }
 
     private static String count(long number, String one, String many) {

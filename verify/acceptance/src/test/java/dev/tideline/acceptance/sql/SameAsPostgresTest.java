@@ -50,8 +50,17 @@ class SameAsPostgresTest {
             "rare-forms",
             "sums",
             "unasked");
-    static final List<String> SCRIPT_FILES =
-            List.of("views", "columns", "orders", "small-types", "arrays", "json", "corrections", "schemas", "indexes", "alter");
+    static final List<String> SCRIPT_FILES = List.of(
+            "views",
+            "columns",
+            "orders",
+            "small-types",
+            "arrays",
+            "json",
+            "corrections",
+            "schemas",
+            "indexes",
+            "alter");
 
     private static Postgres postgres;
     private static TestCluster cluster;

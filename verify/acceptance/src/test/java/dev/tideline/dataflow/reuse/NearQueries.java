@@ -11,7 +11,15 @@ record NearQueries(List<Integer> choices) {
             List.of("v", "w", "(v + 1)", "(v + 2)", "(v - 2)", "(v * w)", "extra"),
             List.of("g", "h", "s", "at::date", "extract(hour FROM at)", "g % 2"),
             List.of("f", "some_f", "f JOIN d ON d.id = f.g", "f LEFT JOIN d ON d.id = f.g", "f JOIN d ON d.id = f.h"),
-            List.of("true", "v > 300", "v >= 300", "v > 301", "w > 300", "s LIKE '%1%'", "s LIKE '%2%'", "w IS NOT NULL"),
+            List.of(
+                    "true",
+                    "v > 300",
+                    "v >= 300",
+                    "v > 301",
+                    "w > 300",
+                    "s LIKE '%1%'",
+                    "s LIKE '%2%'",
+                    "w IS NOT NULL"),
             List.of("2026-01-01", "2026-01-03", "2026-01-04", "2026-01-11"),
             List.of("2027-01-01", "2026-01-28", "2026-01-29"),
             List.of("UTC", "Asia/Kolkata", "America/New_York"),
@@ -39,7 +47,8 @@ record NearQueries(List<Integer> choices) {
         String value = option(1);
         String key = option(3).contains("JOIN") ? "label" : option(2);
         String call = "%s(%s)".formatted(option(0), value);
-        String source = "FROM %s WHERE %s AND at >= '%s' AND at < '%s'".formatted(option(3), option(4), option(5), option(6));
+        String source =
+                "FROM %s WHERE %s AND at >= '%s' AND at < '%s'".formatted(option(3), option(4), option(5), option(6));
         return switch (option(8)) {
             case "grouped" -> "SELECT %s, %s %s GROUP BY 1".formatted(key, call, source);
             case "total" -> "SELECT %s %s".formatted(call, source);

@@ -1,13 +1,12 @@
 package dev.tideline.dataflow.reuse;
 
-import java.util.concurrent.locks.LockSupport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.acceptance.sql.InProcessCluster;
+import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.reuse.Fingerprinter.Part;
 import dev.tideline.plan.AggregateCall;
-import dev.tideline.algebra.AggregateFunction;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Plan;
 import java.sql.Connection;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -91,7 +91,8 @@ class ReuseFuzzTest {
     void explainAnalyzeSaysWhatAQueryWithMovedDatesReused() throws SQLException {
         run("CREATE TABLE e (k BIGINT, at BIGINT, g BIGINT) PARTITION BY HASH (k) PARTITIONS 1");
         for (int from = 0; from < 800_000; from += 200_000) {
-            run("INSERT INTO e SELECT n, n, n %% 10 FROM generate_series(%d, %d) s(n) ORDER BY 1".formatted(from, from + 199_999));
+            run("INSERT INTO e SELECT n, n, n %% 10 FROM generate_series(%d, %d) s(n) ORDER BY 1"
+                    .formatted(from, from + 199_999));
         }
         awaitUpkeep();
         String sql = "SELECT g, count(*) FROM e WHERE at >= %d AND at < 790000 GROUP BY g";
@@ -128,7 +129,9 @@ class ReuseFuzzTest {
         switch (kind) {
             case 0 -> append(random.nextInt(1, 6000));
             case 1 -> run("DELETE FROM f WHERE k % 5003 = " + random.nextInt(5003));
-            case 2 -> run("UPDATE d SET label = 'label %d' WHERE id = %d".formatted(random.nextInt(6), random.nextInt(1, 10)));
+            case 2 ->
+                run("UPDATE d SET label = 'label %d' WHERE id = %d"
+                        .formatted(random.nextInt(6), random.nextInt(1, 10)));
             case 3 -> defineAggregate(random.nextInt(1, 100));
             case 4 ->
                 run("CREATE OR REPLACE VIEW some_f AS SELECT k, at, g, h, v, w, s, k % 7 AS extra FROM f WHERE g > "
@@ -161,7 +164,8 @@ class ReuseFuzzTest {
     }
 
     private static void awaitUpkeep() throws SQLException {
-        while (!answer("SELECT to_compact FROM system.storage WHERE table_name = 'e'", false).equals(List.of("|0"))) {
+        while (!answer("SELECT to_compact FROM system.storage WHERE table_name = 'e'", false)
+                .equals(List.of("|0"))) {
             LockSupport.parkNanos(100_000_000);
         }
     }
