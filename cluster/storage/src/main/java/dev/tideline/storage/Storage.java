@@ -5,6 +5,8 @@ import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.kept.KeptStates;
+import dev.tideline.columns.kept.StateFiles;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.PartitionRuns;
 import dev.tideline.columns.segment.SegmentReader;
@@ -42,11 +44,11 @@ import dev.tideline.storage.upkeep.Preloader;
 import dev.tideline.storage.upkeep.PurgePolicy;
 import dev.tideline.storage.upkeep.Purger;
 import dev.tideline.storage.upkeep.Reconciler;
-import dev.tideline.storage.upkeep.Rewriter;
 import dev.tideline.storage.upkeep.Rollbacks;
 import dev.tideline.storage.upkeep.Salvage;
 import dev.tideline.storage.upkeep.Scrubber;
 import dev.tideline.storage.upkeep.SegmentCopier;
+import dev.tideline.storage.upkeep.SegmentRewriter;
 import dev.tideline.storage.upkeep.SpareCapacity;
 import dev.tideline.storage.upkeep.Survey;
 import dev.tideline.storage.upkeep.Sweeper;
@@ -97,7 +99,12 @@ public final class Storage implements SegmentSource, AutoCloseable {
         this.catalog = catalog;
         scratch = directory.resolve("scratch");
         background = new Background(options.beat());
-        store = new SegmentStore(directory.resolve(SEGMENTS), cache);
+        store = new SegmentStore(
+                directory.resolve(SEGMENTS),
+                cache,
+                new KeptStates(
+                        KeptStates.Limits.forHeap(Runtime.getRuntime().maxMemory()),
+                        new StateFiles(directory.resolve("states"), background.pool("states", 1))));
         memory = new LoadMemory(options.bufferBytes(), options.segmentBytes());
         peers = new PeerHealth(catalog);
         pins = new Pins(transport, catalog, peers);
@@ -142,7 +149,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("staged", whenServing(stagedFiles::repair));
         background.everyBeat("watch", peers::beat, pins::noteTime, leases::endIfOver, spare::sample);
         background.everyBeat("scrub", scrubber::scrub);
-        background.everyBeat("preload", new Preloader(store, cache)::preload);
+        background.everyBeat("preload", whenServing(new Preloader(catalog, store, cache)::preload));
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
         background.everyBeat(
                 "withdraw", whenServing(withdrawals::reportOwnDamage), whenServing(withdrawals::reportGoneNodes));
@@ -157,7 +164,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("purge", whenServing(purger::tend));
         background.everyBeat("clock", whenServing(purger::windClock));
         background.everyBeat("tiler", whenServing(tiler::tend));
-        background.everyBeat("rewriter", whenServing(new Rewriter(catalog, peers, uploads, copier, rewrites)::tend));
+        background.everyBeat("rewriter", whenServing(new SegmentRewriter(catalog, peers, uploads, copier, rewrites)::tend));
+        
     }
 
     /** Whether there are segment files in a folder, before a storage is started on it. */
@@ -183,6 +191,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
     /** For when many files may have vanished, which the scrub could take days to notice. */
     public void findMissingFiles() {
         store.findMissingFiles();
+    }
+
+    @Override
+    public KeptStates states() {
+        return store.states();
     }
 
     @Override
@@ -272,7 +285,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                                 .sum()
                         + new PurgePolicy(table, state).due().size()
                         + toTile
-                        + (int) Rewriter.due(table, peers::isUp).count()
+                        + (int) SegmentRewriter.due(table, peers::isUp).count()
                         + table.pages(Segment.FRESH).stream()
                                 .mapToInt(SegmentPage::size)
                                 .sum(),

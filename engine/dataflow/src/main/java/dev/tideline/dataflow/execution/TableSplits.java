@@ -9,6 +9,7 @@ import dev.tideline.dataflow.protocol.SplitListing;
 import dev.tideline.dataflow.roster.FreshScans;
 import dev.tideline.dataflow.roster.ScanSplits;
 import dev.tideline.dataflow.roster.ScannedPartition;
+import dev.tideline.plan.estimate.Pruning;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PhysicalNode;
 import dev.tideline.plan.physical.PhysicalPlan;
@@ -115,14 +116,18 @@ record TableSplits(PhysicalPlan plan, int nodeCount) {
     }
 
     private ScanSplits rowRanges(int id, Operation.Scan scan) {
-        record Cutting(int order, int nodeCount) {}
+        record Cutting(int order, int nodeCount, boolean usesIndex) {}
         int order =
                 scan.cut() instanceof Operation.Scan.LowestFirst(int ordinal) ? ordinal : SplitListing.Cut.AS_ARRIVED;
         SegmentList segments = segments(id);
+        boolean usesIndex =
+                scan.cut() instanceof Operation.Scan.RowRanges && Pruning.usesIndex(scan.scan(), scan.condition());
         return segments.derived(
-                new Cutting(order, nodeCount),
+                new Cutting(order, nodeCount, usesIndex),
                 ScanSplits.class,
-                () -> ScanSplits.byMorsel(segments.slices(), order, nodeCount));
+                () -> usesIndex
+                        ? ScanSplits.byIndexSection(segments.slices())
+                        : ScanSplits.byMorsel(segments.slices(), order, nodeCount));
     }
 
     private SegmentList segments(int scan) {
