@@ -164,8 +164,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("purge", whenServing(purger::tend));
         background.everyBeat("clock", whenServing(purger::windClock));
         background.everyBeat("tiler", whenServing(tiler::tend));
-        background.everyBeat("rewriter", whenServing(new SegmentRewriter(catalog, peers, uploads, copier, rewrites)::tend));
-        
+        background.everyBeat(
+                "rewriter", whenServing(new SegmentRewriter(catalog, peers, uploads, copier, rewrites)::tend));
     }
 
     /** Whether there are segment files in a folder, before a storage is started on it. */

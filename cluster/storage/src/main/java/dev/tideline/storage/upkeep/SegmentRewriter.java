@@ -40,7 +40,8 @@ public final class SegmentRewriter {
     private final Rewrites rewrites;
     private long resumeAtBeat;
 
-    public SegmentRewriter(Catalog catalog, PeerHealth peers, Uploads uploads, SegmentCopier copier, Rewrites rewrites) {
+    public SegmentRewriter(
+            Catalog catalog, PeerHealth peers, Uploads uploads, SegmentCopier copier, Rewrites rewrites) {
         this.catalog = catalog;
         this.peers = peers;
         this.uploads = uploads;

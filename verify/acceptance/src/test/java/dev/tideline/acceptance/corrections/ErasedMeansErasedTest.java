@@ -42,7 +42,7 @@ class ErasedMeansErasedTest {
                 INSERT INTO people SELECT n, CASE WHEN n % 1000 = 7 THEN 'secret-' ELSE 'known-' END || n,
                 CASE n WHEN 8 THEN 'secret-note' END, 'secret-phone-' || n FROM generate_series(1, 100000) s(n)""",
                 "CREATE INDEX people_email ON people (email)",
-"CREATE TABLE gone AS SELECT 'secret-table' AS t",
+                "CREATE TABLE gone AS SELECT 'secret-table' AS t",
                 "ALTER SYSTEM SET erase_within = '30 seconds'");
         for (int repeat = 0; repeat < 4; repeat++) {
             cluster.query(1, "SELECT left(email, 8), max(email) FROM people GROUP BY 1");
