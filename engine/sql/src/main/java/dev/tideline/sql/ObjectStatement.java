@@ -1,12 +1,13 @@
 package dev.tideline.sql;
 
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Interval;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Privilege;
 import java.util.List;
 import java.util.Optional;
 
-/** A statement about schemas, owners, privileges or comments, or an ALTER of a table or a view. */
+/** A statement about schemas, indexes, owners, privileges or comments, or an ALTER of a table or a view. */
 public sealed interface ObjectStatement {
     /** In place of a user's name, whoever runs the statement. No name is empty. */
     String CURRENT_USER = "";
@@ -26,6 +27,11 @@ public sealed interface ObjectStatement {
 
     /** Without a text, it takes the comment away. */
     record Comment(Kind kind, String name, Optional<String> column, Optional<String> text) implements ObjectStatement {}
+
+    record CreateIndex(Optional<String> name, boolean ifNotExists, String table, List<String> columns)
+            implements ObjectStatement {}
+
+    record DropIndex(List<String> names, boolean ifExists) implements ObjectStatement {}
 
     record ReassignOwned(List<String> from, String to) implements ObjectStatement {}
 
@@ -64,6 +70,11 @@ public sealed interface ObjectStatement {
     record RenameColumn(String column, String name) implements ColumnAction {}
 
     record SetType(String column, Type type, int longest) implements ColumnAction {}
+
+    /** {@code SET (retention = 'interval', retention_column = name)}. */
+    record SetRetention(String column, Interval period) implements ColumnAction {}
+
+    record ResetRetention() implements ColumnAction {}
 
     record DropNotNull(String column) implements ColumnAction {}
 

@@ -6,6 +6,8 @@ import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Interval;
+import dev.tideline.columns.IntervalText;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
@@ -52,6 +54,10 @@ record ColumnChanges(Planner planner, Request request, WriteStatement write) {
                         longest,
                         table.columns().size()));
             }
+            case ObjectStatement.SetRetention(String column, Interval period) ->
+                write.step(new ObjectChange.SetRetention(
+                        id, Optional.of(new Details.Retention(ordinal(table, column), IntervalText.format(period)))));
+            case ObjectStatement.ResetRetention _ -> write.step(new ObjectChange.SetRetention(id, Optional.empty()));
             case ObjectStatement.DropNotNull(String column) ->
                 write.step(new ObjectChange.AllowNulls(id, ordinal(table, column)));
             case ObjectStatement.SetDefault(String column, Optional<String> text) -> {

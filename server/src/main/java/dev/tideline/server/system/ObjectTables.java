@@ -13,9 +13,12 @@ import dev.tideline.catalog.state.User;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Index;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.access.SearchPath;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,6 +76,27 @@ final class ObjectTables {
     }
 
     private record Granted(CatalogObject object, String owner, String grantee, Privilege privilege) {}
+
+    private record Indexed(RelationName table, TableSnapshot content, Index index) {
+        String columnNames() {
+            return index.columns().stream()
+                    .map(column -> content.table().column(column).name())
+                    .collect(Collectors.joining(", "));
+        }
+
+        long segmentsToIndex() {
+            return content.pages()
+                    .filter(page -> !isIn(page::statistics))
+                    .flatMap(page -> page.segments().stream())
+                    .filter(segment -> !isIn(segment.statistics()::get))
+                    .count();
+        }
+
+        private boolean isIn(IntFunction<ColumnStatistics> statistics) {
+            return index.columns().stream()
+                    .allMatch(column -> statistics.apply(column).has(ColumnStatistics.INDEXED));
+        }
+    }
 
     private record Membership(String group, User member) {}
 
@@ -127,11 +152,11 @@ final class ObjectTables {
                         .column(
                                 "digits",
                                 INTEGER,
-                                entry -> entry.column().type().precision())
+                                entry -> entry.column().type().element().precision())
                         .column(
                                 "decimals",
                                 INTEGER,
-                                entry -> entry.column().type().scale())
+                                entry -> entry.column().type().element().scale())
                         .column(
                                 "longest",
                                 INTEGER,
@@ -163,17 +188,29 @@ final class ObjectTables {
                         .column(
                                 "digits",
                                 INTEGER,
-                                entry -> entry.column().type().precision())
+                                entry -> entry.column().type().element().precision())
                         .column(
                                 "decimals",
                                 INTEGER,
-                                entry -> entry.column().type().scale())
+                                entry -> entry.column().type().element().scale())
                         .column("nullable", BOOLEAN, entry -> entry.column().nullable())
                         .column(
                                 "refuses_rounding",
                                 BOOLEAN,
                                 entry -> entry.column().refusesRounding())
-                        .column("column_default", TEXT, Attribute::defaultText),
+                        .column("column_default", TEXT, Attribute::defaultText)
+                        .column(
+                                "element_kind",
+                                TEXT,
+                                entry -> entry.column().type().isArray()
+                                        ? entry.column().type().element().kind().name()
+                                        : null),
+                new SystemTable<Indexed>("system.indexes", (_, viewer) -> indexes(viewer))
+                        .column("schema_name", TEXT, entry -> entry.table().schema())
+                        .column("table_name", TEXT, entry -> entry.table().name())
+                        .column("index_name", TEXT, entry -> entry.index().name())
+                        .column("column_names", TEXT, Indexed::columnNames)
+                        .column("segments_to_index", BIGINT, Indexed::segmentsToIndex),
                 new SystemTable<Granted>("system.grants", (_, viewer) -> grants(viewer))
                         .column("schema_name", TEXT, grant -> grant.object().schema())
                         .column(
@@ -253,6 +290,14 @@ final class ObjectTables {
         });
     }
 
+    private static Stream<Indexed> indexes(Viewer viewer) {
+        return known(viewer)
+                .flatMap(relation -> viewer.get().table(relation.id()).stream())
+                .flatMap(content -> content.table().indexes().stream()
+                        .map(index ->
+                                new Indexed(RelationName.of(content.table().name()), content, index)));
+    }
+
     private static Stream<CatalogObject> known(Viewer viewer) {
         return viewer.directory()
                 .relations()
@@ -293,8 +338,10 @@ final class ObjectTables {
     }
 
     private static String kind(Column column) {
-        Type.Kind kind =
-                column.type().isNumeric() ? Type.Kind.DECIMAL : column.type().kind();
-        return column.longest() > 0 ? "varchar" : kind.name().toLowerCase(Locale.ROOT);
+        Type element = column.type().element();
+        String name = (element.isNumeric() ? Type.Kind.DECIMAL : element.kind())
+                .name()
+                .toLowerCase(Locale.ROOT);
+        return column.longest() > 0 ? "varchar" : column.type().isArray() ? name + "[]" : name;
     }
 }

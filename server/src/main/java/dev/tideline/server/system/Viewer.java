@@ -8,6 +8,7 @@ import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.access.SearchPath;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,14 @@ public final class Viewer implements Supplier<CatalogState> {
                 .map(schema -> new RelationName(schema, written))
                 .filter(this::exists)
                 .findFirst();
+    }
+
+    /** The schemas in which to look for an object of this name, in order. */
+    public List<String> schemasOf(String written) {
+        return written.contains(".")
+                ? qualified(RelationName.of(written)).map(RelationName::schema).stream()
+                        .toList()
+                : path.searched(account.name(), this::mayUse);
     }
 
     /** Whether a system table may tell of this table or view. */

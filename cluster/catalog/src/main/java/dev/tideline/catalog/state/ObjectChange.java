@@ -2,6 +2,7 @@ package dev.tideline.catalog.state;
 
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Index;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,6 +28,10 @@ public sealed interface ObjectChange {
 
     /** The column may be {@link Details#WHOLE}. */
     record Comment(long object, int column, Optional<String> text) implements ObjectChange {}
+
+    record CreateIndex(long table, Index index) implements ObjectChange {}
+
+    record DropIndex(long table, String name) implements ObjectChange {}
 
     /** {@link ColumnRules} has the rules. */
     sealed interface ColumnChange extends ObjectChange {
@@ -54,6 +59,8 @@ public sealed interface ObjectChange {
      */
     record WidenColumn(long relation, int ordinal, Type from, Type to, int longest, int width)
             implements ColumnChange {}
+
+    record SetRetention(long relation, Optional<Details.Retention> retention) implements ColumnChange {}
 
     record AllowNulls(long relation, int ordinal) implements ColumnChange {}
 

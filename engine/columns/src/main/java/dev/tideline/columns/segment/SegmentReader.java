@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -60,7 +61,7 @@ public final class SegmentReader {
         this.onDamage = onDamage;
         ChunkCache.Shelf cached = cache.shelf(key);
         try {
-            shelf = cached != null ? cached : cache.add(key, Directory.read(content, key.checksum()));
+            shelf = cached != null ? cached : cache.add(key, SegmentDirectory.read(content, key.checksum()));
         } catch (IOException | MalformedException failure) {
             throw unavailable(failure);
         }
@@ -87,7 +88,7 @@ public final class SegmentReader {
 
     /** @param afterRead hears the size of each read */
     public static boolean verify(Path file, long checksum, LongConsumer afterRead) throws NotReadException {
-        Exception flaw = Verifier.findFlaw(new Content.InFile(file), checksum, afterRead);
+        Exception flaw = SegmentVerifier.findFlaw(new Content.InFile(file), checksum, afterRead);
         if (flaw instanceof NotReadException notRead) {
             throw notRead;
         }
@@ -101,7 +102,7 @@ public final class SegmentReader {
     }
 
     public static boolean verify(byte[] bytes, long checksum) {
-        return Verifier.findFlaw(new Content.InMemory(bytes), checksum, _ -> {}) == null;
+        return SegmentVerifier.findFlaw(new Content.InMemory(bytes), checksum, _ -> {}) == null;
     }
 
     public int rows() {
@@ -171,6 +172,7 @@ public final class SegmentReader {
         if (chunk != null) {
             return chunk;
         }
+        cache.noteUse(table.id(), column);
         if (isReadWhole(stripe, wanted)
                 || known.page().chunks().get(stripe).length() <= MOST_BYTES_ALWAYS_WHOLE
                 || cache.isWorthKeeping(known.slots().get(stripe), known.page().decodedBytes(stripe))) {
@@ -202,16 +204,16 @@ public final class SegmentReader {
 
     /** Searches the index of a column that covers this row, if there is one. Takes {@link RowHash}'s hashes. */
     public Optional<Matches> search(int column, int row, long[] hashes) {
-        List<Directory.Section> sections = shelf.directory.sections();
+        List<SegmentDirectory.Section> sections = shelf.directory.sections();
         for (int number = 0; number < sections.size(); number++) {
-            Directory.Section section = sections.get(number);
+            SegmentDirectory.Section section = sections.get(number);
             int toRow = section.fromRow() + section.rows();
             if (section.kind() == BlockIndex.KIND
                     && section.column() == column
                     && section.fromRow() <= row
                     && row < toRow) {
                 try {
-                    BitSet blocks = BlockIndex.find(section(number, false), section.rows(), hashes);
+                    BitSet blocks = BlockIndex.find(section(number), section.rows(), hashes);
                     return Optional.of(new Matches(section.fromRow(), toRow, blocks));
                 } catch (IOException | MalformedException failure) {
                     throw unavailable(failure);
@@ -251,16 +253,25 @@ public final class SegmentReader {
         return readDisk;
     }
 
-    /** Reads one stripe into the cache, with the sections that begin there. */
-    public void preload(int stripe) {
+    /** Reads some columns of one stripe into the cache's spare room, with their sections that begin there. */
+    public void preload(int stripe, IntPredicate columns) {
         for (int column = 0; column < columns(); column++) {
-            chunk(stripe, column);
+            if (columns.test(column) && column(column).slots().get(stripe).isEmpty()) {
+                Chunk chunk = load(stripe, column, null);
+                cache.offerUnasked(column(column).slots().get(stripe), chunk, chunk.bytes());
+            }
         }
-        List<Directory.Section> sections = shelf.directory.sections();
+        List<SegmentDirectory.Section> sections = shelf.directory.sections();
         try {
             for (int number = 0; number < sections.size(); number++) {
-                if (sections.get(number).fromRow() / Chunk.MAX_ROWS == stripe) {
-                    section(number, true);
+                SegmentDirectory.Section section = sections.get(number);
+                if (section.fromRow() / Chunk.MAX_ROWS == stripe
+                        && columns.test(section.column())
+                        && shelf.sections.get(number).isEmpty()) {
+                    cache.offerUnasked(
+                            shelf.sections.get(number),
+                            loadWhole(section.extent()),
+                            section.extent().length());
                 }
             }
         } catch (IOException | MalformedException failure) {
@@ -353,18 +364,22 @@ public final class SegmentReader {
         }
     }
 
-    private Parts section(int number, boolean whole) throws IOException {
+    private Parts section(int number) throws IOException {
         ChunkCache.Slot<Parts> slot = shelf.sections.get(number);
         Extent extent = shelf.directory.sections().get(number).extent();
         Parts parts = slot.get();
         if (parts == null) {
-            if (!whole && !cache.isWorthKeeping(slot, extent.length())) {
+            if (!cache.isWorthKeeping(slot, extent.length())) {
                 return extent.readHead(content);
             }
-            parts = Headroom.call(extent.length(), () -> extent.readWhole(content));
-            cache.offer(slot, parts, extent.length() + 16L * parts.count());
+            parts = loadWhole(extent);
+            cache.offer(slot, parts, extent.length());
         }
         return parts;
+    }
+
+    private Parts loadWhole(Extent extent) throws IOException {
+        return Headroom.call(extent.length(), () -> extent.readWhole(content));
     }
 
     /** @param wanted null for all its rows */

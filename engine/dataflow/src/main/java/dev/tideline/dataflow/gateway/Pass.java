@@ -15,6 +15,7 @@ import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.roster.ScanSplits;
+import dev.tideline.dataflow.schedule.Branching;
 import dev.tideline.dataflow.schedule.StageScheduler;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.OutputForm;
@@ -85,7 +86,10 @@ public final class Pass {
 
     private long freeRedos;
     private int outputPieces;
-    private int stripes = 1;
+    /** Into how many stripes its inputs have been combined on the grid, if any were. */
+    private int stripes;
+
+    private boolean isOnGrid;
     private int beingCombined;
     private long shuffledBytes;
     private long gatheredBytes;
@@ -149,8 +153,12 @@ public final class Pass {
                     case Shuffle _
                     when sharded.isPresent() ->
                         query.homes().atHomes(sharded.get().work());
-                    case Shuffle _ ->
-                        new Reducers(query, shuffled, pipeline.divisibleInputs()).splits(output, stripes, atHomes);
+                    case Shuffle _ -> {
+                        Reducers reducers = new Reducers(query, shuffled, pipeline.divisibleInputs());
+                        Optional<List<Split>> seated = atHomes ? Optional.empty() : reducers.onGrid(output, stripes);
+                        isOnGrid = seated.isPresent();
+                        yield seated.orElseGet(() -> reducers.splits(output, Math.max(1, stripes), atHomes));
+                    }
                 };
     }
 
@@ -162,7 +170,8 @@ public final class Pass {
         this.shuffled.put(Job.UNPLANNED, holdings);
         this.madeAs.put(Job.UNPLANNED, madeAs);
         this.freeRedos = Integer.MAX_VALUE;
-        this.lotOf = index -> combiners.districtOf(holdings.get(index), query);
+        this.lotOf = index ->
+                combiners.lotOfHolder().applyAsInt(holdings.get(index).held().node());
         this.chooseSplits = combiners::splits;
         this.sharded = Optional.empty();
     }
@@ -176,7 +185,9 @@ public final class Pass {
             }
         };
         beingCombined = madeAs.size() + 1;
-        madeAs.keySet().forEach(input -> combineIfWide(input, oneLess));
+        // All inputs are cut alike, so that a reducer finds them in one column.
+        int wanted = madeAs.keySet().stream().mapToInt(this::stripesFor).max().orElse(0);
+        madeAs.keySet().forEach(input -> combineIfWide(input, stripesFor(input) > 0 ? wanted : 0, oneLess));
         oneLess.run();
     }
 
@@ -288,11 +299,18 @@ public final class Pass {
                 query, work.stream().mapToLong(SplitData::weight).sum(), work);
     }
 
-    private void combineIfWide(int input, Runnable whenDone) {
+    private int stripesFor(int input) {
+        return inPlace.containsKey(input)
+                ? 0
+                : Combiners.stripesFor(
+                        query, shuffled.get(input), madeAs.get(input).form());
+    }
+
+    private void combineIfWide(int input, int wanted, Runnable whenDone) {
         List<MapOutput> holdings = shuffled.get(input);
         Optional<Combiners> combiners = inPlace.containsKey(input)
                 ? Optional.empty()
-                : Combiners.of(query, holdings, madeAs.get(input).form())
+                : (wanted > 0 ? Combiners.of(query, holdings, wanted) : Optional.<Combiners>empty())
                         .or(() -> sharded.flatMap(cut -> Combiners.atHomes(query, holdings, cut.work())));
         if (combiners.isEmpty()) {
             whenDone.run();
@@ -425,6 +443,11 @@ public final class Pass {
         private final Runnable whenDone;
         private final Recomputation recomputation;
         final PassProgress tally;
+
+        /** Null until it is asked for, which is at every assignment and complaint. */
+        private ShuffleInputs located;
+
+        private long locatedAsOf;
 
         Attempt(
                 List<Split> splits,
@@ -574,6 +597,11 @@ public final class Pass {
         }
 
         @Override
+        public Branching branching() {
+            return isOnGrid ? Branching.BY_COLUMN : Branching.BY_CELL;
+        }
+
+        @Override
         public Set<Integer> shunned() {
             Set<Integer> failed = query.failedHolders().nodes();
             if (failed.isEmpty() && !isGatewayBusy()) {
@@ -589,6 +617,14 @@ public final class Pass {
 
         @Override
         public ShuffleInputs shuffled() {
+            if (located == null || locatedAsOf != query.relocations()) {
+                located = locate();
+                locatedAsOf = query.relocations();
+            }
+            return located;
+        }
+
+        private ShuffleInputs locate() {
             Map<Integer, List<TaskOutput.Location>> located = new TreeMap<>();
             inputs().forEach((input, holdings) -> located.put(input, MapOutput.locate(holdings, lotOf)));
             Map<Integer, List<Integer>> keys = new TreeMap<>();

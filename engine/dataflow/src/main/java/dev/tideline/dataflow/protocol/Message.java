@@ -91,8 +91,11 @@ public sealed interface Message {
     /** The answer to a repeated fetch: it is in line, and the line is moving. */
     record Queued(long request) implements Message {}
 
-    /** A worker is running low, as of the assignment with this sequence number. Rivals are other work waiting there. */
-    record Progress(JobId job, int sequence, long remainingWeight, int rivals, Optional<NodeLoad> load)
+    /** A worker is running low, as of the assignment with this sequence number. Rivals are other work waiting there.
+     *
+     * @param reusing it has had the states of most of its splits already
+     */
+    record Progress(JobId job, int sequence, long remainingWeight, int rivals, Optional<NodeLoad> load, boolean reusing)
             implements ToCoordinator {}
 
     /** @param processorNanos what the job has taken on this worker since it last said */
@@ -129,14 +132,16 @@ public sealed interface Message {
     /** An error that any attempt would meet, so the query fails. */
     record Failed(JobId job, SqlState state, String message) implements ToCoordinator {}
 
-    /** Asks a relay to coordinate the splits of one cell, or of a few, and to merge their pieces on the way up. */
+    /** Asks a relay to coordinate the splits of one cell, a few cells or a column, and to merge their pieces on the way up. */
     record Delegate(
             JobId job,
             byte[] definition,
             SplitListing splits,
             ShuffleInputs shuffled,
+            boolean isOfColumn,
             boolean rollCall,
             long queryAgeNanos,
+            long leastPatienceNanos,
             List<Integer> shunned,
             List<Integer> unfit)
             implements ToRelay {}
@@ -156,13 +161,18 @@ public sealed interface Message {
         }
     }
 
-    /** What a relay has gathered since it last spoke, which may be nothing. */
+    /**
+     * What a relay has gathered since it last spoke, which may be nothing.
+     *
+     * @param usualLoad of the nodes beneath it
+     */
     record Relayed(
             JobId job,
             List<TaskOutput.Packed> pieces,
             Counts counts,
             List<Delay> delays,
             long oldestAttemptNanos,
+            Optional<NodeLoad> usualLoad,
             boolean paused,
             boolean done)
             implements ToCoordinator {}

@@ -1,23 +1,31 @@
 package dev.tideline.operators.expression;
 
 import dev.tideline.columns.Type;
+import dev.tideline.operators.pattern.RegularExpressions;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expression.Reference;
+import dev.tideline.plan.function.Implementation;
 import dev.tideline.plan.function.Implementation.IntervalKernel;
 import dev.tideline.plan.function.Implementation.Kernel;
 import dev.tideline.plan.function.Implementation.OfDouble;
+import dev.tideline.plan.function.Implementation.OfTexts;
 import dev.tideline.plan.function.Implementation.OfValues;
 import dev.tideline.plan.function.Implementation.PowerKernel;
 import dev.tideline.plan.function.Implementation.RoundingKernel;
 import dev.tideline.plan.function.Implementation.TimeKernel;
 import dev.tideline.plan.function.Implementation.ZoneKernel;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /** Chooses an evaluator for each part of an expression. */
 final class Compiler {
+    /** A dictionary may have an empty entry for its NULLs, which is a value of only these. */
+    private static final Set<Type.Kind> TABULATED = EnumSet.of(Type.Kind.TEXT, Type.Kind.BYTEA, Type.Kind.ARRAY);
+
     private final boolean byDictionary;
 
     /** @param byDictionary whether parts that read just one text column may work on its dictionary */
@@ -31,7 +39,8 @@ final class Compiler {
             case Literal literal -> new Constant(literal);
             case Call call -> {
                 List<Reference> read = byDictionary ? references(call) : List.of();
-                yield read.size() == 1 && read.getFirst().type().equals(Type.TEXT)
+                yield read.size() == 1
+                                && TABULATED.contains(read.getFirst().type().kind())
                         ? new ByDictionary(read.getFirst().column(), new Compiler(false).compileCall(call))
                         : compileCall(call);
             }
@@ -45,8 +54,9 @@ final class Compiler {
             arguments.add(compile(argument));
         }
         return switch (call.function().declaration().implementation()) {
-            case OfValues plain ->
-                FixedSlice.of(call, arguments.getFirst()).orElseGet(() -> RowByRow.of(call, arguments, plain));
+            case OfValues plain -> RowByRow.of(call, arguments, plain, false);
+            case Implementation.SeeingNulls(OfValues body) -> RowByRow.of(call, arguments, body, true);
+            case OfTexts body -> new TextRows(call.type(), arguments, body);
             case OfDouble plain -> NumberFunctions.onDoubles(arguments.getFirst(), plain.body());
             case RoundingKernel kernel -> NumberFunctions.rounding(kernel, call, arguments);
             case PowerKernel kernel ->
@@ -89,10 +99,12 @@ final class Compiler {
             case RANDOM -> new Chance(arguments);
             case PARTITION_OF -> new PartitionOf(call, arguments);
             case SORT_KEY -> new SortKeyText(call, arguments.getFirst());
-            case REGEXP_EXTRACT -> new RowByRow(Type.TEXT, arguments, new RegularExpressions()::extract);
+            case REGEXP_EXTRACT -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::extract);
+            case REGEXP_MATCH -> RowByRow.of(call, arguments, new RegularExpressions()::match, false);
+            case REGEXP_SPLIT -> RowByRow.of(call, arguments, new RegularExpressions()::split, false);
             case LIKE -> new Like(arguments);
-            case REGEXP_LIKE -> new RowByRow(Type.BOOLEAN, arguments, new RegularExpressions()::like);
-            case REGEXP_REPLACE -> new RowByRow(Type.TEXT, arguments, new RegularExpressions()::replace);
+            case REGEXP_LIKE -> new TextRows(Type.BOOLEAN, arguments, new RegularExpressions()::like);
+            case REGEXP_REPLACE -> new TextRows(Type.TEXT, arguments, new RegularExpressions()::replace);
         };
     }
 

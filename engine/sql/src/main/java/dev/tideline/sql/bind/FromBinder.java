@@ -20,6 +20,7 @@ import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.Conditions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -33,6 +34,9 @@ final class FromBinder {
     record Source(Relation relation, Names names) {}
 
     private final Scope outer;
+
+    /** The items that are the right side of a comma or of an inner join. */
+    private final Set<FromNode> joinedInner = Collections.newSetFromMap(new IdentityHashMap<>());
 
     /** Items that the caller has bound already, by identity. */
     private final Map<FromNode, Source> bound;
@@ -53,6 +57,7 @@ final class FromBinder {
                 all = item(item, outer);
             } else {
                 Source left = all;
+                joinedInner.add(item);
                 all = beside(left, item, outer, (block, right) -> {
                     block.join(JoinKind.INNER, right.relation(), Expression.TRUE);
                     return new Source(block.relation(), left.names().plus(right.names()));
@@ -69,11 +74,18 @@ final class FromBinder {
         }
         return switch (node) {
             case TableName name -> table(name);
-            case TableFunction function -> named(Series.bind(lateral, function), Series.NAME);
+            case TableFunction function ->
+                TableFunctions.bind(lateral, function, null, List.of(), joinedInner.contains(node));
+            case Aliased aliased
+            when aliased.item() instanceof TableFunction function ->
+                TableFunctions.bind(lateral, function, aliased.alias(), aliased.columns(), joinedInner.contains(node));
             case DerivedTable table -> derived(table, lateral);
             case Aliased aliased -> aliased(aliased, lateral);
             case Join join -> {
                 Source left = item(join.left(), lateral);
+                if (join.kind() == Join.Kind.INNER) {
+                    joinedInner.add(join.right());
+                }
                 yield beside(left, join.right(), lateral, (block, right) -> join(join, block, left.names(), right));
             }
             case Sampled _ -> throw Syntax.unsupported(node.span(), "TABLESAMPLE");
@@ -83,9 +95,7 @@ final class FromBinder {
     private Source aliased(Aliased node, Scope lateral) {
         Source source = item(node.item(), lateral);
         Result result = new Result(source.relation(), source.names().columns());
-        // A function's one column takes the alias too.
-        boolean namesColumn = node.columns().isEmpty() && node.item() instanceof TableFunction;
-        return named(result.renamed(namesColumn ? List.of(node.alias()) : node.columns()), node.alias());
+        return named(result.renamed(node.columns()), node.alias());
     }
 
     private Source derived(DerivedTable table, Scope lateral) {
