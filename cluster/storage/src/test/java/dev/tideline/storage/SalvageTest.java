@@ -1,24 +1,24 @@
 package dev.tideline.storage;
 
-import dev.tideline.columns.Column;
-import dev.tideline.catalog.state.ObjectChange;
-import java.util.Optional;
-import dev.tideline.columns.table.Table;
 import static dev.tideline.storage.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.Column;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -80,7 +80,10 @@ class SalvageTest {
         write(100, 200, false);
         Table table = cluster.content("t").table();
         Column added = new Column("added", Type.BIGINT, false);
-        cluster.catalog.apply(new Command.ChangeObjects(new ObjectChange.AddColumn(table.id(), table.columns().size(), added, Optional.of(7L)))).orThrow();
+        cluster.catalog
+                .apply(new Command.ChangeObjects(
+                        new ObjectChange.AddColumn(table.id(), table.columns().size(), added, Optional.of(7L))))
+                .orThrow();
         assertPartsComeBackFromMoreRowsThan(100);
     }
 

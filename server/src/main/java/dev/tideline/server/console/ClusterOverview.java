@@ -1,8 +1,8 @@
 package dev.tideline.server.console;
 
+import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.Permissions;
-import dev.tideline.catalog.Catalog;
 import dev.tideline.server.access.Account;
 import dev.tideline.server.system.Ports;
 import dev.tideline.server.system.QueryLog;
@@ -42,7 +42,10 @@ public record ClusterOverview(Catalog catalog, Storage storage, QueryLog log) im
         Directory directory = catalog.local().directory();
         Permissions permissions = directory.permissionsOf(account.id());
         return storage.health().stream()
-                .filter(table -> directory.relation(table.table()).filter(permissions::knows).isPresent())
+                .filter(table -> directory
+                        .relation(table.table())
+                        .filter(permissions::knows)
+                        .isPresent())
                 .toList();
     }
 

@@ -14,7 +14,7 @@ public interface Overview {
     List<Node> nodes();
 
     /** Those that the account owns or has a privilege on. */
-List<TableHealth> tables(Account account);
+    List<TableHealth> tables(Account account);
 
     /** Those that are running, and the latest that have ended, as far as the account may see them. */
     List<QuerySummary> queries(Account account);

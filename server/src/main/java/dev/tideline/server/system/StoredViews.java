@@ -1,9 +1,5 @@
 package dev.tideline.server.system;
 
-import java.util.stream.Collectors;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import dev.tideline.columns.table.Table;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.StoredView;
@@ -13,6 +9,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.RelationName;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.wire.Dialects;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.sql.Planner;
@@ -23,10 +20,13 @@ import dev.tideline.sql.upgrade.ViewUpgrade.Lost;
 import dev.tideline.sql.upgrade.ViewUpgrade.Outcome;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,15 +66,24 @@ public final class StoredViews {
             directory.find(source.id()).ifPresent(relation -> {
                 String written = RelationName.of(source.written()).key();
                 if (!written.equals(relation.name())) {
-                    notes.add("%s is %s".formatted(written, RelationName.of(relation.name()).qualified()));
+                    notes.add("%s is %s"
+                            .formatted(written, RelationName.of(relation.name()).qualified()));
                 }
                 Table now = directory.definition(relation);
                 source.columns().stream()
-                        .filter(column -> column.readAs().isPresent() && !now.column(column.ordinal()).name().equals(column.name()))
-                        .forEach(column -> notes.add("%s.%s is now named %s".formatted(written, column.name(), now.column(column.ordinal()).name())));
+                        .filter(column -> column.readAs().isPresent()
+                                && !now.column(column.ordinal()).name().equals(column.name()))
+                        .forEach(column -> notes.add("%s.%s is now named %s"
+                                .formatted(
+                                        written,
+                                        column.name(),
+                                        now.column(column.ordinal()).name())));
             });
         }
-        return notes.stream().map(note -> "-- " + note.replaceAll("\\R", " ") + "\n").collect(Collectors.joining()) + view.query();
+        return notes.stream()
+                        .map(note -> "-- " + note.replaceAll("\\R", " ") + "\n")
+                        .collect(Collectors.joining())
+                + view.query();
     }
 
     public static void logThoseNotKept(CatalogState state) {

@@ -46,7 +46,7 @@ public final class SystemTables {
 
     private record Definition(String view, String text) {}
 
-private record Replica(Table table, Segment segment, int node) {}
+    private record Replica(Table table, Segment segment, int node) {}
 
     private static final List<SystemTable<?>> OWN = Stream.<SystemTable<?>>of(
                     new SystemTable<Node>("system.nodes", (system, _) -> system.nodes())
@@ -174,8 +174,14 @@ private record Replica(Table table, Segment segment, int node) {}
                             .column("row_count", BIGINT, content -> content.rows() - content.deletedRows())
                             .column("bytes", BIGINT, TableSnapshot::bytes)
                             .about(content -> content.table().name()),
-                    new SystemTable<Definition>("system.views", (_, viewer) -> views(viewer.get()).map(view -> new Definition(view.name(), StoredViews.definition(view, viewer.directory()))))
-.column("view_name", TEXT, Definition::view).column("definition", TEXT, Definition::text).about(Definition::view),
+                    new SystemTable<Definition>(
+                                    "system.views",
+                                    (_, viewer) -> views(viewer.get())
+                                            .map(view -> new Definition(
+                                                    view.name(), StoredViews.definition(view, viewer.directory()))))
+                            .column("view_name", TEXT, Definition::view)
+                            .column("definition", TEXT, Definition::text)
+                            .about(Definition::view),
                     new SystemTable<StoredViews.OldView>("system.old_views", (_, state) -> StoredViews.old(state.get()))
                             .column("view_name", TEXT, old -> old.view().name())
                             .column("dialect", INTEGER, old -> old.view().dialect())

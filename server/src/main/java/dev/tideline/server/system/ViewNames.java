@@ -1,6 +1,5 @@
 package dev.tideline.server.system;
 
-import java.util.Map;
 import dev.tideline.catalog.state.CatalogObject;
 import dev.tideline.catalog.state.Directory;
 import dev.tideline.catalog.state.StoredView;
@@ -8,6 +7,7 @@ import dev.tideline.catalog.state.ViewSource;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
 import dev.tideline.sql.bind.Namespace;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 
@@ -20,10 +20,20 @@ public record ViewNames(StoredView view, Directory directory, BiFunction<Catalog
         implements Namespace {
     /** How many columns the system tables had when views began to have sources. Those that came later are at the end. */
     private static final Map<String, Integer> OLD_WIDTHS = Map.ofEntries(
-            Map.entry("system.activity", 10), Map.entry("system.aggregates", 4), Map.entry("system.attributes", 8), Map.entry("system.columns", 9),
-            Map.entry("system.limits", 4), Map.entry("system.nodes", 8), Map.entry("system.old_views", 4), Map.entry("system.queries", 19),
-            Map.entry("system.relations", 4), Map.entry("system.replicas", 6), Map.entry("system.storage", 5), Map.entry("system.tables", 5),
-            Map.entry("system.users", 3), Map.entry("system.views", 2));
+            Map.entry("system.activity", 10),
+            Map.entry("system.aggregates", 4),
+            Map.entry("system.attributes", 8),
+            Map.entry("system.columns", 9),
+            Map.entry("system.limits", 4),
+            Map.entry("system.nodes", 8),
+            Map.entry("system.old_views", 4),
+            Map.entry("system.queries", 19),
+            Map.entry("system.relations", 4),
+            Map.entry("system.replicas", 6),
+            Map.entry("system.storage", 5),
+            Map.entry("system.tables", 5),
+            Map.entry("system.users", 3),
+            Map.entry("system.views", 2));
 
     @Override
     public Optional<Found> find(String written) {
@@ -38,14 +48,21 @@ public record ViewNames(StoredView view, Directory directory, BiFunction<Catalog
         }
         // An earlier release made it, which had no search path, and nothing that it reads has been altered since.
         String key = RelationName.of(written).key();
-        return new BuiltInNames().find(key).map(ViewNames::withItsOldColumns).or(() -> directory
+        return new BuiltInNames()
+                .find(key)
+                .map(ViewNames::withItsOldColumns)
+                .or(() -> directory
                         .relation(key)
                         .map(relation -> open.apply(relation, asItIs(written, relation, directory))));
     }
 
     private static Found withItsOldColumns(Found builtIn) {
         return builtIn instanceof Scanned all && OLD_WIDTHS.get(all.name()) instanceof Integer width
-                ? new Scanned(all.name(), all.table(), all.ordinals().subList(0, width), all.columns().subList(0, width))
+                ? new Scanned(
+                        all.name(),
+                        all.table(),
+                        all.ordinals().subList(0, width),
+                        all.columns().subList(0, width))
                 : builtIn;
     }
 

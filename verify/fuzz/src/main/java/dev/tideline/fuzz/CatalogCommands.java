@@ -1,14 +1,12 @@
 package dev.tideline.fuzz;
 
-import dev.tideline.catalog.state.Details;
-import dev.tideline.catalog.state.ObjectChange;
-import dev.tideline.columns.table.Privilege;
-import dev.tideline.columns.Type;
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.StoredView;
@@ -17,8 +15,10 @@ import dev.tideline.catalog.state.Upload;
 import dev.tideline.catalog.state.User;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
@@ -99,11 +99,16 @@ final class CatalogCommands implements Target {
                                 open),
                         new Command.ChangeUsers(new Users.Grant(List.of("ada"), List.of(User.Role.ADMIN), true)),
                         new Command.ChangeObjects(new ObjectChange.CreateSchema("s", ada)),
-new Command.ChangeObjects(new ObjectChange.Rename(table, "u")),
-new Command.ChangeObjects(new ObjectChange.AddColumn(table, Sample.COLUMNS.size(), new Column("added", Type.BIGINT, false), Optional.of(1L))),
-new Command.ChangeObjects(new ObjectChange.DropColumn(table, 1, true)),
-new Command.ChangeObjects(new ObjectChange.SetGrants(List.of(table), List.of(new Details.Grant(ada, Privilege.INSERT)), true)),
-new Command.DropTable("t"))
+                        new Command.ChangeObjects(new ObjectChange.Rename(table, "u")),
+                        new Command.ChangeObjects(new ObjectChange.AddColumn(
+                                table,
+                                Sample.COLUMNS.size(),
+                                new Column("added", Type.BIGINT, false),
+                                Optional.of(1L))),
+                        new Command.ChangeObjects(new ObjectChange.DropColumn(table, 1, true)),
+                        new Command.ChangeObjects(new ObjectChange.SetGrants(
+                                List.of(table), List.of(new Details.Grant(ada, Privilege.INSERT)), true)),
+                        new Command.DropTable("t"))
                 .forEach(command -> seeds.add(Entry.of(command, 0).getFirst().bytes()));
     }
 

@@ -1,10 +1,10 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.columns.Type;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.segment.SegmentReader;
@@ -54,10 +54,10 @@ final class MergedRows {
     }
 
     int columns() {
-return reader.columns();
-}
+        return reader.columns();
+    }
 
-boolean isTiled() {
+    boolean isTiled() {
         return reader.tiles().tiles() > 1;
     }
 
@@ -65,7 +65,9 @@ boolean isTiled() {
         Batch first = Arrivals.dropped(stripe(0).getFirst());
         List<Type.Layout> layouts = first.columns().stream().map(Vector::layout).toList();
         boolean fits = table.shapes().stream()
-                .anyMatch(shape -> layouts.equals(shape.columns().stream().map(column -> column.type().layout()).toList()));
+                .anyMatch(shape -> layouts.equals(shape.columns().stream()
+                        .map(column -> column.type().layout())
+                        .toList()));
         if (!fits || isTiled() && table.partitionKey().isEmpty()) {
             return new int[0];
         }

@@ -1,10 +1,9 @@
 package dev.tideline.storage.upkeep;
 
-import java.util.ArrayList;
-import dev.tideline.columns.Vector;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Vector;
 import dev.tideline.columns.segment.BehindNulls;
 import dev.tideline.columns.segment.SegmentFormat;
 import dev.tideline.columns.segment.SegmentWriter;
@@ -15,6 +14,7 @@ import dev.tideline.columns.table.Table;
 import dev.tideline.storage.disk.FileBytes;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -34,11 +34,14 @@ final class Remake implements AutoCloseable {
     record Guess(TileIndex tiles, boolean numbered, Consumer<Consumer<Batch>> rows) {
         /** Without the columns that a merge may have added, from one ordinal up to another. */
         Guess without(int from, int to) {
-            return new Guess(tiles, numbered, out -> rows.accept(batch -> {
-                List<Vector> kept = new ArrayList<>(batch.columns());
-                kept.subList(from, to).clear();
-                out.accept(new Batch(batch.size(), kept));
-            }));
+            return new Guess(
+                    tiles,
+                    numbered,
+                    out -> rows.accept(batch -> {
+                        List<Vector> kept = new ArrayList<>(batch.columns());
+                        kept.subList(from, to).clear();
+                        out.accept(new Batch(batch.size(), kept));
+                    }));
         }
     }
 

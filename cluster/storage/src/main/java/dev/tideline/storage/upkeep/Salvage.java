@@ -146,10 +146,17 @@ public final class Salvage {
     }
 
     /** The catalog does not say how many columns a segment's file had, but it had no more than the merged one. */
-    private boolean remakeInAnyShape(Table table, Segment segment, List<Remake.Guess> guesses, MergedRows rows) throws IOException, InterruptedException {
+    private boolean remakeInAnyShape(Table table, Segment segment, List<Remake.Guess> guesses, MergedRows rows)
+            throws IOException, InterruptedException {
         for (Table shape : table.shapes()) {
             int width = shape.columns().size();
-            if (width <= rows.columns() && remake(shape, segment, guesses.stream().map(guess -> guess.without(width, rows.columns())).toList())) {
+            if (width <= rows.columns()
+                    && remake(
+                            shape,
+                            segment,
+                            guesses.stream()
+                                    .map(guess -> guess.without(width, rows.columns()))
+                                    .toList())) {
                 return true;
             }
         }

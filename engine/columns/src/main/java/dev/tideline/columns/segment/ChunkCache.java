@@ -1,12 +1,12 @@
 package dev.tideline.columns.segment;
 
-import java.util.HashMap;
-import dev.tideline.columns.table.Table;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.Parts;
+import dev.tideline.columns.table.Table;
 import java.lang.ref.SoftReference;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -209,7 +209,7 @@ public final class ChunkCache {
                 }
             }
             shelf.sections.forEach(this::remove);
-shelf.derived.values().forEach(this::remove);
+            shelf.derived.values().forEach(this::remove);
             remove(shelf);
         }
     }

@@ -131,7 +131,10 @@ public record Table(
                         Stream.of(this),
                         alterations.reversed().stream()
                                 .filter(alteration -> !(alteration instanceof Alteration.Dropped))
-                                .map(gain -> with(name, columns.subList(0, gain.column()), alterations.subList(0, alterations.indexOf(gain)))))
+                                .map(gain -> with(
+                                        name,
+                                        columns.subList(0, gain.column()),
+                                        alterations.subList(0, alterations.indexOf(gain)))))
                 .toList();
     }
 

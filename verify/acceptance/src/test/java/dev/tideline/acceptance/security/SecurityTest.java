@@ -74,7 +74,8 @@ class SecurityTest extends SecuredCluster {
                         "DECLARE c CURSOR FOR SELECT * FROM kept; FETCH c"),
                 List.of(
                         "INSERT INTO kept VALUES (2)",
-                        "CREATE TABLE made (x INTEGER)", "CREATE TABLE brief (x INTEGER); DROP TABLE brief",
+                        "CREATE TABLE made (x INTEGER)",
+                        "CREATE TABLE brief (x INTEGER); DROP TABLE brief",
                         "CREATE TABLE copied AS SELECT * FROM kept",
                         "DROP AGGREGATE IF EXISTS none"),
                 List.of(

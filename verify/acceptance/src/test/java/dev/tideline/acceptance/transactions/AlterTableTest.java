@@ -70,7 +70,10 @@ class AlterTableTest {
 
     @Test
     void aViewsTextSaysWhatItsNamesHaveBecome() throws SQLException {
-        CLUSTER.execute(0, "CREATE TABLE legs (km int, n int); CREATE VIEW far AS SELECT km FROM legs", "ALTER TABLE legs RENAME km TO length; ALTER TABLE legs RENAME TO hops");
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE legs (km int, n int); CREATE VIEW far AS SELECT km FROM legs",
+                "ALTER TABLE legs RENAME km TO length; ALTER TABLE legs RENAME TO hops");
         assertThat(CLUSTER.query(1, "SELECT definition FROM system.views WHERE view_name = 'far'"))
                 .containsExactly("-- legs is public.hops\n-- legs.km is now named length\nSELECT km FROM legs");
     }
