@@ -19,7 +19,7 @@ two transactions that each append a column, since each one's files have their ow
 | A version number in each segment's record | Another field in every page, and a file would no longer say how to read itself. |
 | `coalesce(new, cast(old))` in the binder | No change to storage at all, but the column would lose pruning and seals for ever. It cannot tell a default from a later NULL. |
 | Completing statistics as they are read | Pages travel to workers by digest, without their table. Every reader of statistics would need it. |
-| Blanking dropped columns in merges | It would free their space, but salvage makes a merge's parts again from its rows, and could not. |
+| Blanking dropped columns in merges | It would free their space, but salvage makes a merge's parts again from its rows, and could not. Purging blanks them instead. |
 
 ## Numbers
 Ten million rows, five nodes on three shared cores, reuse off. Medians of 15 runs in ms, alternating between the altered table and a copy written afterwards. Only the ratios mean much.

@@ -134,7 +134,7 @@ public record Table(
                                 .map(gain -> with(
                                         name,
                                         columns.subList(0, gain.column()),
-                                        alterations.subList(0, alterations.indexOf(gain)))))
+                                        alterations.subList(0, alterations.indexOf(gain))).withIndexes(List.of())))
                 .toList();
     }
 

@@ -47,7 +47,7 @@ class ThousandNodesTest {
         }
 
         @Override
-        public List<TableHealth> tables() {
+        public List<TableHealth> tables(Account account) {
             return List.of(
                     new TableHealth("depots", 1, 0, 0, 0), new TableHealth("sensor_events", 600_000, 12, 7200, 9000));
         }
