@@ -132,9 +132,10 @@ public record Table(
                         alterations.reversed().stream()
                                 .filter(alteration -> !(alteration instanceof Alteration.Dropped))
                                 .map(gain -> with(
-                                        name,
-                                        columns.subList(0, gain.column()),
-                                        alterations.subList(0, alterations.indexOf(gain))).withIndexes(List.of())))
+                                                name,
+                                                columns.subList(0, gain.column()),
+                                                alterations.subList(0, alterations.indexOf(gain)))
+                                        .withIndexes(List.of())))
                 .toList();
     }
 
