@@ -267,7 +267,7 @@ public final class Engine {
 
     /** Sent down the tree, this spares the gateway a question from every worker. */
     private void vouchLater(QueryId query) {
-        host.controlAfter(Worker.INQUIRY_INTERVAL / 2, () -> {
+        host.controlAfter(Worker.VOUCH_INTERVAL, () -> {
             if (running.containsKey(query)) {
                 jobRegistry.passOn(new Message.Running(query, host.nanos()));
                 vouchLater(query);

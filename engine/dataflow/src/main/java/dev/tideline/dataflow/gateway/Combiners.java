@@ -34,7 +34,7 @@ record Combiners(List<Split> splits, int stripes, IntUnaryOperator lotOfHolder) 
     private static final long MOST_SLICE_BYTES = 64 << 10;
 
     /** A fetch should bring this much for each row that makes a reducer worthwhile, or its messages cost more than its rows. */
-    private static final double FETCH_BYTES_PER_REDUCER_ROW = 1.5;
+    private static final double FETCH_BYTES_PER_REDUCER_ROW = 6;
 
     /** Into how many stripes these pieces' bytes are worth cutting. Zero if reducers are better off fetching them as they are. */
     static int stripesFor(Query query, List<MapOutput> holdings, OutputForm form) {

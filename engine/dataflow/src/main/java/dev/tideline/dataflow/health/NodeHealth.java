@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.health;
 
+import dev.tideline.dataflow.host.Tempo;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -50,6 +51,7 @@ public final class NodeHealth {
     private final ThrottledNodes throttled;
     private final UsualPause usualPause = new UsualPause();
     private final Map<Integer, Peer> peers = new HashMap<>();
+private volatile int ownQueries;
 
     public NodeHealth(Outbox post) {
         this.host = post.host();
@@ -60,7 +62,22 @@ public final class NodeHealth {
         this.throttled = new ThrottledNodes(loads);
     }
 
-    public PeerLoads loads() {
+    /** The worker says how many queries have lately had work here, and have not ended. */
+public void noteOwnQueries(int count) {
+ownQueries = count;
+}
+
+/** Any thread may ask. */
+public int ownQueries() {
+return ownQueries;
+}
+
+/** A gateway may do no work itself, so its peers' word counts too. */
+public Tempo tempo() {
+return Tempo.of(host, NodeLoad.isCrowd(Math.max(ownQueries, loads.ofMost().queries())));
+}
+
+public PeerLoads loads() {
         return loads;
     }
 
@@ -255,7 +272,7 @@ public final class NodeHealth {
         post.decideAfter(patienceNanos, asker, () -> verdict.accept(hasAnswered(node, sentAt)));
     }
 
-    /** In a crowd every node coordinates, and would otherwise keep pinging its whole cell. */
+    /** Among busy nodes, every ping takes its time from some query. */
     private long intervalWhileCalm(long queryAgeNanos) {
         return loads.haveSpareTime() ? calmInterval(queryAgeNanos) : LONGEST_CALM_INTERVAL;
     }

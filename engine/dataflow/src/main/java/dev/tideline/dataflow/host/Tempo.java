@@ -6,19 +6,50 @@ import dev.tideline.columns.table.Cells;
 
 /**
  * How finely work is coordinated. Among many nodes some are always pausing, a second attempt takes more hops, and a relay's
- * messages are what a short query waits for. So a cluster of several cells is more patient, and says less.
- *
- * @param slackNanos added to every wait after which a node is suspected
- * @param portionNanos the least work that is worth another assignment
- * @param reportNanos the least time between a relay's reports
- * @param earlyNanos the least time between a worker's pieces of early rows, after its first
+ * messages are what a short query waits for. So a cluster of several cells is more patient, and says less. In a crowd every
+ * message takes its time from another query, and it says less still. journal/coordination-on-200-machines.md has the trials.
  */
-public record Tempo(long slackNanos, long portionNanos, long reportNanos, long earlyNanos) {
-    private static final Tempo ONE_CELL = new Tempo(0, 2 * MILLISECOND, 8 * MILLISECOND, 4 * MILLISECOND);
-    private static final Tempo MANY_CELLS =
-            new Tempo(15 * MILLISECOND, 8 * MILLISECOND, 12 * MILLISECOND, 16 * MILLISECOND);
+public enum Tempo {
+    ONE_CELL(0, 2, 8, 4),
+    MANY_CELLS(15, 8, 16, 32),
+    CROWDED(60, 100, 40, 64);
 
-    public static Tempo of(Host host) {
-        return Cells.count(host.nodeCount()) > 1 ? MANY_CELLS : ONE_CELL;
+    private final long slackNanos;
+    private final long portionNanos;
+    private final long reportNanos;
+    private final long earlyNanos;
+
+    Tempo(int slackMillis, int portionMillis, int reportMillis, int earlyMillis) {
+        this.slackNanos = slackMillis * MILLISECOND;
+        this.portionNanos = portionMillis * MILLISECOND;
+        this.reportNanos = reportMillis * MILLISECOND;
+        this.earlyNanos = earlyMillis * MILLISECOND;
+    }
+
+    public static Tempo of(Host host, boolean isCrowded) {
+        if (Cells.count(host.nodeCount()) == 1) {
+            return ONE_CELL;
+        }
+        return isCrowded ? CROWDED : MANY_CELLS;
+    }
+
+    /** Added to every wait after which a node is suspected. */
+    public long slackNanos() {
+        return slackNanos;
+    }
+
+    /** The least time that a portion should take, waiting included, to be worth its messages. */
+    public long portionNanos() {
+        return portionNanos;
+    }
+
+    /** The least time between a relay's reports. */
+    public long reportNanos() {
+        return reportNanos;
+    }
+
+    /** The least time between a worker's pieces of early rows, after its first. */
+    public long earlyNanos() {
+        return earlyNanos;
     }
 }

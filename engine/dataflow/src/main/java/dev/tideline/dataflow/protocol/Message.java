@@ -32,6 +32,7 @@ public sealed interface Message {
      * More splits for a worker.
      *
      * @param definition the encoded {@link Job}, or empty if the worker should have it already
+     * @param work with {@code ranges}, as {@link PackedWork}
      * @param apart the splits may be done twice, so they must not share a piece with first attempts
      * @param shuffled the pieces that these splits need, and all that the worker was given before
      * @param rollCall enough rows have been found: only confirm that each split's data is there
@@ -46,11 +47,16 @@ public sealed interface Message {
             boolean apart,
             ShuffleInputs shuffled,
             boolean rollCall,
-            @Ignorable List<Integer> throttled)
+            @Ignorable List<Integer> throttled,
+int[] ranges)
             implements ToJob {
         public Assign {
-            ClaimedCounts.splits(splits);
-        }
+            ClaimedCounts.splits(splits); }
+
+/** That of each split. */
+public List<SplitData> allWork() {
+return new PackedWork(work, ranges).unpacked(splits.length);
+}
     }
 
     /** A large definition goes ahead of the first assignment, so that one copy of it serves every worker. */
@@ -139,6 +145,7 @@ public sealed interface Message {
             SplitListing splits,
             ShuffleInputs shuffled,
             boolean isOfColumn,
+boolean isCrowded,
             boolean rollCall,
             long queryAgeNanos,
             long leastPatienceNanos,

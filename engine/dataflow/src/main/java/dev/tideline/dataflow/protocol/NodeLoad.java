@@ -7,7 +7,8 @@ import java.util.Optional;
 /**
  * How busy a node says that it is. One that has time to spare says nothing.
  *
- * @param queries those that have tasks waiting or running there
+ * @param queries those that have tasks waiting or running there. Among many cells, also those that lately had, and have not
+ *     ended: a query there spends most of its time waiting for other nodes
  * @param lagNanos how late its control thread runs
  */
 public record NodeLoad(int queries, long lagNanos) {
@@ -17,8 +18,11 @@ public record NodeLoad(int queries, long lagNanos) {
     /** With more queries at work, a core that one of them leaves idle is used by another. */
     private static final int SPARE_QUERIES = 3;
 
-    public boolean isLight() {
-        return queries <= SPARE_QUERIES && lagNanos <= SPARE_LAG;
+    public static boolean isCrowd(int queries) {
+return queries > SPARE_QUERIES;
+}
+
+public boolean isLight() { return !isCrowd(queries) && lagNanos <= SPARE_LAG;
     }
 
     public Optional<NodeLoad> unlessLight() {

@@ -94,7 +94,7 @@ public final class SplitSource {
 
     /** @param spelled for the number of an entry's first split, whether the reader lacks its page */
     public SplitListing listing(IntPredicate spelled) {
-        int[] own = bundles.stream()
+        int[] own = counted.isEmpty() ? new int[0] : bundles.stream()
                 .flatMapToInt(bundle -> counted.get(bundle.first, bundle.first + bundle.size).stream()
                         .map(offset -> bundle.first + offset))
                 .toArray();
@@ -132,14 +132,12 @@ public final class SplitSource {
         return cells;
     }
 
-    public SplitSource without(IntPredicate isCounted) {
-        BitSet more = (BitSet) counted.clone();
-        List<SplitRange> left = new ArrayList<>();
-        for (SplitRange bundle : bundles) {
-            IntStream.range(bundle.first, bundle.first + bundle.size)
-                    .filter(isCounted)
-                    .forEach(more::set);
-            if (more.nextClearBit(bundle.first) < bundle.first + bundle.size) {
+    /** @param more the splits that have been counted, which it keeps */
+public SplitSource without(BitSet more) {
+more.or(counted);
+List<SplitRange> left = new ArrayList<>();
+for (SplitRange bundle : bundles) {
+if (more.nextClearBit(bundle.first) < bundle.first + bundle.size) {
                 left.add(bundle);
             }
         }

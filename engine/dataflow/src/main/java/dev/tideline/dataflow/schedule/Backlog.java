@@ -35,6 +35,7 @@ final class Backlog {
     private final long leastPortion;
     private final long mostPortion;
     private final boolean inOrder;
+private final boolean startsWhole;
     private final Map<Integer, Share> shares = new TreeMap<>();
     private int size;
 
@@ -44,7 +45,7 @@ final class Backlog {
     private boolean isReusing;
 
     /** @param inOrder each split goes to the first of its best-ranked replicas */
-    Backlog(List<Split> splits, RangeAffinity affinity, long[] weights, boolean inOrder, Host host) {
+    Backlog(List<Split> splits, RangeAffinity affinity, long[] weights, boolean inOrder, Host host, Tempo tempo) {
         this.inOrder = inOrder;
         this.splits = splits;
         this.affinity = affinity;
@@ -54,7 +55,8 @@ final class Backlog {
                 .distinct()
                 .count();
         this.fullWeight = Arrays.stream(weights).sum() / Math.max(1, nodes) * 9 / 8;
-        this.leastNanos = Tempo.of(host).portionNanos();
+        this.leastNanos = tempo.portionNanos();
+this.startsWhole = tempo == Tempo.MANY_CELLS && !affinity.applies();
         this.leastPortion = host.sizes().leastPortionRows();
         this.mostPortion = host.sizes().mostPortionRows() * host.cores();
     }
@@ -133,7 +135,12 @@ final class Backlog {
         if (isReusing) {
             return take(share, Long.MAX_VALUE);
         }
-        long least = least(taker);
+        // Among many cells, a short scan is over sooner without another round trip, and makes fewer pieces. In a
+// crowd it gains more to let the quicker machines take over the second halves.
+if (startsWhole && taker.sequence == 0 && share.weight <= 2 * mostPortion) {
+return take(share, share.weight);
+}
+long least = least(taker);
         return take(
                 share,
                 Math.min(share.weight < least * 3 / 2 ? share.weight : Math.max(share.weight / 2, least), mostPortion));
@@ -207,12 +214,10 @@ final class Backlog {
         return List.of();
     }
 
-    /**
-     * A portion must outlast the round trip for the next, or the node would run dry and deliver in scraps. In a crowd it
-     * must also be worth its messages, so only the node's time on this query counts.
-     */
-    long least(NodeProgress taker) {
-        return Math.clamp((long) (leastNanos * taker.queries / taker.nanosPerWeight()), leastPortion, mostPortion);
+    /** A portion must outlast the round trip for the next, or the node would run dry and deliver in scraps. */
+    private long least(NodeProgress taker) {
+        
+return Math.clamp((long) (leastNanos  / taker.nanosPerWeight()), leastPortion, mostPortion);
     }
 
     private List<Integer> take(Share share, long weight) {

@@ -46,15 +46,15 @@ final class Hedging {
             JobId id,
             Job job,
             Attempts attempts,
-            JobRegistry jobRegistry,
+            NodeHealth health, Tempo tempo,
             AwakeClock clock,
             StageScheduler.Client client) {
         this.id = id;
         this.job = job;
         this.attempts = attempts;
-        this.health = jobRegistry.health();
+        this.health = health;
         this.clock = clock;
-        this.tempo = Tempo.of(jobRegistry.host());
+        this.tempo = tempo;
         this.client = client;
     }
 
@@ -89,7 +89,9 @@ final class Hedging {
             return false;
         }
         for (NodeProgress node : attempts.assignees()) {
-            if (node.sequence > 0 && node.node != id.coordinator()) {
+            // In a crowd every node coordinates, and would keep pinging its whole cell.
+boolean isWorthWatching = tempo == Tempo.CROWDED ? node.pingedAt != NOT_YET : node.sequence > 0;
+if (isWorthWatching && node.node != id.coordinator()) {
                 health.watch(node.node, age);
             }
         }
@@ -181,7 +183,7 @@ final class Hedging {
 
     /** With a large portion it may not be due for long. But if it is silent, idle nodes need not wait for that. */
     private boolean isAwaited(NodeProgress node, long now) {
-        return now > LEAST_AGE_TO_ASK_EARLY && mostFinishedAt != NOT_YET && !node.owed.isEmpty();
+        return now > LEAST_AGE_TO_ASK_EARLY && mostFinishedAt <= now - tempo.slackNanos() && !node.owed.isEmpty();
     }
 
     private void keepAsking(NodeProgress node, long now) {

@@ -27,7 +27,7 @@ public final class JobRegistry {
     public JobRegistry(Outbox post, NodeHealth health) {
         this.post = post;
         this.health = health;
-        this.fetchRequests = new FetchRequests(post);
+        this.fetchRequests = new FetchRequests(post, health::tempo);
         // A restarted node must not take answers meant for its former self.
         this.nextNumber = (int) post.host().random();
     }

@@ -45,7 +45,12 @@ public final class Ledger {
         return counted.get(split);
     }
 
-    public int missing() {
+    /** A copy. */
+public BitSet counted() {
+return (BitSet) counted.clone();
+}
+
+public int missing() {
         return missing;
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.dataflow.host.Tempo;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -24,7 +25,8 @@ import java.util.stream.Collectors;
 /** For how long each copy that a job needs has been out of reach: its node silent, or the file gone. */
 final class Reachability {
     private static final long ASK_AGAIN = 500 * MILLISECOND;
-    private static final int MOST_PARTITIONS_NAMED = 400;
+    private static final long CROWDED_QUIET = 400 * MILLISECOND;
+private static final int MOST_PARTITIONS_NAMED = 400;
 
     private static final long MOST_COUNTED_PAUSE = 250 * MILLISECOND;
 
@@ -69,10 +71,12 @@ final class Reachability {
             return;
         }
         heard.putIfAbsent(node, latest);
-        jobRegistry.health().pingUnlessWithin(node, checkInterval() * 3 / 4);
-        if (last != null
-                && latest.awakeAt() - last.awakeAt()
-                        > Math.min(SECOND + 4 * jobRegistry.health().loads().extraPatience(), deadline / 3)) {
+        long quiet = last == null ? 0 : latest.awakeAt() - last.awakeAt();
+// In a crowd, most nodes soon speak of some other job.
+if (jobRegistry.health().tempo() != Tempo.CROWDED || quiet > Math.min(CROWDED_QUIET, deadline / 8)) {
+jobRegistry.health().pingUnlessWithin(node, checkInterval() * 3 / 4);
+}
+        if (quiet > Math.min(SECOND + 4 * jobRegistry.health().loads().extraPatience(), deadline / 3)) {
             jobRegistry.health().lost(node);
         }
     }

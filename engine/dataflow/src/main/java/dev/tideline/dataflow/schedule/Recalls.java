@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.dataflow.host.Tempo;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
 import dev.tideline.dataflow.protocol.JobId;
@@ -13,7 +14,7 @@ import java.util.function.BiPredicate;
  * Work stealing at the end of a job. Portions are large, so that a pause of the coordinator idles nobody, and so a node
  * that loses speed is left with a long queue. Asking for part of it back wastes nothing, as a hedge would.
  */
-record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity, Backlog backlog) {
+record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity, Tempo tempo) {
     /** A younger job's portions hardly outlast the messages. */
     private static final long LEAST_JOB_AGE = 40 * MILLISECOND;
 
@@ -25,12 +26,15 @@ record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity
         if (now < LEAST_JOB_AGE || idle.isEmpty()) {
             return;
         }
-        BiPredicate<NodeProgress, Integer> wanted =
+        // In a crowd, a node that has finished this job is not idle, and most of the others are only waiting their turn.
+Lateness lateness = tempo == Tempo.CROWDED ? Lateness.of(attempts.assignees(), now) : null;
+BiPredicate<NodeProgress, Integer> wanted =
                 (owner, split) -> attempts.replicas(split).stream().anyMatch(idle::contains)
                         && affinity.isWorthMoving(split, owner.remainingWeight());
         attempts.assignees().stream()
-                .filter(node -> !node.straggling && hasEnoughLeft(node) && now >= node.recallableAt)
-                .filter(node -> node.owed.stream().anyMatch(split -> wanted.test(node, split)))
+                .filter(node -> !node.straggling && node.remainingWeight() > 0 && now >= node.recallableAt)
+                .filter(node -> lateness == null || lateness.isLate(node, tempo.slackNanos()))
+.filter(node -> node.owed.stream().anyMatch(split -> wanted.test(node, split)))
                 .sorted(Comparator.comparingLong(NodeProgress::remainingWeight).reversed())
                 .limit(idle.size())
                 .forEach(node -> {
@@ -50,11 +54,6 @@ record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity
         if (now >= LEAST_JOB_AGE && covered.length > 0) {
             post.send(straggler.node, new Message.Recall(job, covered, true));
         }
-    }
-
-    /** In a crowd, a node that has finished this job is not idle, and messages take time from other queries. */
-    private boolean hasEnoughLeft(NodeProgress owner) {
-        return owner.remainingWeight() > (owner.queries > 1 ? backlog.least(owner) : 0);
     }
 
     /** One that had nothing to give is left alone for a while. */

@@ -34,7 +34,8 @@ import java.util.stream.IntStream;
 public final class RelayTree implements StageScheduler {
     private static final int MOST_RELAYS_TRIED = 3;
     private static final long SLACK = 10 * MILLISECOND;
-    private static final int MOST_UNHEEDED = 16;
+    private static final long NANOS_PER_BYTE_SENT = 4;
+private static final int MOST_UNHEEDED = 16;
 
     private static final class Branch {
         final Branching.Limb limb;
@@ -76,6 +77,7 @@ public final class RelayTree implements StageScheduler {
     private final Ledger ledger;
     private final AwakeClock clock;
     private final int nodeCount;
+private final Tempo tempo;
     private final Map<JobId, Branch> branches = new LinkedHashMap<>();
 
     private boolean rollCall;
@@ -98,12 +100,13 @@ public final class RelayTree implements StageScheduler {
         this.splitCount = splitCount;
         this.ledger = new Ledger(splitCount, job.idempotent());
         this.clock = new AwakeClock(jobRegistry.host(), 0);
-        this.nodeCount = jobRegistry.host().nodeCount();
+        this.tempo = jobRegistry.health().tempo();
+this.nodeCount = jobRegistry.host().nodeCount();
     }
 
     /** How often a relay of this age speaks, if only to show that it is awake. */
-    public static long reportInterval(long ageNanos, Host host) {
-        return Math.clamp(ageNanos / 8, Tempo.of(host).reportNanos(), 200 * MILLISECOND);
+    public static long reportInterval(long ageNanos, Tempo tempo) {
+        return Math.clamp(ageNanos / 8, tempo.reportNanos(), 200 * MILLISECOND);
     }
 
     @Override
@@ -272,16 +275,17 @@ public final class RelayTree implements StageScheduler {
 
     private long patience(Branch branch, long now) {
         long usual = job.policy().hedging()
-                ? (2 * reportInterval(now - branch.startedAt, jobRegistry.host()) + SLACK)
+                ? (2 * reportInterval(now - branch.startedAt, tempo) + SLACK)
                         << Math.min(branch.attempt, 5)
                 : SECOND;
-        return Math.max(usual, client.leastPatienceNanos())
-                + jobRegistry.health().cells().extraPatience(cellOf(branch));
+        // A job's broadcast rows go to each relay in turn, and from there to each node, before anyone has more to say.
+long sending = definition.length * NANOS_PER_BYTE_SENT * (limbs.size() + Cells.NODES_PER_CELL);
+return Math.max(usual, client.leastPatienceNanos()) + sending + jobRegistry.health().cells().extraPatience(cellOf(branch));
     }
 
     private void replace(Branch branch) {
         branch.replaced = true;
-        SplitSource missing = branch.splits.without(ledger::isCounted);
+        SplitSource missing = branch.splits.without(ledger.counted());
         if (missing.size() > 0) {
             boolean hedge = job.policy().hedging() && branches.containsValue(branch);
             client.attempted(new Counts(0, hedge ? 0 : 1, hedge ? 1 : 0, 0));
@@ -310,6 +314,7 @@ public final class RelayTree implements StageScheduler {
                         branch.splits.listing(branch.lacking::get),
                         shuffled.neededBy(branch.splits.spelledWork()),
                         branch.limb.isColumn(),
+tempo == Tempo.CROWDED,
                         rollCall,
                         client.queryAgeNanos(),
                         client.leastPatienceNanos(),

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.dataflow.protocol.PackedWork;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.host.Host;
@@ -88,9 +90,10 @@ public final class Scheduler implements StageScheduler {
                         .map(split -> split.asScheduledBy(host.self(), query))
                         .toList(),
                 job.idempotent());
-        this.ledger = attempts.ledger;
+        Tempo tempo = health.tempo();
+this.ledger = attempts.ledger;
         this.affinity = new RangeAffinity(job, attempts.splits);
-        this.backlog = new Backlog(attempts.splits, affinity, attempts.weights, job.prefersFirstReplica(), host);
+        this.backlog = new Backlog(attempts.splits, affinity, attempts.weights, job.prefersFirstReplica(), host, tempo);
         this.clock = new AwakeClock(host, Reachability.mostCountedPause(job));
         this.deadlines = new Deadlines(jobRegistry, job, attempts, clock, this::fail);
         boolean sparesCoordinators = id.coordinator() != query.gateway()
@@ -105,9 +108,9 @@ public final class Scheduler implements StageScheduler {
                 client,
                 new Grid(host.nodeCount(), query.gateway()),
                 sparesCoordinators);
-        this.hedging = new Hedging(id, job, attempts, jobRegistry, clock, client);
+        this.hedging = new Hedging(id, job, attempts, health, tempo, clock, client);
         this.stalls = new Stalls(jobRegistry, query, job.policy().hedging(), client);
-        this.recalls = new Recalls(jobRegistry.post(), id, attempts, affinity, backlog);
+        this.recalls = new Recalls(jobRegistry.post(), id, attempts, affinity, tempo);
     }
 
     @Override
@@ -217,10 +220,10 @@ public final class Scheduler implements StageScheduler {
         if (!deadlines.reachability.hasRefusedAny(sender.node) && !sender.crowdedOut) {
             client.progressed();
         }
-        NodeLoad load = progress.load().orElse(NodeLoad.NONE);
+        
         sender.rivals = progress.rivals();
-        sender.queries = Math.max(1, load.queries());
-        health.loads().note(sender.node, load);
+        
+        health.loads().note(sender.node, progress.load().orElse(NodeLoad.NONE));
         if (progress.reusing() && backlog.noteReuse()) {
             attempts.assignees().forEach(node -> feed(node, false));
         }
@@ -509,10 +512,10 @@ public final class Scheduler implements StageScheduler {
     }
 
     private void assign(NodeProgress node, List<Integer> portion, boolean apart) {
-        List<SplitData> work = affinity.work(
+        PackedWork work = PackedWork.of(affinity.work(
                 portion,
                 apart ? List.of() : backlog.shareOf(node.node),
-                !apart && node.sequence == 0 && hurried.contains(node.node));
+                !apart && node.sequence == 0 && hurried.contains(node.node)));
         node.give(portion, attempts.weights, affinity.newPassWeight(portion, node.given), clock.now());
         LOG.trace("Job {} assigns {} splits to node {}, apart: {}", id.number(), portion.size(), node.node, apart);
         client.attempted(new Counts(portion.size(), 0, 0, 0));
@@ -524,15 +527,13 @@ public final class Scheduler implements StageScheduler {
                         id,
                         node.sequence,
                         node.knowsJob ? ALREADY_SENT : definition,
-                        portion.stream().mapToInt(Integer::intValue).toArray(),
-                        work,
-                        apart,
+                        portion.stream().mapToInt(Integer::intValue).toArray(), work.spelled(), apart,
                         client.shuffled()
                                 .neededBy(node.given.stream()
                                         .mapToObj(split ->
                                                 attempts.splits.get(split).work())),
                         rollCall,
-                        isWriting() ? List.copyOf(hedging.stuttering()) : List.of()));
+                        isWriting() ? List.copyOf(hedging.stuttering()) : List.of(), work.ranges()));
         node.knowsJob = true;
     }
 

@@ -80,7 +80,7 @@ public final class Stalls {
     public Stalls(JobRegistry jobRegistry, QueryId query, boolean hedging, Client client) {
         this.query = query;
         this.health = jobRegistry.health();
-        this.slackNanos = Tempo.of(jobRegistry.host()).slackNanos();
+        this.slackNanos = health.tempo().slackNanos();
 
         this.hedging = hedging;
         this.client = client;

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.shuffle;
 
+import java.util.function.Supplier;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import java.util.HashMap;
@@ -11,10 +13,12 @@ public final class FetchRequests {
     private record Asker(Consumer<Message.Fetched> whenAnswered, Runnable whenQueued) {}
 
     private final Outbox post;
-    private final LinkProbes links;
+    private final Supplier<Tempo> tempo;
+private final LinkProbes links;
     private final Map<Long, Asker> open = new HashMap<>();
 
-    public FetchRequests(Outbox post) {
+    public FetchRequests(Outbox post, Supplier<Tempo> tempo) {
+this.tempo = tempo;
         this.post = post;
         this.links = new LinkProbes(post);
     }
@@ -45,7 +49,11 @@ public final class FetchRequests {
         post.send(holder, request);
     }
 
-    void forget(Message.Fetch request) {
+    Tempo tempo() {
+return tempo.get();
+}
+
+void forget(Message.Fetch request) {
         open.remove(request.request());
     }
 }

@@ -116,7 +116,7 @@ public final class Fetcher {
         this.requests = requests;
         this.host = requests.post().host();
         this.query = query;
-        this.firstPatience = FIRST_PATIENCE + Tempo.of(host).slackNanos();
+        this.firstPatience = FIRST_PATIENCE + requests.tempo().slackNanos();
         this.giveUpNanos = Math.clamp(queryAgeNanos / 2, LEAST_GIVE_UP, MOST_GIVE_UP);
         this.input = input;
         this.client = client;

@@ -250,7 +250,7 @@ final class Driver {
         if (first != null && (next == null || endsHits || isDue(first))) {
             taskQueue.deliver(first);
             first = null;
-            earlyInterval = Math.clamp(3 * earlyInterval, Tempo.of(host).earlyNanos(), MOST_EARLY_INTERVAL);
+            earlyInterval = Math.clamp(3 * earlyInterval, taskQueue.tempo().earlyNanos(), MOST_EARLY_INTERVAL);
         }
     }
 

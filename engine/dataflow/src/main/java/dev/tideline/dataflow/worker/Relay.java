@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
@@ -46,7 +47,8 @@ final class Relay implements StageScheduler.Client {
     private final Host host;
     private final NodeHealth health;
     private final Branching branching;
-    private final JobId id;
+    private final Tempo tempo;
+private final JobId id;
     private final Job job;
     private final MemoryBudget budget;
     /** For pieces that are gathered or being merged. They cannot spill, but can be passed up at any time. */
@@ -80,7 +82,8 @@ final class Relay implements StageScheduler.Client {
         this.health = jobRegistry.health();
         this.leastPatienceNanos = delegate.leastPatienceNanos();
         this.branching = delegate.isOfColumn() ? Branching.NONE : Branching.IF_SEVERAL_CELLS;
-        this.id = delegate.job();
+        this.tempo = Tempo.of(host, delegate.isCrowded());
+this.id = delegate.job();
         this.job = job;
         this.budget = budget;
         this.memory = budget.revocable(() -> post.decideSoon(id.query(), this::passUp));
@@ -116,7 +119,7 @@ final class Relay implements StageScheduler.Client {
     void start(boolean rollCall) {
         proceed(rollCall);
         coordinator.start();
-        post.decideAfter(RelayTree.reportInterval(0, host), id.query(), this::tick);
+        post.decideAfter(RelayTree.reportInterval(0, tempo), id.query(), this::tick);
     }
 
     void proceed(boolean rollCall) {
@@ -279,7 +282,7 @@ final class Relay implements StageScheduler.Client {
             report(List.of(), false);
         }
         passUp();
-        post.decideAfter(RelayTree.reportInterval(host.nanos() - startedAt, host), id.query(), this::tick);
+        post.decideAfter(RelayTree.reportInterval(host.nanos() - startedAt, tempo), id.query(), this::tick);
     }
 
     private void passUp() {

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.NodeLoad;
 import java.util.Optional;
 
@@ -17,7 +18,10 @@ interface Siblings {
     /** Whether the query has run short of memory here, so that its tasks run one at a time. */
     boolean runAlone();
 
-    /** A job has stopped, and must be forgotten so that it can be handed out again. */
+    /** From any thread. */
+Tempo tempo();
+
+/** A job has stopped, and must be forgotten so that it can be handed out again. */
     void dropped(boolean ranShort);
 
     /** From any thread: whether a task that was stopped for a full heap, beside other queries, may have another try. */

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.FullHeapException;
@@ -129,23 +130,24 @@ final class TaskQueue {
     }
 
     synchronized void add(Message.Assign assign) {
-        rollCall |= assign.rollCall();
+        List<SplitData> work = assign.allWork();
+rollCall |= assign.rollCall();
         if (assign.sequence() > sequence) {
             sequence = assign.sequence();
             fetches.relocate(assign.shuffled());
         }
         for (int i = 0; i < assign.splits().length; i++) {
             int split = assign.splits()[i];
-            queuedWeight += assign.work().get(i).weight();
-            switch (assign.work().get(i)) {
+            queuedWeight += work.get(i).weight();
+            switch (work.get(i)) {
                 case SplitData.Scan _, SplitData.Sourced _, SplitData.Inline _ ->
-                    enqueue(new Task(split, assign.work().get(i), assign.apart(), null));
+                    enqueue(new Task(split, work.get(i), assign.apart(), null));
                 case SplitData.Buckets _, SplitData.Ranges _ ->
-                    fetches.add(split, assign.work().get(i), assign.apart());
+                    fetches.add(split, work.get(i), assign.apart());
             }
         }
         // Asking early keeps the queue from running dry while the answer travels.
-        reportBelowWeight = Math.max(queuedWeight / 3, weightToFetchAhead(assign.work()));
+        reportBelowWeight = Math.max(queuedWeight / 3, weightToFetchAhead(work));
         bytesSinceAsked = 0;
     }
 
@@ -185,7 +187,11 @@ final class TaskQueue {
         return idleDrivers.isEmpty() ? Long.MAX_VALUE : idleSince;
     }
 
-    long ageNanos() {
+    Tempo tempo() {
+return siblings.tempo();
+}
+
+long ageNanos() {
         return host.nanos() - startedAt;
     }
 

@@ -1,5 +1,9 @@
 package dev.tideline.dataflow.worker;
 
+import java.util.HashSet;
+import java.util.Set;
+import dev.tideline.columns.table.Cells;
+import dev.tideline.dataflow.host.Tempo;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.MemoryBudget;
@@ -22,7 +26,11 @@ import org.slf4j.LoggerFactory;
 
 /** The work that this node does for other nodes' queries. All of it can be redone, so any of it may be forgotten. */
 public final class Worker {
-    public static final long INQUIRY_INTERVAL = SECOND;
+    /** How often a gateway says that its query still runs. Each time costs a message to every node. */
+public static final long VOUCH_INTERVAL = SECOND * 3 / 2;
+
+private static final long INQUIRY_INTERVAL = SECOND;
+private static final int LOOKS_BEFORE_INQUIRY = 2;
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
     private static final int MOST_UNANSWERED = 5;
 
@@ -41,7 +49,8 @@ public final class Worker {
         final AtomicInteger excuses = new AtomicInteger();
         final AtomicInteger jobsAtWork = new AtomicInteger();
         long vouchedAt = Long.MIN_VALUE;
-        int unanswered;
+        long workCameAt;
+int unanswered;
         boolean hasRunShort;
 
         Visit(QueryId query) {
@@ -62,7 +71,11 @@ public final class Worker {
         }
 
         @Override
-        public boolean runAlone() {
+public Tempo tempo() {
+return Tempo.of(post.host(), NodeLoad.isCrowd(jobRegistry.health().ownQueries()));
+}
+
+@Override public boolean runAlone() {
             return hasRunShort;
         }
 
@@ -103,7 +116,11 @@ public final class Worker {
     private final MemoryBudget nodeBudget;
     private final Consumer<QueryId> whenAbandoned;
     private final Map<QueryId, Visit> visits = new LinkedHashMap<>();
-    private final AtomicInteger queriesAtWork = new AtomicInteger();
+    
+/** Those that have had work here within the last second or two. */
+private final Set<QueryId> underWay = new HashSet<>();
+
+private final AtomicInteger queriesAtWork = new AtomicInteger();
 
     public Worker(
             JobRegistry jobRegistry,
@@ -170,8 +187,8 @@ public final class Worker {
 
     /** Any thread may ask. */
     public Optional<NodeLoad> load() {
-        return new NodeLoad(queriesAtWork.get(), post.host().lagNanos()).unlessLight();
-    }
+        int underWay = Cells.count(post.host().nodeCount()) > 1 ? jobRegistry.health().ownQueries() : 0;
+return new NodeLoad(Math.max(queriesAtWork.get(), underWay), post.host().lagNanos()).unlessLight(); }
 
     public void stillRunning(Message.Running news) {
         Visit visit = visits.get(news.query());
@@ -186,6 +203,7 @@ public final class Worker {
 
     public void close(QueryId query) {
         Visit visit = visits.remove(query);
+noteUnderWay(query, false);
         if (visit != null) {
             visit.assignments.values().forEach(TaskQueue::stop);
             visit.relays.values().forEach(Relay::stop);
@@ -199,7 +217,8 @@ public final class Worker {
         TaskQueue assignment = define(assign.job(), assign.definition());
         // Without the definition it stays undone, until a poll finds this node idle.
         if (assignment != null) {
-            assignment.orFail(() -> assignment.add(assign));
+            noteUnderWay(assign.query(), true);
+assignment.orFail(() -> assignment.add(assign));
         }
     }
 
@@ -245,7 +264,8 @@ public final class Worker {
 
     private void startRelay(Message.Delegate delegate) {
         Visit visit = visit(delegate.job());
-        jobRegistry.open(delegate.job().query());
+        noteUnderWay(delegate.job().query(), true);
+jobRegistry.open(delegate.job().query());
         Relay.of(jobRegistry, delegate, visit.budget).ifPresent(relay -> {
             visit.relays.put(delegate.job(), relay);
             relay.start(delegate.rollCall());
@@ -278,7 +298,17 @@ public final class Worker {
         });
     }
 
-    private void inquireLater(QueryId query) {
+    private void noteUnderWay(QueryId query, boolean hasWork) {
+if (hasWork && visits.get(query) instanceof Visit visit) {
+visit.workCameAt = post.host().nanos();
+underWay.add(query);
+} else {
+underWay.remove(query);
+}
+jobRegistry.health().noteOwnQueries(underWay.size());
+}
+
+private void inquireLater(QueryId query) {
         post.host().controlAfter(INQUIRY_INTERVAL, () -> {
             Visit visit = visits.get(query);
             if (visit == null) {
@@ -289,7 +319,10 @@ public final class Worker {
                 whenAbandoned.accept(query);
                 return;
             }
-            if (visit.unanswered > 1) {
+            if (post.host().nanos() - visit.workCameAt > INQUIRY_INTERVAL) {
+noteUnderWay(query, false);
+}
+if (visit.unanswered > LOOKS_BEFORE_INQUIRY) {
                 post.send(query.gateway(), new Message.Inquire(query));
             }
             inquireLater(query);

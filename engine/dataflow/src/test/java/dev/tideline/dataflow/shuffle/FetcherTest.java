@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.shuffle;
 
+import dev.tideline.dataflow.host.Tempo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
@@ -91,7 +92,7 @@ class FetcherTest {
         private final ArrayDeque<Runnable> due = new ArrayDeque<>();
         private final SimulatedDisk disk = new SimulatedDisk();
         private final FetchRequests requests =
-                new FetchRequests(new Outbox(this, _ -> {}, (_, failure) -> failed(failure)));
+                new FetchRequests(new Outbox(this, _ -> {}, (_, failure) -> failed(failure)), () -> Tempo.ONE_CELL);
         private final Sizes sizes;
         private final TaskInput input;
         private final Fetcher fetcher;

@@ -11,6 +11,6 @@ package dev.tideline.dataflow.simulation;
  */
 public record Overheads(
         long nanosPerMessage, long nanosPerDecision, long nanosPerStep, long nanosPerHandshake, long connectNanos) {
-    /** About what one-core virtual machines with TLS pay. */
-    public static final Overheads SMALL_MACHINES = new Overheads(100_000, 10_000, 20, 3_000_000, 5_000_000);
+    /** About what one-core virtual machines pay, with TLS and tunnels. The price of a message was measured on 200. */
+    public static final Overheads SMALL_MACHINES = new Overheads(250_000, 10_000, 20, 3_000_000, 5_000_000);
 }
