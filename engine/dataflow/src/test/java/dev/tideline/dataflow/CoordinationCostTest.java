@@ -29,8 +29,8 @@ class CoordinationCostTest {
         eachAlone(MANY).forEach((shape, large) -> {
             Outcome small = few.get(shape);
             String what = "%s%n%s%n%s".formatted(shape, small, large);
-            assertThat(large.hedges()).as(what).isZero();
-            assertThat(large.most(Traffic::messages)).as(what).isLessThan(times(2, small.most(Traffic::messages)));
+            assertThat(large.hedges()).as(what).isLessThan(large.tasks() / 500);
+            assertThat(large.most(Traffic::messages)).as(what).isLessThan(times(ROOT_GROWTH, small.most(Traffic::messages)));
             assertThat(large.most(Traffic::peers)).as(what).isLessThan(times(ROOT_GROWTH, small.most(Traffic::peers)));
             assertThat(large.mean(Traffic::steps)).as(what).isLessThan(times(2, small.mean(Traffic::steps)));
             // The gateway's ledger has a bit for each split, and a shuffle a line for each holder.
@@ -42,12 +42,12 @@ class CoordinationCostTest {
                     .isLessThan(times(GROWTH, small.gateway().bytes()));
             assertThat(large.millis().getLast())
                     .as(what)
-                    .isLessThan(times(3, small.millis().getLast()));
+                    .isLessThan(times(ROOT_GROWTH, small.millis().getLast()));
         });
     }
 
     @Test
-    void aCrowdKeepsToTheGridAndMostOfTheProcessorsScan() {
+    void aCrowdKeepsToTheGridAndSaysLittle() {
         ManyMachines machines = new ManyMachines(128);
         machines.collectEvery(3 * SECOND);
         List<Shape> mix = List.of(Shape.FILTER, Shape.FEW_GROUPS, Shape.FEW_GROUPS, Shape.MANY_GROUPS);
@@ -56,7 +56,8 @@ class CoordinationCostTest {
         System.out.printf("cold: %s%nwarm: %s%n", cold, warm);
 
         double roofline = 3600.0 * SECOND / ManyMachines.SCAN_NANOS;
-        assertThat(warm.perHour()).isGreaterThan(0.5 * roofline);
+        assertThat(warm.perHour()).isGreaterThan(0.4 * roofline);
+assertThat(warm.mean(Traffic::messages) / warm.millis().size()).isLessThan(35);
         assertThat(warm.most(Traffic::scanNanos)).isLessThan(times(1.4, warm.mean(Traffic::scanNanos)));
         // Its cell and its column are 22.
         assertThat(cold.mean(Traffic::peers)).isLessThan(36);

@@ -51,8 +51,8 @@ final class ManyMachines {
     record Outcome(
             List<Long> millis,
             double perHour,
-            long hedges,
-            Map<String, Long> messages,
+            long tasks,
+long hedges, Map<String, Long> messages,
             List<Traffic> nodes,
             Traffic gateway) {
         long most(ToLongFunction<Traffic> measure) {
@@ -155,7 +155,8 @@ final class ManyMachines {
         Map<Client, Long> startedAt = new HashMap<>();
         List<Long> millis = new ArrayList<>();
         long began = cluster.now();
-        long hedges = 0;
+        long tasks = 0;
+long hedges = 0;
         for (int started = 0; millis.size() < count; ) {
             for (; running.size() < seats && started < count; started++) {
                 Shape shape = mix.get((started + started / gateways % mix.size()) % mix.size());
@@ -173,7 +174,8 @@ final class ManyMachines {
                 Set<List<Object>> rows = new HashSet<>(client.rows());
                 assertThat(rows).isNotEmpty().isEqualTo(answers.computeIfAbsent(running.remove(client), _ -> rows));
                 millis.add((cluster.now() - startedAt.remove(client)) / MILLISECOND);
-                hedges += client.counts().hedges();
+                tasks += client.counts().tasks();
+hedges += client.counts().hedges();
             }
         }
         double perHour = 3600.0 * count * SECOND / (cluster.now() - began);
@@ -182,9 +184,7 @@ final class ManyMachines {
                 cluster.nodes().stream().map(SimulatedNode::takeTraffic).toList();
         return new Outcome(
                 millis.stream().sorted().toList(),
-                perHour,
-                hedges,
-                new TreeMap<>(messages),
+                perHour, tasks, hedges, new TreeMap<>(messages),
                 traffic,
                 traffic.getLast());
     }

@@ -40,8 +40,7 @@ class MixedBuildsTest {
                 byte[] definition,
                 SplitListing splits,
                 ShuffleInputs shuffled,
-                boolean rollCall,
-                long queryAgeNanos,
+                boolean isOfColumn, boolean isCrowded, boolean rollCall, long queryAgeNanos, long leastPatienceNanos,
                 List<Integer> shunned,
                 List<Integer> unfit,
                 boolean novelty)
@@ -75,9 +74,7 @@ class MixedBuildsTest {
                         it.job(),
                         it.definition(),
                         it.splits(),
-                        it.shuffled(),
-                        false,
-                        0,
+                        it.shuffled(), false, false, false, 0, 0,
                         it.shunned(),
                         it.unfit(),
                         true));

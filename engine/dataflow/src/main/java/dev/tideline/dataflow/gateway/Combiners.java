@@ -34,9 +34,13 @@ record Combiners(List<Split> splits, int stripes, IntUnaryOperator lotOfHolder) 
     private static final long MOST_SLICE_BYTES = 64 << 10;
 
     /** A fetch should bring this much for each row that makes a reducer worthwhile, or its messages cost more than its rows. */
-    private static final double FETCH_BYTES_PER_REDUCER_ROW = 6;
+    private static final int FETCH_BYTES_PER_REDUCER_ROW = 6;
 
-    /** Into how many stripes these pieces' bytes are worth cutting. Zero if reducers are better off fetching them as they are. */
+    static long leastFetchBytes(Query query) {
+return FETCH_BYTES_PER_REDUCER_ROW * query.sizes().leastReducerRows();
+}
+
+/** Into how many stripes these pieces' bytes are worth cutting. Zero if reducers are better off fetching them as they are. */
     static int stripesFor(Query query, List<MapOutput> holdings, OutputForm form) {
         BitSet nodes = new BitSet();
         long bytes = 0;
@@ -54,8 +58,7 @@ record Combiners(List<Split> splits, int stripes, IntUnaryOperator lotOfHolder) 
         int seats = grid.seatsPerDistrict();
         long needed =
                 Math.ceilDiv(bytes * 5 / 4 / districts, query.sizes().memory().mostReducerBytes());
-        long worthwhile = (long)
-                (bytes / holders / (FETCH_BYTES_PER_REDUCER_ROW * query.sizes().leastReducerRows()));
+        long worthwhile = bytes / holders / leastFetchBytes(query);
         long wanted = needed > seats
                 ? Math.ceilDiv(needed, seats) * seats
                 : Math.clamp(worthwhile, Math.max(1, needed), seats);

@@ -71,7 +71,9 @@ final class Reducers {
         if (stripes == 0 || markedTiles(output).isPresent() || bytes / grid.size() > mostBytesEach(output)) {
             return Optional.empty();
         }
-        List<Buckets> work = cut(grid.size() * query.host().cores(), stripes, mostBytesEach(output));
+        long worthwhile = bytes / query.grid().districts() / Combiners.leastFetchBytes(query);
+long cores = Math.clamp(worthwhile, stripes, Math.max(stripes, (long) grid.size() * query.host().cores()));
+List<Buckets> work = cut((int) cores, stripes, mostBytesEach(output));
         return work.size() > 1 ? Optional.of(withRows(grid.reducers(work))) : Optional.empty();
     }
 

@@ -42,6 +42,10 @@ final class Hedging {
     private Set<Integer> stuttering = Set.of();
     private long mostFinishedAt = NOT_YET;
 
+/** Among many nodes, a reducer is held up by its bursts of fetches, which its weight does not show. */
+private final long burstNanos;
+
+
     Hedging(
             JobId id,
             Job job,
@@ -56,6 +60,7 @@ final class Hedging {
         this.clock = clock;
         this.tempo = tempo;
         this.client = client;
+this.burstNanos = job.fragment().table().isPresent() ? 0 : tempo.slackNanos();
     }
 
     /** Call at every tick. While first attempts remain and nodes are busy with them, nobody is free to redo anything. */
@@ -71,7 +76,7 @@ final class Hedging {
             }
             keepAsking(node, now);
             long owed = attempts.weightOwedBy(node);
-            long slack = Math.max(SLACK, client.leastPatienceNanos());
+            long slack = Math.max(SLACK + burstNanos, client.leastPatienceNanos());
             if ((lateness.isSilent(node, owed, slack) && (allHandedOut || mostFinishedAt != NOT_YET))
                     || (isLate && lateness.isLeftBehind(node, owed, attempts.assignees(), mostFinishedAt, slack))) {
                 hedgeIfWorthwhile(node, lateness);

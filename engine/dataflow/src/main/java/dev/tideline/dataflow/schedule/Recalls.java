@@ -33,7 +33,9 @@ BiPredicate<NodeProgress, Integer> wanted =
                         && affinity.isWorthMoving(split, owner.remainingWeight());
         attempts.assignees().stream()
                 .filter(node -> !node.straggling && node.remainingWeight() > 0 && now >= node.recallableAt)
-                .filter(node -> lateness == null || lateness.isLate(node, tempo.slackNanos()))
+                // A node always keeps one.
+.filter(node -> node.owed.cardinality() > 1)
+.filter(node -> lateness == null || lateness.isLate(node, tempo.slackNanos()))
 .filter(node -> node.owed.stream().anyMatch(split -> wanted.test(node, split)))
                 .sorted(Comparator.comparingLong(NodeProgress::remainingWeight).reversed())
                 .limit(idle.size())
