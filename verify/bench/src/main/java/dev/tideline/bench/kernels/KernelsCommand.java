@@ -1,5 +1,8 @@
 package dev.tideline.bench.kernels;
 
+import dev.tideline.bench.workload.Tpch;
+import dev.tideline.bench.workload.Shop;
+import java.util.Locale;
 import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.peers.Peer;
 import dev.tideline.bench.run.Runner;
@@ -33,6 +36,9 @@ import picocli.CommandLine.Option;
                     + " geometric mean of our processor time over DuckDB's."
         })
 public final class KernelsCommand implements Callable<Integer> {
+    private enum Schema {
+ KERNELS, SHOP, TPCH }
+
     /** In milliseconds. */
     private record Cost(double wall, double processor) {}
 
@@ -40,6 +46,9 @@ public final class KernelsCommand implements Callable<Integer> {
 
     @Mixin
     private Venue venue = new Venue("2g");
+
+    @Option(names = "--workload", description = "${COMPLETION-CANDIDATES}. Parameters are drawn once, from the seed.")
+    private Schema schema = Schema.KERNELS;
 
     @Option(names = "--rows", description = "Rows in the largest table.")
     private long rows = 10_000_000;
@@ -61,12 +70,16 @@ public final class KernelsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        Workload workload = Kernels.workload(rows, seed)
-                .only((Template query) ->
+        Workload whole = switch (schema) {
+            case KERNELS -> Kernels.workload(rows, seed);
+            case SHOP -> Shop.workload(rows, seed);
+            case TPCH -> Tpch.workload(rows);
+        };
+        Workload workload = whole.only((Template query) ->
                         query.name().matches(only) || query.kind().matches(only));
         try (var _ = venue.open();
                 Reference reference = new Reference(
-                        workload, venue.directory().resolve("reference-kernels-%d-%d.duckdb".formatted(rows, seed)))) {
+                        workload, venue.directory().resolve("reference-%s-%d-%d.duckdb".formatted(schema, rows, seed).toLowerCase(Locale.ROOT)))) {
             Runner runner = new Runner(venue, reference, new Runner.Severity(0, 0), new Random(seed));
             runner.prepare(workload);
             List<Template.Instance> queries = workload.drawRounds(1, new Random(seed));
