@@ -60,6 +60,10 @@ public interface StageScheduler {
             return 0;
         }
 
+        default Branching branching() {
+            return Branching.BY_CELL;
+        }
+
         /** Nodes to use only as a last resort. */
         default Set<Integer> shunned() {
             return Set.of();

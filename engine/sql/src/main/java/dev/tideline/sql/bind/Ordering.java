@@ -12,9 +12,11 @@ import dev.tideline.plan.SortKey;
 import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.QueryNode.Ordered;
 import dev.tideline.sql.tree.SortItem;
+import dev.tideline.sql.tree.Span;
 import dev.tideline.sql.typing.Coercions;
 import dev.tideline.sql.typing.TypedExpression;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +45,13 @@ record Ordering(List<SortItem> keys, ExpressionNode offset, ExpressionNode limit
                 keys.isEmpty() ? other.keys : keys,
                 offset == null ? other.offset : offset,
                 limit == null ? other.limit : limit);
+    }
+
+    /** With further ascending keys, whose values the caller has already. */
+    Ordering withMoreKeys(int count) {
+        List<SortItem> all = new ArrayList<>(keys);
+        all.addAll(Collections.nCopies(count, SortItem.ascending(new ExpressionNode.NullLiteral(Span.NONE))));
+        return new Ordering(all, offset, limit);
     }
 
     /** What each key sorts by: the output with that position or name, or else an expression. */
