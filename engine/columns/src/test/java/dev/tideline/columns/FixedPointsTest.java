@@ -1,5 +1,6 @@
 package dev.tideline.columns;
 
+import java.math.MathContext;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,6 +75,25 @@ class FixedPointsTest {
                     requireNonNull(FixedPoints.of(LongVector.repeated(unscaled, 1), Type.decimal(18, scale)));
             check(number, BigDecimal.valueOf(unscaled, scale));
             assertThat(number.toUnscaled(scale)).containsExactly(unscaled);
+        }
+    }
+
+    @Test
+    void doublesAreRoundedOnceEachWay() {
+        for (int attempt = 0; attempt < 2 * TRIES; attempt++) {
+            double value = switch (attempt % 4) {
+                case 0 -> Math.pow(10, random.nextDouble(-7.9, 14.9));
+                case 1 -> Math.pow(10, random.nextInt(-7, 15)) * (1 + random.nextInt(-40, 40) * 0x1p-53);
+                case 2 -> -(random.nextLong(1L << 40, 1L << 49) + random.nextInt(8) / 8.0);
+                default -> Double.parseDouble(random.nextLong(100_000_000_000_000L, 999_999_999_999_999L) + "5e-" + random.nextInt(2, 22));
+            };
+            check(
+                    FixedPointDoubles.of(new DoubleVector(new double[] {value}, null, 1)),
+                    new BigDecimal(value, new MathContext(15, RoundingMode.HALF_EVEN)));
+
+            BigDecimal tie = new BigDecimal(value).add(new BigDecimal(Math.ulp(value) / 2));
+            BigDecimal number = attempt % 3 == 0 ? tie.setScale(36, RoundingMode.UP) : number();
+            assertThat(FixedPointDoubles.toDoubles(of(number))).containsExactly(number.doubleValue());
         }
     }
 

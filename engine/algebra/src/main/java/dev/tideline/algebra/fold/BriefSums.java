@@ -35,6 +35,21 @@ public final class BriefSums {
                 false);
     }
 
+    /** Two words: the total, and the number of rows. */
+    static Shortcut countedLongs() {
+        Shortcut plain = longs();
+        Term total = WORDS.get(0);
+        Term rows = WORDS.get(1);
+        Fold brief = new Fold("brief avg(long)", List.of(0L, 0L), wordByWord(2), List.of(total, ONE), plain.brief().escapes());
+        return new Shortcut(brief, plain.mostRows(), List.of(total, ZERO.ifLess(rows, ONE, ZERO), rows), false);
+    }
+
+    private static List<Term> wordByWord(int words) {
+        return IntStream.range(0, words)
+                .mapToObj(word -> new Term.Left(word).plus(new Term.Right(word)))
+                .toList();
+    }
+
     /**
      * Three words: the sums of the rows' lower and upper halves, and their number. It takes zero, and
      * the window's doubles below 2^26.
@@ -47,11 +62,9 @@ public final class BriefSums {
                 inside.shiftLeft(shift).and((1L << HALF_BITS) - 1),
                 inside.shiftRight(Term.of(HALF_BITS).minus(shift)),
                 ONE);
-        List<Term> merge = IntStream.range(0, 3)
-                .mapToObj(word -> new Term.Left(word).plus(new Term.Right(word)))
-                .toList();
+        
         Fold brief = new Fold(
-                "brief sum(double)", Collections.nCopies(3, 0L), merge, lift, shift.ifBelow(shifts, ZERO, magnitude));
+                "brief sum(double)", Collections.nCopies(3, 0L), wordByWord(3), lift, shift.ifBelow(shifts, ZERO, magnitude));
         return new Shortcut(brief, 1 << (63 - HALF_BITS), joinHalves(counted), true);
     }
 

@@ -47,7 +47,7 @@ public final class Sums {
     /** Sums the first input shifted left by the low six bits of the second. */
     public static final Fold SHIFTED = sum("sum(long shifted)", shifted(FIRST, SECOND), ZERO);
 
-    public static final Fold COUNTED_LONGS = counted("avg(long)", LONGS);
+    public static final Fold COUNTED_LONGS = counted("avg(long)", LONGS).with(BriefSums.countedLongs());
     public static final Fold COUNTED_WIDES = counted("avg(wide)", WIDES);
     public static final Fold COUNTED_DOUBLES =
             counted("avg(double)", DOUBLES).with(BriefSums.doubles(BITS, SIGNED_SIGNIFICAND, SHIFT, true));

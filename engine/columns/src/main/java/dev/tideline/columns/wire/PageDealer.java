@@ -1,5 +1,6 @@
 package dev.tideline.columns.wire;
 
+import java.util.function.IntFunction;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
@@ -20,8 +21,12 @@ import java.util.stream.IntStream;
 public final class PageDealer {
     private static final int BLOCK_ROWS = 1 << Character.SIZE;
 
-    /** So many strings are fetched into the cache together, and then copied. */
-    private static final int TOUCHED_STRINGS = 256;
+    
+
+    /** Puts a stretch of the block onto a page. */
+    private interface PileWriter {
+        void write(int page, int from, int to);
+    }
 
     private final RadixPartitioner order;
     private final int pageCount;
@@ -143,44 +148,71 @@ public final class PageDealer {
         Arrays.setAll(ends, page -> ends[page] + Math.ceilDiv(rowsIn(page), Byte.SIZE));
     }
 
+    /** A string is dealt as its vector's number and its code. Only then is it copied, so each page is written in order. */
     private void dealStrings(List<Vector> vectors) {
-        int at = 0;
-        for (Vector vector : vectors) {
-            TextVector text = (TextVector) vector;
-            for (int from = 0; from < text.size(); from += TOUCHED_STRINGS) {
-                int to = Math.min(text.size(), from + TOUCHED_STRINGS);
-                touched += text.dictionary().touch(text.codes(), from, to);
-                copyStrings(text, from, to, at);
-            }
-            at += text.size();
-        }
+        byte[][] bytes = new byte[vectors.size()][];
+        int[][] offsets = new int[vectors.size()][];
+        Arrays.setAll(bytes, number -> ((TextVector) vectors.get(number)).dictionary().bytes());
+        Arrays.setAll(offsets, number -> ((TextVector) vectors.get(number)).dictionary().offsets());
+        long[] views = new long[vectors.stream().mapToInt(Vector::size).max().orElse(0)];
+        dealByBlocks(
+                vectors,
+                number -> views((TextVector) vectors.get(number), number, views),
+                (page, from, to) -> copyStrings(bytes, offsets, page, from, to));
     }
 
-    private void copyStrings(TextVector text, int from, int to, int firstRow) {
-        char[] piles = order.piles();
+    private static long[] views(TextVector text, int number, long[] views) {
         int[] codes = text.codes();
-        byte[] source = text.dictionary().bytes();
-        int[] offsets = text.dictionary().offsets();
-        for (int row = from; row < to; row++) {
-            int page = piles[firstRow + row];
-            int start = offsets[codes[row]];
-            int length = offsets[codes[row] + 1] - start;
-            // It spoils no bytes after the string, which a later part may need to be zero.
-            System.arraycopy(source, start, pages[page], ends[page], length);
-            ends[page] += length;
+        for (int row = 0; row < text.size(); row++) {
+            views[row] = (long) number << Integer.SIZE | codes[row];
         }
+        return views;
+    }
+
+    private void copyStrings(byte[][] bytes, int[][] offsets, int page, int from, int to) {
+        int read = 0;
+        // So short a loop has many cache misses under way at once.
+        for (int i = from; i < to; i++) {
+            byte[] source = bytes[(int) (block[i] >>> Integer.SIZE)];
+            int[] starts = offsets[(int) (block[i] >>> Integer.SIZE)];
+            int start = starts[(int) block[i]];
+            int end = starts[(int) block[i] + 1];
+            read += start < end ? source[start] + source[end - 1] : 0;
+        }
+        touched += read;
+        byte[] target = pages[page];
+        int at = ends[page];
+        for (int i = from; i < to; i++) {
+            int number = (int) (block[i] >>> Integer.SIZE);
+            int start = offsets[number][(int) block[i]];
+            int length = offsets[number][(int) block[i] + 1] - start;
+            System.arraycopy(bytes[number], start, target, at, length);
+            at += length;
+        }
+        ends[page] = at;
     }
 
     private void deal(PagePart.Numbers numbers) {
+        dealByBlocks(
+                numbers.vectors(),
+                number -> numbers.values().apply(numbers.vectors().get(number)),
+                (page, from, to) -> {
+                    pack(from, to - from, numbers.least(), numbers.width(), pages[page], ends[page]);
+                    ends[page] += (to - from) * numbers.width();
+                });
+    }
+
+    /** @param values gives a long for each row of the vector with this number */
+    private void dealByBlocks(List<Vector> vectors, IntFunction<long[]> values, PileWriter writer) {
         int dealt = 0;
-        for (Vector vector : numbers.vectors()) {
-            long[] values = numbers.values().apply(vector);
-            for (int row = 0, count; row < vector.size(); row += count) {
-                count = Math.min(vector.size() - row, BLOCK_ROWS - dealt % BLOCK_ROWS);
-                scatter(values, row, count, dealt);
+        for (int number = 0; number < vectors.size(); number++) {
+            long[] its = values.apply(number);
+            for (int row = 0, size = vectors.get(number).size(), count; row < size; row += count) {
+                count = Math.min(size - row, BLOCK_ROWS - dealt % BLOCK_ROWS);
+                scatter(its, row, count, dealt);
                 dealt += count;
                 if (dealt % BLOCK_ROWS == 0 || dealt == places.length) {
-                    packBlock(pileEnds[(dealt - 1) / BLOCK_ROWS], numbers.least(), numbers.width());
+                    writeBlock(pileEnds[(dealt - 1) / BLOCK_ROWS], writer);
                 }
             }
         }
@@ -208,10 +240,9 @@ public final class PageDealer {
         }
     }
 
-    private void packBlock(int[] endOfPile, long least, int width) {
+    private void writeBlock(int[] endOfPile, PileWriter writer) {
         for (int page = 0, from = 0; page < pageCount; from = endOfPile[page++]) {
-            pack(from, endOfPile[page] - from, least, width, pages[page], ends[page]);
-            ends[page] += (endOfPile[page] - from) * width;
+            writer.write(page, from, endOfPile[page]);
         }
     }
 

@@ -11,16 +11,24 @@ public sealed interface Page {
 
     long retainedBytes();
 
+    /** Its number of rows. */
+    int size();
+
     Batch rows();
 
     /** In the form that the reader's network thread can pass on without decoding it. */
     default Page encoded() {
         return this instanceof Plain
-                ? new Encoded(Spill.encode(rows()), rowBytes(), rows().size(), Selection.Hashes.ALL)
+                ? new Encoded(Spill.encode(rows()), rowBytes(), size(), Selection.Hashes.ALL)
                 : this;
     }
 
     record Plain(Batch rows) implements Page {
+        @Override
+        public int size() {
+            return rows.size();
+        }
+
         @Override
         public long rowBytes() {
             return Batches.rowBytes(rows);
@@ -33,8 +41,7 @@ public sealed interface Page {
     }
 
     /**
-     * @param size its number of rows
-     * @param hashes where all of those lie, so that a reducer can put it in a slice, or on disk, without decoding it
+     * @param hashes where all its rows lie, so that a reducer can put it in a slice, or on disk, without decoding it
      */
     record Encoded(byte[] bytes, long rowBytes, int size, Selection.Hashes hashes) implements Page {
         @Override

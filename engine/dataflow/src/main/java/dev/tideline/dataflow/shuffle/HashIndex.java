@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.shuffle;
 
+import dev.tideline.operators.state.Room;
+import java.util.ArrayList;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RadixPartitioner;
 import dev.tideline.dataflow.protocol.Page;
@@ -22,31 +24,38 @@ record HashIndex(List<Integer> keys, int shift, int first, int[] starts, int pag
 
     /** @param leastPageRows buckets with fewer rows than this, on average, share a page */
     static Indexed of(List<Batch> batches, List<Integer> keys, int mostBuckets, int leastPageRows) {
-        int[] positions =
-                new int[Math.toIntExact(batches.stream().mapToLong(Batch::size).sum())];
+        int rows = Math.toIntExact(batches.stream().mapToLong(Batch::size).sum());
+        int last = Selection.Hashes.ALL.to() - 1;
+        int nearness = last / Math.max(Buckets.COUNT, 2 * mostBuckets);
         int least = Integer.MAX_VALUE;
         int greatest = 0;
-        int nearness = Selection.Hashes.ALL.to() / Math.max(Buckets.COUNT, 2 * mostBuckets);
-        int rows = 0;
-        for (Batch batch : batches) {
-            Buckets.positions(batch, keys, positions, rows);
-            // Hashes soon reach so near to both ends that the buckets could be no different.
-            if (least >= nearness || greatest < Selection.Hashes.ALL.to() - nearness) {
-                least = Math.min(least, least(positions, rows, rows + batch.size()));
-                greatest = Math.max(greatest, greatest(positions, rows, rows + batch.size()));
-            } else {
+        // Hashes soon reach so near to both ends that the buckets could be no different. Later positions are not kept.
+        List<int[]> firstPositions = new ArrayList<>();
+        while (firstPositions.size() < batches.size() && (least > 0 || greatest < last)) {
+            int[] positions = Buckets.positions(batches.get(firstPositions.size()), keys);
+            firstPositions.add(positions);
+            least = Math.min(least, least(positions));
+            greatest = Math.max(greatest, greatest(positions));
+            if (least < nearness && greatest > last - nearness) {
                 least = 0;
-                greatest = Selection.Hashes.ALL.to() - 1;
+                greatest = last;
             }
-            rows += batch.size();
         }
 
         int shift = shiftFor(least, greatest, mostBuckets);
         int first = least >> shift;
         int[] starts = new int[(greatest >> shift) - first + 2];
         char[] buckets = new char[rows];
-        for (int from = 0; from < rows; from += Batch.USUAL_ROWS) {
-            countBuckets(positions, from, Math.min(rows, from + Batch.USUAL_ROWS), shift, first, buckets, starts);
+        int[] room = new int[0];
+        for (int number = 0, at = 0; number < batches.size(); at += batches.get(number++).size()) {
+            Batch batch = batches.get(number);
+            if (number < firstPositions.size()) {
+                room = firstPositions.get(number);
+            } else {
+                room = Room.ensure(room, batch.size());
+                Buckets.positions(batch, keys, room, 0);
+            }
+            countBuckets(room, batch.size(), shift, first, buckets, at, starts);
         }
 
         for (int bucket = 1; bucket < starts.length; bucket++) {
@@ -72,28 +81,28 @@ record HashIndex(List<Integer> keys, int shift, int first, int[] starts, int pag
 
     // Each long loop has a method of its own, which the compiler takes up at once and finishes quickly.
 
-    private static int least(int[] positions, int from, int to) {
+    private static int least(int[] positions) {
         int least = Integer.MAX_VALUE;
-        for (int row = from; row < to; row++) {
-            least = Math.min(least, positions[row]);
+        for (int position : positions) {
+            least = Math.min(least, position);
         }
         return least;
     }
 
-    private static int greatest(int[] positions, int from, int to) {
+    private static int greatest(int[] positions) {
         int greatest = 0;
-        for (int row = from; row < to; row++) {
-            greatest = Math.max(greatest, positions[row]);
+        for (int position : positions) {
+            greatest = Math.max(greatest, position);
         }
         return greatest;
     }
 
     /** Writes each row's bucket, and counts it in the place after the bucket's own. */
     private static void countBuckets(
-            int[] positions, int from, int to, int shift, int first, char[] buckets, int[] counts) {
-        for (int row = from; row < to; row++) {
+            int[] positions, int count, int shift, int first, char[] buckets, int at, int[] counts) {
+        for (int row = 0; row < count; row++) {
             int bucket = (positions[row] >> shift) - first;
-            buckets[row] = (char) bucket;
+            buckets[at + row] = (char) bucket;
             counts[bucket + 1]++;
         }
     }

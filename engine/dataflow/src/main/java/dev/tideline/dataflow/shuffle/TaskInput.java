@@ -47,6 +47,9 @@ public final class TaskInput implements AutoCloseable {
     /** Tables for this much of an input stay in the processor's cache. */
     private static final long CACHED_BYTES = 512 << 10;
 
+    /** However narrow they are, more rows than this need too large an index. */
+    private static final long CACHED_ROWS = 1 << 14;
+
     /** Dealing an input again costs about as much as the cache misses of tables this many times too large. */
     private static final int LEAST_CACHED_SLICES = 8;
 
@@ -225,11 +228,13 @@ public final class TaskInput implements AutoCloseable {
 
     /** For an input that fits in memory. Of two inputs, only the smaller need be in a table. */
     private List<Map<Integer, Iterable<Batch>>> cachedSlices(Selection.Hashes range) {
-        long tableBytes = keys.keySet().stream()
-                .mapToLong(input -> rowBytes(buffered(input)))
+        long caches = keys.keySet().stream()
+                .map(this::buffered)
+                .mapToLong(pages -> Math.max(
+                        rowBytes(pages) / CACHED_BYTES, pages.stream().mapToLong(Page::size).sum() / CACHED_ROWS))
                 .min()
                 .orElse(0);
-        int wanted = (int) Math.min(tableBytes / CACHED_BYTES, MOST_CACHED_SLICES);
+        int wanted = (int) Math.min(caches, MOST_CACHED_SLICES);
         OptionalInt chosen = budget.isTight() ? OptionalInt.empty() : cachedShift(range, wanted);
         if (chosen.isEmpty()) {
             return List.of(select(selection));

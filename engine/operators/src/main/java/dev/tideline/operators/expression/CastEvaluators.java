@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.FixedPointDoubles;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.FixedPoints;
@@ -20,7 +21,7 @@ import java.util.List;
 /** Checked conversions, rounding as PostgreSQL does: decimals half away from zero, doubles half to even. */
 final class CastEvaluators extends Evaluator {
     /** PostgreSQL keeps this much of a double that becomes a decimal. */
-    private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+    private static final MathContext DOUBLE_DIGITS = new MathContext(FixedPointDoubles.KEPT_DIGITS, RoundingMode.HALF_EVEN);
 
     private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
     private static final BigInteger BEYOND_DECIMALS = BigInteger.TEN.pow(Type.MAX_PRECISION);
@@ -79,9 +80,7 @@ final class CastEvaluators extends Evaluator {
             return parsed(source, input.size());
         }
         Vector result = inLongs(source, input);
-        if (result == null && !saturates && isExact(from) && isExact(to)) {
-            result = Exact.vector(FixedPoints.of(source, from), source.nulls(), to);
-        }
+        result = result == null && !saturates ? inFixedPoint(source) : result;
         return result != null ? result : RowByRow.apply(to, values -> convert(values[0]), source);
     }
 
@@ -100,6 +99,32 @@ final class CastEvaluators extends Evaluator {
             }
         }
         return result.build();
+    }
+
+    /** Null if this is no conversion of numbers, or a value has too many digits. */
+    private Vector inFixedPoint(Vector source) {
+        if (from.equals(Type.DOUBLE) && to.isInteger()) {
+            return toIntegers((DoubleVector) source);
+        }
+        if (from.equals(Type.DOUBLE) && to.isDecimal()) {
+            return Exact.vector(FixedPointDoubles.of((DoubleVector) source), source.nulls(), to);
+        }
+        FixedPoints numbers = isExact(from) && (isExact(to) || to.equals(Type.DOUBLE)) ? FixedPoints.of(source, from) : null;
+        return numbers != null && to.equals(Type.DOUBLE)
+                ? new DoubleVector(FixedPointDoubles.toDoubles(numbers), source.nulls(), source.size())
+                : Exact.vector(numbers, source.nulls(), to);
+    }
+
+    private Vector toIntegers(DoubleVector doubles) {
+        long[] rounded = new long[doubles.size()];
+        for (int row = 0; row < rounded.length; row++) {
+            double value = doubles.isNull(row) ? 0 : doubles.values()[row];
+            if (!(Math.abs(value) < LARGEST_EXACT_DOUBLE)) {
+                return null;
+            }
+            rounded[row] = (long) Math.rint(value);
+        }
+        return Exact.vector(rounded, doubles.nulls(), rounded.length, to);
     }
 
     private static boolean isExact(Type type) {

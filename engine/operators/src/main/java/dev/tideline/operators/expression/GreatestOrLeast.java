@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
@@ -23,6 +24,9 @@ final class GreatestOrLeast extends Evaluator {
     @Override
     Vector evaluate(ActiveRows input) {
         List<Vector> candidates = List.of(evaluateAll(arguments, input));
+        if (candidates.stream().allMatch(each -> each instanceof LongVector && each.nulls() == null)) {
+            return ofLongs(candidates, input.newLongs(), input.size());
+        }
         VectorBuilder result = new VectorBuilder(type);
         for (int row = 0; row < input.size(); row++) {
             Object best = null;
@@ -35,5 +39,18 @@ final class GreatestOrLeast extends Evaluator {
             result.add(best);
         }
         return result.build();
+    }
+
+    private Vector ofLongs(List<Vector> candidates, long[] best, int size) {
+        System.arraycopy(((LongVector) candidates.getFirst()).values(), 0, best, 0, size);
+        // The least value has the greatest complement.
+        long flip = direction >> 1;
+        for (Vector candidate : candidates.subList(1, candidates.size())) {
+            long[] values = ((LongVector) candidate).values();
+            for (int row = 0; row < size; row++) {
+                best[row] = Math.max(best[row] ^ flip, values[row] ^ flip) ^ flip;
+            }
+        }
+        return new LongVector(best, null, size);
     }
 }

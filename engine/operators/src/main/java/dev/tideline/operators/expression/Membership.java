@@ -1,5 +1,10 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.operators.key.GroupHashTable;
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Vector;
@@ -12,25 +17,35 @@ import java.util.Set;
 
 /** IN, with a list of literals. */
 final class Membership extends Evaluator {
-    /** Up to here, a pass for each member beats a search whose branches cannot be predicted. */
+    /** Up to here, a pass for each member beats a table. */
     private static final int SHORT_LIST = 16;
 
     private final Evaluator operand;
-    private final Set<Object> members = new HashSet<>();
-    private final long[] sortedLongs;
+    
+    /** Exactly one of these is null. */
+    private final long[] fewLongs;
+
+    private final GroupHashTable.Finder members;
+
     private final boolean listHasNull;
 
     Membership(Call call, Evaluator operand) {
         this.operand = operand;
+        Type type = call.arguments().getFirst().type();
+        List<Object> listed = new ArrayList<>();
         for (Expression member : call.arguments().subList(1, call.arguments().size())) {
-            members.add(canonical(((Literal) member).value()));
+            listed.add(((Literal) member).value());
         }
-        listHasNull = members.remove(null);
-        sortedLongs = members.stream()
-                .filter(Long.class::isInstance)
-                .mapToLong(Long.class::cast)
-                .sorted()
-                .toArray();
+        listHasNull = listed.removeIf(Objects::isNull);
+        if (type.layout() == Type.Layout.LONG && listed.size() <= SHORT_LIST) {
+            fewLongs = listed.stream().mapToLong(Long.class::cast).toArray();
+            members = null;
+        } else {
+            GroupHashTable table = GroupHashTable.of(List.of(type));
+            table.insert(List.of(Vector.of(type, listed)), listed.size(), new int[listed.size()]);
+            fewLongs = null;
+            members = table.finder();
+        }
     }
 
     @Override
@@ -38,25 +53,19 @@ final class Membership extends Evaluator {
         int size = input.size();
         Vector values = operand.evaluate(input);
         long[] found = new long[size];
-        if (values instanceof LongVector longs && sortedLongs.length <= SHORT_LIST) {
-            long[] numbers = longs.values();
-            for (long member : sortedLongs) {
+        if (fewLongs != null) {
+            long[] numbers = ((LongVector) values).values();
+            for (long member : fewLongs) {
                 for (int i = 0; i < size; i++) {
                     long difference = numbers[i] ^ member;
                     found[i] |= ~(difference | -difference) >>> 63;
                 }
             }
-        } else if (values instanceof LongVector longs) {
-            for (int i = 0; i < size; i++) {
-                found[i] = ~Arrays.binarySearch(sortedLongs, longs.values()[i]) >>> 31;
-            }
-        } else if (values instanceof TextVector text && text.dictionary().size() < size) {
-            long[] ofEntry = new long[text.dictionary().size()];
-            Arrays.setAll(ofEntry, code -> members.contains(text.dictionary().string(code)) ? 1 : 0);
-            Arrays.setAll(found, row -> ofEntry[text.codes()[row]]);
         } else {
+            int[] groups = new int[size];
+            members.find(List.of(values), size, groups);
             for (int i = 0; i < size; i++) {
-                found[i] = members.contains(canonical(values.get(i))) ? 1 : 0;
+                found[i] = ~groups[i] >>> 31;
             }
         }
         if (!listHasNull) {
@@ -69,8 +78,5 @@ final class Membership extends Evaluator {
         return new LongVector(found, nulls, size);
     }
 
-    /** Adding zero turns the negative zero into the positive one. */
-    private static Object canonical(Object value) {
-        return value instanceof Double number ? Double.valueOf(number + 0.0) : value;
-    }
+
 }

@@ -54,6 +54,11 @@ final class TextRows extends Evaluator {
     private final class Rows implements TextCall {
         private final Vector[] vectors;
         private final TextView[] views;
+        
+        /** The arguments whose texts may differ from row to row. */
+        private final int[] varying;
+
+        private long constantBytes;
         private final int size;
         private final long[] longs;
         private final TextWriter out;
@@ -74,18 +79,27 @@ final class TextRows extends Evaluator {
             this.out = givesText
                     ? new TextWriter(size, (int) Math.min(expected, MOST_EXPECTED_BYTES))
                     : new TextWriter(0, 0);
-            for (Vector vector : vectors) {
-                nulls = Masks.either(nulls, vector.nulls(), size);
+            int[] listed = new int[vectors.length];
+            int count = 0;
+            for (int argument = 0; argument < vectors.length; argument++) {
+                nulls = Masks.either(nulls, vectors[argument].nulls(), size);
+                if (vectors[argument] instanceof TextVector text && text.dictionary().size() == 1) {
+                    views[argument].moveTo(text.dictionary(), 0);
+                    constantBytes += views[argument].byteLength();
+                } else if (vectors[argument] instanceof TextVector) {
+                    listed[count++] = argument;
+                }
             }
+            this.varying = Arrays.copyOf(listed, count);
         }
 
         void apply(int from, int to) {
-            if (vectors[0] instanceof TextVector text) {
-                touched += text.dictionary().touch(text.codes(), from, to);
+            // Texts that lie in order are fetched ahead by the processor itself.
+            if (vectors[0] instanceof TextVector text && text.codes()[to - 1] - text.codes()[from] != to - 1 - from) { touched += text.dictionary().touch(text.codes(), from, to);
             }
             for (row = from; row < to; row++) {
                 if (!Masks.isSet(nulls, row)) {
-                    long bytes = moveViews();
+                    long bytes = constantBytes + moveViews();
                     body.apply(this);
                     if (bytes + out.rowLength() > LONG_ROW_BYTES) {
                         Cancellation.check();
@@ -103,11 +117,10 @@ final class TextRows extends Evaluator {
 
         private long moveViews() {
             long bytes = 0;
-            for (int argument = 0; argument < vectors.length; argument++) {
-                if (vectors[argument] instanceof TextVector text) {
-                    views[argument].moveTo(text.dictionary(), text.codes()[row]);
-                    bytes += views[argument].byteLength();
-                }
+            for (int argument : varying) {
+                TextVector text = (TextVector) vectors[argument];
+                views[argument].moveTo(text.dictionary(), text.codes()[row]);
+                bytes += views[argument].byteLength();
             }
             return bytes;
         }

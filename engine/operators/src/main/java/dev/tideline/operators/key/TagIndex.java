@@ -20,6 +20,9 @@ final class TagIndex {
     /** Up to this size, moving entries costs more than empty slots do, so an index grows fourfold. */
     private static final int CHEAP_SLOTS = 1 << 20;
 
+    /** So few that what their first step loaded is still in the nearest cache for the next. */
+    private static final int ROWS_TOGETHER = 256;
+
     private long[] slots;
     private int sizeLimit;
     private int shift;
@@ -31,14 +34,19 @@ final class TagIndex {
     }
 
     /**
-     * For each of the scratch's tags, the first group that has it, or ABSENT. All rows take one step
+     * For each of the scratch's tags, the first group that has it, or ABSENT. Some hundreds of rows take one step
      * at a time together, and no branch depends on what is loaded. So their cache misses overlap, and
      * the chance length of a probe is never mispredicted.
      */
     void firstCandidates(int count, int[] groups, Scratch scratch) {
-        int active = firstStep(scratch.tags, count, groups, scratch.rows);
-        for (int distance = 1; active > 0; distance++) {
-            active = laterStep(scratch.tags, active, groups, scratch.rows, distance);
+        try (Scratchpad scratchpad = Scratchpad.open()) {
+            long[] entries = scratchpad.longs(Math.min(count, ROWS_TOGETHER));
+            for (int from = 0; from < count; from += ROWS_TOGETHER) {
+                int active = firstStep(scratch.tags, from, Math.min(count - from, ROWS_TOGETHER), groups, scratch.rows, entries);
+                for (int distance = 1; active > 0; distance++) {
+                    active = laterStep(scratch.tags, active, groups, scratch.rows, distance);
+                }
+            }
         }
     }
 
@@ -131,23 +139,19 @@ final class TagIndex {
         return 8L * slots.length;
     }
 
-    private int firstStep(int[] tags, int count, int[] groups, int[] rows) {
+    private int firstStep(int[] tags, int from, int count, int[] groups, int[] rows, long[] entries) {
         long[] slots = this.slots;
         int shift = this.shift;
-        try (Scratchpad scratchpad = Scratchpad.open()) {
-            // The shorter the loop that loads, the more of its cache misses overlap.
-            long[] entries = scratchpad.longs(count);
-            for (int row = 0; row < count; row++) {
-                entries[row] = slots[tags[row] >>> shift];
-            }
-            for (int row = 0; row < count; row++) {
-                groups[row] = outcome(entries[row], tags[row]);
-            }
+        // The shorter the loop that loads, the more of its cache misses overlap.
+        for (int i = 0; i < count; i++) {
+            entries[i] = slots[tags[from + i] >>> shift];
         }
         int active = 0;
-        for (int row = 0; row < count; row++) {
-            rows[active] = row;
-            active += (groups[row] + 1) >>> 31;
+        for (int i = 0; i < count; i++) {
+            int outcome = outcome(entries[i], tags[from + i]);
+            groups[from + i] = outcome;
+            rows[active] = from + i;
+            active += (outcome + 1) >>> 31;
         }
         return active;
     }

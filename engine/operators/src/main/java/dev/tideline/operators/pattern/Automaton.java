@@ -86,7 +86,10 @@ final class Automaton {
                 found = at;
             }
             int next = bytes[at] >= 0 ? table[(state & -ROW) + bytes[at]] : UNKNOWN;
-            if (next != UNKNOWN) {
+            if (next == state && ends == null) {
+                // The place where it stops is in the same state, and is looked at in its turn.
+                at = leave(state, bytes, at + 1, limit);
+            } else if (next != UNKNOWN) {
                 state = next;
                 at++;
             } else {
@@ -138,6 +141,17 @@ final class Automaton {
         table = new int[0];
         startAtNearEnd = UNKNOWN;
         startWithin = UNKNOWN;
+    }
+
+    /** The first place whose character may lead out of a state. No step of this loop waits for the last one's load. */
+    private int leave(int state, byte[] bytes, int from, int limit) {
+        int[] table = this.table;
+        int row = state & -ROW;
+        int at = from;
+        while (at < limit && bytes[at] >= 0 && table[row + bytes[at]] == state) {
+            at++;
+        }
+        return at;
     }
 
     private static boolean isPlain(int state) {

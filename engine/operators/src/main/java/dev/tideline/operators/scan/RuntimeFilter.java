@@ -1,5 +1,6 @@
 package dev.tideline.operators.scan;
 
+import java.util.stream.LongStream;
 import dev.tideline.columns.RowHash;
 
 /**
@@ -12,6 +13,14 @@ import dev.tideline.columns.RowHash;
 public record RuntimeFilter(int column, long minimum, long maximum, boolean exact, long[] words) {
     private static final int BLOOM_BITS_PER_KEY = 16;
     private static final int LEAST_SAMPLE = 1024;
+    private static final int PATTERN_SHIFT = 28;
+    private static final int PATTERN_BITS = 10;
+
+    /** Words with four bits set, or now and then fewer. Looking one up is quicker than making it. */
+    private static final long[] PATTERNS = LongStream.range(0, 1 << PATTERN_BITS)
+            .map(number -> RowHash.mix(number + 1))
+            .map(bits -> 1L << bits | 1L << (bits >>> 6) | 1L << (bits >>> 12) | 1L << (bits >>> 18))
+            .toArray();
 
     /** A bitmap this small stays in the processor's cache, and is cheaper to test than any Bloom filter. */
     private static final long SMALL_BITMAP_BITS = 1 << 21;
@@ -34,8 +43,8 @@ public record RuntimeFilter(int column, long minimum, long maximum, boolean exac
             if (exact) {
                 words[(int) (keys[i] - minimum >>> 6)] |= 1L << keys[i] - minimum;
             } else {
-                long hash = RowHash.mix(keys[i]);
-                words[(int) (hash >>> 32) & words.length - 1] |= bloomBits(hash);
+                long hash = hash(keys[i]);
+ words[word(hash, words.length)] |= bloomBits(hash);
             }
         }
         return new RuntimeFilter(column, minimum, maximum, exact, words);
@@ -68,17 +77,27 @@ public record RuntimeFilter(int column, long minimum, long maximum, boolean exac
     }
 
     private long testBloom(long[] values, int from, int to) {
+        long[] words = this.words;
         long bits = 0;
-        for (int i = from; i < to; i++) {
-            long hash = RowHash.mix(values[i]);
-            long missing = bloomBits(hash) & ~words[(int) (hash >>> 32) & words.length - 1];
-            bits |= (long) (Long.numberOfLeadingZeros(missing) >>> 6) << i;
+        for (int i = to - 1; i >= from; i--) {
+            long hash = hash(values[i]);
+            long missing = bloomBits(hash) & ~words[word(hash, words.length)];
+            bits = 2 * bits + (Long.numberOfLeadingZeros(missing) >>> 6);
         }
         return bits;
     }
 
+    /** One multiplication, since testing is much of a selective join's time. Only the upper bits are well mixed. */
+    private static long hash(long key) {
+        return (key ^ key >>> 29) * 0x9E3779B97F4A7C15L;
+    }
+
+    private static int word(long hash, int words) {
+        return (int) (hash >>> PATTERN_SHIFT + PATTERN_BITS) & words - 1;
+    }
+
     /** All of a key's bits are in one word, so that a test costs one load. */
     private static long bloomBits(long hash) {
-        return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
+        return PATTERNS[(int) (hash >>> PATTERN_SHIFT) & PATTERNS.length - 1];
     }
 }
