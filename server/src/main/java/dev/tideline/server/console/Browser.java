@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** The page, as a session's client. It is sent one JSON object a line, whose one key says what the news is. */
@@ -30,6 +31,7 @@ final class Browser implements Client {
     private long rows;
     private long reportedAt = System.nanoTime() - REPORT_NANOS;
     private boolean gone;
+    private Optional<Rows> returned = Optional.empty();
 
     Browser(OutputStream out) {
         this.out = out;
@@ -97,5 +99,17 @@ final class Browser implements Client {
     @Override
     public long copyOut(Rows result, CopyFormat format) {
         throw SqlException.notSupported("COPY in the console");
+    }
+
+    @Override
+    public void returned(Rows changed) {
+        returned = Optional.of(changed);
+    }
+
+    /** Those of the statement that has just run, if it has a RETURNING. */
+    Optional<Rows> takeReturned() {
+        Optional<Rows> taken = returned;
+        returned = Optional.empty();
+        return taken;
     }
 }

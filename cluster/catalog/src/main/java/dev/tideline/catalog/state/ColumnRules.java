@@ -3,6 +3,7 @@ package dev.tideline.catalog.state;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Alteration;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
@@ -18,13 +19,15 @@ final class ColumnRules {
     private final CatalogObject relation;
     private final Table table;
     private final long version;
+    private final long clockMillis;
 
-    ColumnRules(Directory before, CatalogObject relation, long version) {
+    ColumnRules(Directory before, CatalogObject relation, long version, long clockMillis) {
         this.directory =
                 before.with(ViewSources.noted(before, Set.of(relation.name())).withLossAt(version));
         this.relation = relation;
         this.table = before.definition(relation);
         this.version = version;
+        this.clockMillis = clockMillis;
     }
 
     Directory apply(ObjectChange.ColumnChange change) {
@@ -41,6 +44,10 @@ final class ColumnRules {
                         table.columns(),
                         allow.ordinal(),
                         requireVisible(table, allow.ordinal()).orNull())));
+            case ObjectChange.SetRetention set -> {
+                set.retention().ifPresent(retention -> requireTimes(requireVisible(table, retention.column())));
+                yield directory.withDetails(table.id(), details -> details.withRetention(set.retention()));
+            }
             case ObjectChange.SetDefault set -> {
                 requireVisible(table, set.ordinal());
                 yield directory.withDetails(table.id(), details -> details.withDefault(set.ordinal(), set.value()));
@@ -105,7 +112,7 @@ final class ColumnRules {
         String what = "column %s of %s".formatted(column.name(), relation);
         Views left =
                 directory.views.withoutUsers(view -> view.reads(table.id(), ordinal), cascade ? null : what, version);
-        return redefined(table.withColumns(retired(ordinal), new Alteration.Dropped(ordinal)))
+        return redefined(table.withColumns(retired(ordinal), new Alteration.Dropped(ordinal, clockMillis)))
                 .with(left)
                 .withDetails(table.id(), details -> details.withoutColumn(ordinal));
     }
@@ -147,6 +154,15 @@ final class ColumnRules {
         return redefined(table.withColumns(
                         appended(retired(ordinal), wider), new Alteration.Widened(widen.width(), ordinal)))
                 .withDetails(table.id(), details -> details.withColumnMoved(ordinal, widen.width()));
+    }
+
+    private static void requireTimes(Column column) {
+        if (!List.of(Type.DATE, Type.TIMESTAMP, Type.TIMESTAMPTZ).contains(column.type())) {
+            throw new Refusal(
+                    SqlState.TYPE_MISMATCH,
+                    "Retention goes by a DATE, TIMESTAMP or TIMESTAMPTZ, and \"%s\" is of type %s"
+                            .formatted(column.name(), column.type()));
+        }
     }
 
     private void requireUnread(int ordinal) {

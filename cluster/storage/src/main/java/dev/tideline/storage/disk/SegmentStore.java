@@ -1,6 +1,7 @@
 package dev.tideline.storage.disk;
 
 import dev.tideline.columns.DiskWatch;
+import dev.tideline.columns.kept.KeptStates;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.NotReadException;
 import dev.tideline.columns.segment.SegmentReader;
@@ -40,6 +41,7 @@ public final class SegmentStore implements SegmentSource {
 
     private final Path directory;
     private final ChunkCache cache;
+    private final KeptStates states;
     private final DiskWatch disk = new DiskWatch(Duration.ofSeconds(10));
     private final Map<Long, ReplicaFile> copies = new ConcurrentHashMap<>();
     private final AtomicLong changes = new AtomicLong();
@@ -47,6 +49,11 @@ public final class SegmentStore implements SegmentSource {
     private long quietUntilNanos = System.nanoTime();
 
     public SegmentStore(Path directory, ChunkCache cache) {
+        this(directory, cache, KeptStates.NONE);
+    }
+
+    public SegmentStore(Path directory, ChunkCache cache, KeptStates states) {
+        this.states = states;
         this.directory = directory;
         this.cache = cache;
         if (!Files.exists(directory)) {
@@ -69,6 +76,11 @@ public final class SegmentStore implements SegmentSource {
             throw new SegmentUnavailableException("This node has no copy of segment " + id);
         }
         return SegmentReader.open(copy.path(), checksum, cache, () -> markDamaged(copy));
+    }
+
+    @Override
+    public KeptStates states() {
+        return states;
     }
 
     /** The copy of a segment, unless there is none or it is known to be damaged. */
@@ -210,6 +222,7 @@ public final class SegmentStore implements SegmentSource {
             Files.deleteIfExists(copy.path());
             copies.remove(copy.segment());
             cache.forget(copy.path(), copy.checksum());
+            states.forget(copy.segment());
         }
     }
 
