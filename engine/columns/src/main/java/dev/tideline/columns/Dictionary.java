@@ -91,15 +91,13 @@ public final class Dictionary {
      * a table's lookup and a shuffle's choice of a reducer read no text.
      */
     public void hash(int[] codes, int count, long[] out) {
-        byte[] bytes = bytes();
-        int[] offsets = offsets();
         long[] all = hashes;
         if (all == null && (hashesAsked += count) * ENTRIES_PER_LONE_HASH >= size) {
             all = hashes = hashAll();
         }
         if (all == null) {
             for (int i = 0; i < count; i++) {
-                out[i] = RowHash.ofBytes(bytes, offsets[codes[i]], offsets[codes[i] + 1]);
+                out[i] = hash(codes[i]);
             }
         } else {
             for (int i = 0; i < count; i++) {
@@ -108,12 +106,15 @@ public final class Dictionary {
         }
     }
 
+    /** Of one entry, worked out afresh. */
+    public long hash(int code) {
+        return RowHash.ofBytes(bytes(), offsets()[code], offsets()[code + 1]);
+    }
+
     private long[] hashAll() {
-        byte[] bytes = bytes();
-        int[] offsets = offsets();
         long[] all = new long[size];
         for (int code = 0; code < size; code++) {
-            all[code] = RowHash.ofBytes(bytes, offsets[code], offsets[code + 1]);
+            all[code] = hash(code);
         }
         return all;
     }

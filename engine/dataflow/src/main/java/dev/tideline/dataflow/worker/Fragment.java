@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.plan.Plan;
+import dev.tideline.operators.state.Crew;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.dataflow.protocol.Job;
@@ -34,11 +36,11 @@ final class Fragment {
     private final List<PassInput> passInputs;
     private final Optional<PassFilter> passFilter;
 
-    Fragment(Job job, MemoryBudget budget) {
-        this(job, true, budget);
+    Fragment(Job job, MemoryBudget budget, Crew crew) {
+        this(job, true, budget, crew);
     }
 
-    private Fragment(Job job, boolean forManySplits, MemoryBudget budget) {
+    private Fragment(Job job, boolean forManySplits, MemoryBudget budget, Crew crew) {
         this.job = job;
         this.passInputs = job.fragment().readsKeyRanges() ? PassInput.of(job) : List.of();
         this.passFilter = PassFilter.of(job.fragment(), passInputs);
@@ -48,28 +50,43 @@ final class Fragment {
             case Operation.Aggregate _, Operation.SetOperation _, Operation.NewRows _ -> true;
             default -> false;
         });
-        for (PlanFragment node : job.fragment().subtree()) {
-            if (node.operation() instanceof Operation.FoundRows) {
-                budget.diskShare().recursionRuns(ROUNDS);
-            }
-            if (node.operation() instanceof Operation.Join(var join, var _)
-                    && job.broadcasts().get(inputId(node.inputs().getLast())) instanceof List<Batch> rows) {
-                JoinTable table =
-                        forManySplits ? new JoinTable(join, rows, budget) : JoinTable.compact(join, rows, budget);
-                broadcastTables.put(node.id(), table);
-                for (RuntimeFilter filter : RuntimeFilters.onLeft(node, key -> Optional.of(table.keys(key)))) {
-                    budget.reserve((long) Long.BYTES * filter.words().length);
-                    filters.computeIfAbsent(node.source().id(), _ -> new ArrayList<>())
-                            .add(filter);
-                }
+        if (job.fragment().subtree().stream().anyMatch(node -> node.operation() instanceof Operation.FoundRows)) {
+            budget.diskShare().recursionRuns(ROUNDS);
+        }
+        List<PlanFragment> broadcast = job.fragment().subtree().stream()
+                .filter(node -> node.operation() instanceof Operation.Join && broadcastRows(node) != null)
+                .toList();
+        Built[] built = new Built[broadcast.size()];
+        crew.runAll(built.length, number -> built[number] = build(broadcast.get(number), forManySplits, budget, crew));
+        for (int number = 0; number < built.length; number++) {
+            broadcastTables.put(broadcast.get(number).id(), built[number].table);
+            for (RuntimeFilter filter : built[number].filters) {
+                filters.computeIfAbsent(broadcast.get(number).source().id(), _ -> new ArrayList<>())
+                        .add(filter);
             }
         }
+    }
+
+    private record Built(JoinTable table, List<RuntimeFilter> filters) {}
+
+    private Built build(PlanFragment node, boolean forManySplits, MemoryBudget budget, Crew crew) {
+        Plan.Join join = ((Operation.Join) node.operation()).step();
+        JoinTable table = forManySplits
+                ? new JoinTable(join, broadcastRows(node), budget, crew)
+                : JoinTable.compact(join, broadcastRows(node), budget);
+        List<RuntimeFilter> its = RuntimeFilters.onLeft(node, key -> Optional.of(table.keys(key)));
+        its.forEach(filter -> budget.reserve((long) Long.BYTES * filter.words().length));
+        return new Built(table, its);
+    }
+
+    private List<Batch> broadcastRows(PlanFragment join) {
+        return job.broadcasts().get(inputId(join.inputs().getLast()));
     }
 
     /** The same fragment for a split that brings the other side of its join with it. */
     Fragment with(List<Batch> partners, MemoryBudget budget) {
         Job its = new Job(job.fragment(), job.increment(), Map.of(Job.UNPLANNED, partners), job.output(), job.policy());
-        return new Fragment(its, false, budget);
+        return new Fragment(its, false, budget, Crew.ALONE);
     }
 
     Job job() {

@@ -74,7 +74,7 @@ final class TaskQueue {
     private final AtomicLong nextPieceId;
 
     private final AtomicInteger running = new AtomicInteger();
-    private final Object building = new Object();
+    private final WaitingCrew building = new WaitingCrew();
     private final SegmentSource segments;
     private volatile Fragment fragment;
     private volatile Reuse reuse;
@@ -244,18 +244,18 @@ final class TaskQueue {
                 sink::finish);
     }
 
-    /** Built by the first driver to need it, off the control thread. */
+    /** Built by the first driver to need it, with the help of any others that do, off the control thread. */
     Fragment fragment() {
         if (fragment == null) {
-            synchronized (building) {
+            building.lead(() -> {
                 if (fragment == null) {
                     // Broadcast rows stay here both encoded and decoded.
                     budget.reserve(2L * definition.length);
                     Job job = Outbox.JOBS.decode(definition);
                     reuse = new Reuse(job, segments);
-                    fragment = new Fragment(job, budget);
+                    fragment = new Fragment(job, budget, building);
                 }
-            }
+            });
         }
         return fragment;
     }

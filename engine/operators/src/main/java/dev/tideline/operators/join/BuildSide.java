@@ -1,5 +1,6 @@
 package dev.tideline.operators.join;
 
+import dev.tideline.operators.state.Crew;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Scratchpad;
@@ -75,6 +76,34 @@ final class BuildSide {
      * @param alreadyMatched null if no row is
      */
     void add(Batch batch, int[] groups, boolean[] alreadyMatched) {
+        for (int column = 0; column < columns.length; column++) {
+            if (columns[column] != null) {
+                columns[column].append(batch.column(column), batch.size(), size);
+            }
+        }
+        chain(batch, groups, alreadyMatched);
+    }
+
+    /**
+     * Adds the first rows, with a chore for each column.
+     *
+     * @param keys has the key columns of all the batches together, in their places
+     */
+    void addAll(List<Batch> batches, Batch keys, int[] groups, Crew crew) {
+        crew.runAll(columns.length + 1, column -> {
+            if (column == columns.length) {
+                chain(keys, groups, null);
+            } else if (columns[column] != null) {
+                int at = 0;
+                for (Batch batch : batches) {
+                    columns[column].append(batch.column(column), batch.size(), at);
+                    at += batch.size();
+                }
+            }
+        });
+    }
+
+    private void chain(Batch batch, int[] groups, boolean[] alreadyMatched) {
         int count = batch.size();
         unlinkNullKeys(batch, groups);
         if (keepsOnlyKeys) {
@@ -83,11 +112,7 @@ final class BuildSide {
             }
             size = Math.min(1, size + count);
         } else {
-            for (int column = 0; column < columns.length; column++) {
-                if (columns[column] != null) {
-                    columns[column].append(batch.column(column), count, size);
-                }
-            }
+            
             if (tracksMatches) {
                 matched = Room.ensure(matched, (long) size + count);
                 if (alreadyMatched != null) {

@@ -1,5 +1,8 @@
 package dev.tideline.operators.join;
 
+import dev.tideline.columns.Vector;
+import dev.tideline.columns.Batches;
+import dev.tideline.operators.state.Crew;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
@@ -16,8 +19,13 @@ import java.util.List;
 
 /** The whole right input of a join, indexed by key. Immutable, so any number of threads may probe it. */
 public final class JoinTable implements AutoCloseable {
-    private static final int LEAST_ROWS_OF_SAMPLE = Batch.USUAL_ROWS;
-    private static final int MOST_EXPECTED_TIMES = 256;
+    /** Fewer make an index that stays in the processor's cache, and take too little time to share. */
+    private static final int LEAST_BULK_ROWS = 1 << 15;
+
+    /** The most that numbering keys in bulk takes for a row, beside copies of the rows themselves. */
+    private static final int BULK_BYTES_PER_ROW = 72;
+
+    private static final int BULK_PARTS_OF_BUDGET = 6;
 
     private final JoinShape shape;
     private final GroupHashTable table;
@@ -28,15 +36,20 @@ public final class JoinTable implements AutoCloseable {
 
     /** For a table that far more rows will probe than fill, which may spend a few megabytes to be quick. */
     public JoinTable(Plan.Join join, List<Batch> right, MemoryBudget budget) {
-        this(join, right, budget, true);
+        this(join, right, budget, Crew.ALONE);
+    }
+
+    /** The same, built by several threads if it is large. */
+    public JoinTable(Plan.Join join, List<Batch> right, MemoryBudget budget, Crew crew) {
+        this(join, right, budget, true, crew);
     }
 
     /** A table whose size follows the number of its rows. */
     public static JoinTable compact(Plan.Join join, List<Batch> right, MemoryBudget budget) {
-        return new JoinTable(join, right, budget, false);
+        return new JoinTable(join, right, budget, false, Crew.ALONE);
     }
 
-    private JoinTable(Plan.Join join, List<Batch> right, MemoryBudget budget, boolean manyLookups) {
+    private JoinTable(Plan.Join join, List<Batch> right, MemoryBudget budget, boolean manyLookups, Crew crew) {
         if (join.kind() == JoinKind.FULL) {
             throw new IllegalArgumentException("A full join must see all its left rows in one place");
         }
@@ -48,16 +61,36 @@ public final class JoinTable implements AutoCloseable {
         List<Batch> batches = Witness.best(join)
                 .map(sort -> BestSoFar.best(sort.keys(), right))
                 .orElse(right);
-        long allRows = batches.stream().mapToLong(Batch::size).sum();
-        long added = 0;
-        for (Batch batch : batches) {
-            add(batch);
-            added += batch.size();
-            // Keys that have not repeated in a good many rows are probably all different.
-            if (added >= LEAST_ROWS_OF_SAMPLE && table.size() == added) {
-                table.expect((int) Math.min(allRows, MOST_EXPECTED_TIMES * added));
-            }
+        long count = batches.stream().mapToLong(Batch::size).sum();
+        long bulkBytes = count < LEAST_BULK_ROWS
+                ? Long.MAX_VALUE
+                : BULK_BYTES_PER_ROW * count + 3 * batches.stream().mapToLong(Batches::rowBytes).sum();
+        if (!shape.keyTypes().isEmpty()
+                && bulkBytes <= Math.min(budget.limitBytes() / BULK_PARTS_OF_BUDGET, budget.freeOnNode() / 2)
+                && bulkBytes < Integer.MAX_VALUE) {
+            memory.resize(bulkBytes);
+            addAll(batches, (int) count, crew);
+        } else {
+            batches.forEach(this::add);
         }
+    }
+
+    private void addAll(List<Batch> batches, int count, Crew crew) {
+        List<Integer> keyColumns = shape.right().keys();
+        List<Vector> keys = Batches.concatenate(batches.stream()
+                        .map(batch -> new Batch(batch.size(), batch.columns(keyColumns)))
+                        .toList())
+                .columns();
+        int[] all = new int[count];
+        table.insertAll(keys, count, all, crew);
+        rows.ensureGroups(table.size());
+        Vector[] inPlace = new Vector[shape.right().types().size()];
+        for (int key = 0; key < keys.size(); key++) {
+            inPlace[keyColumns.get(key)] = keys.get(key);
+        }
+        rows.addAll(batches, new Batch(count, Arrays.asList(inPlace)), all, crew);
+        batches.forEach(sightings::note);
+        memory.resize(table.retainedBytes() + rows.retainedBytes());
     }
 
     private void add(Batch batch) {

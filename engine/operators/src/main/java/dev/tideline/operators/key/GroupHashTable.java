@@ -1,5 +1,6 @@
 package dev.tideline.operators.key;
 
+import dev.tideline.operators.state.Crew;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import java.util.ArrayList;
@@ -40,8 +41,7 @@ public sealed interface GroupHashTable permits NoKeys, TextKeys, WordKeys {
 
     int size();
 
-    /** A hint that about this many keys will come, which saves an index from growing step by step. */
-    default void expect(int keys) {}
+    
 
     default boolean isBitmap() {
         return false;
@@ -49,6 +49,11 @@ public sealed interface GroupHashTable permits NoKeys, TextKeys, WordKeys {
 
     /** Writes each row's group to {@code groups}, making a group for each key not seen before. */
     void insert(List<Vector> keys, int count, int[] groups);
+
+    /** The same for an empty table and all its rows, which are many. It is quicker, and shares the work. */
+    default void insertAll(List<Vector> keys, int count, int[] groups, Crew crew) {
+        insert(keys, count, groups);
+    }
 
     /** While nothing is being inserted, any number of threads may look keys up, each with its own finder. */
     Finder finder();

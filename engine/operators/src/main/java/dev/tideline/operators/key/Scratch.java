@@ -14,6 +14,11 @@ final class Scratch {
         }
     }
 
+    void clear() {
+        tags = Room.NO_INTS;
+        rows = Room.NO_INTS;
+    }
+
     /** Lists in {@link #rows} those that have no group yet, and returns how many they are. */
     int listUnsettled(int[] groups, int count) {
         int[] rows = this.rows;

@@ -194,10 +194,39 @@ final class TagIndex {
         return slot;
     }
 
-    /** Grows in one step to hold this many. */
-    void reserve(int expectedSize) {
-        if (expectedSize > sizeLimit && slotsFor(expectedSize) > slots.length) {
-            moveTo(slotsFor(expectedSize));
+    int slotCount() {
+        return slots.length;
+    }
+
+    /**
+     * For a {@link BulkNumbering}: the first row that had this row's key, which is put in the index if it is this one. ABSENT
+     * if the search reaches the given slot. Threads may do this at once for stretches of their own.
+     */
+    int claim(int tag, int row, int endSlot, BulkNumbering.SameKey same) {
+        for (int at = tag >>> shift; at < endSlot; at++) {
+            int slot = at & slots.length - 1;
+            long entry = slots[slot];
+            if (entry == 0) {
+                slots[slot] = (long) tag << 32 | (row + 1);
+                return row;
+            }
+            if ((int) (entry >>> 32) == tag && same.test(row, (int) entry - 1)) {
+                return (int) entry - 1;
+            }
+        }
+        return GroupHashTable.ABSENT;
+    }
+
+    /** @param groupOfRow null if each row is its own group */
+    void finishClaims(int groups, int[] groupOfRow) {
+        size = groups;
+        for (int slot = 0; groupOfRow != null && slot < slots.length; slot++) {
+            if (slots[slot] != 0) {
+                slots[slot] = slots[slot] >>> 32 << 32 | (groupOfRow[(int) slots[slot] - 1] + 1);
+            }
+        }
+        if (slotsFor(size) < slots.length) {
+            moveTo(slotsFor(size));
         }
     }
 

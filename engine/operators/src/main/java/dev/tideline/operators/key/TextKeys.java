@@ -1,5 +1,6 @@
 package dev.tideline.operators.key;
 
+import dev.tideline.operators.state.Crew;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.ShortStrings;
@@ -16,11 +17,12 @@ public final class TextKeys implements GroupHashTable {
 
     private static final int CACHED_STRINGS = 4096;
     private static final int SIFTED_STRINGS = 1 << 15;
+    private static final int HASHES_PER_CHORE = 1 << 14;
 
     private static final int UNKNOWN = -2;
 
-    private final TagIndex index = new TagIndex(0);
     private final Translator inserter = new Translator(true);
+    private TagIndex index = new TagIndex(0);
     private byte[] bytes = Room.NO_BYTES;
     private int[] offsets = {0};
     private int size;
@@ -39,6 +41,41 @@ public final class TextKeys implements GroupHashTable {
             // Safe to hand out, because later strings go after these or into new arrays.
             shared = new Dictionary(bytes, offsets, size);
         }
+    }
+
+    /** Where strings share entries, or may be NULL, translating the codes does better. */
+    @Override
+    public void insertAll(List<Vector> keys, int count, int[] groups, Crew crew) {
+        TextVector text = (TextVector) keys.getFirst();
+        Dictionary strings = text.dictionary();
+        int[] codes = text.codes();
+        if (text.nulls() != null || strings.size() < count / 2) {
+            new Translator(true).find(keys, count, groups);
+            shared = new Dictionary(bytes, offsets, size);
+            return;
+        }
+        int[] tags = new int[count];
+        crew.runAll(Math.ceilDiv(count, HASHES_PER_CHORE), chore -> {
+            for (int row = chore * HASHES_PER_CHORE; row < Math.min(count, (chore + 1) * HASHES_PER_CHORE); row++) {
+                tags[row] = tagOf(strings.hash(codes[row]));
+            }
+        });
+        BulkNumbering numbering = BulkNumbering.of(
+                tags, count, (row, other) -> strings.compare(codes[row], strings, codes[other]) == 0, groups, crew);
+        int[] firstCodes = numbering.firstRows();
+        size = numbering.groups();
+        for (int group = 0; group < size; group++) {
+            firstCodes[group] = codes[firstCodes[group]];
+        }
+        index = numbering.index();
+        shared = strings.gather(firstCodes, size);
+        bytes = shared.bytes();
+        offsets = shared.offsets();
+    }
+
+    /** A row's place in a shuffle or a partition comes of mixing the hash again, so it says nothing of these bits. */
+    private static int tagOf(long hash) {
+        return (int) (hash >>> Integer.SIZE);
     }
 
     @Override
@@ -288,7 +325,6 @@ public final class TextKeys implements GroupHashTable {
             return firsts;
         }
 
-        /** A row's place in a shuffle or a partition comes of mixing the hash again, so it says nothing of these bits. */
         private void tag(int[] codes, int count) {
             int[] tags = scratch.tags;
             for (int i = 0; i < count; i++) {
@@ -298,7 +334,7 @@ public final class TextKeys implements GroupHashTable {
                 long[] hashes = scratchpad.longs(count);
                 dictionary.hash(tags, count, hashes);
                 for (int i = 0; i < count; i++) {
-                    tags[i] = (int) (hashes[i] >>> Integer.SIZE);
+                    tags[i] = tagOf(hashes[i]);
                 }
             }
         }

@@ -1,5 +1,6 @@
 package dev.tideline.operators.key;
 
+import dev.tideline.operators.state.Crew;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.TextVector;
@@ -50,8 +51,12 @@ final class WordKeys implements GroupHashTable {
     }
 
     @Override
-    public void expect(int keys) {
-        table.expect(keys);
+    public void insertAll(List<Vector> keys, int count, int[] groups, Crew crew) {
+        Finder[] textInserters = new Finder[texts.length];
+        Arrays.setAll(textInserters, column -> texts[column] == null
+                ? null
+                : (text, rows, numbers) -> texts[column].insertAll(text, rows, numbers, crew));
+        table.insertAll(new Encoder(textInserters).encode(keys, count, groups), count, groups, crew);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tideline.operators.key;
 
+import dev.tideline.operators.state.Crew;
 import dev.tideline.columns.LongVector;
 import java.util.Arrays;
 
@@ -43,7 +44,7 @@ final class WordTable {
     private KeyBitmap bitmap;
     private TagIndex index;
     private int sizeWhenChosen;
-    private int expectedSize;
+    
 
     /** Stands in for a long and sparse array while no key is added. Any thread that looks keys up may make it. */
     private volatile RankedBitmap ranked;
@@ -65,12 +66,7 @@ final class WordTable {
         return size;
     }
 
-    void expect(int keys) {
-        expectedSize = keys;
-        if (index != null) {
-            index.reserve(keys);
-        }
-    }
+
 
     boolean isBitmap() {
         return bitmap != null;
@@ -112,6 +108,33 @@ final class WordTable {
             probe(keys, count, groups, scratch);
             appendListed(keys, insertUnsettled(keys, scratch.listUnsettled(groups, count), groups));
         }
+    }
+
+    /** See {@link GroupHashTable#insertAll}. All the keys' ranges are known at once, so no index is made twice. */
+    void insertAll(LongVector[] keys, int count, int[] groups, Crew crew) {
+        chooseIndex(keys, count, false);
+        scratch.ensure(count);
+        tag(keys, count, scratch.tags);
+        if (direct != null) {
+            insertDirect(keys, count, groups);
+        } else if (bitmap != null) {
+            appendListed(keys, bitmap.add(scratch.tags, count, scratch.rows));
+        } else { BulkNumbering numbering = BulkNumbering.of(
+                    scratch.tags, count, (row, other) -> packing != null || areEqual(keys, row, other), groups, crew);
+            index = numbering.index();
+            scratch.rows = numbering.firstRows();
+            appendListed(keys, numbering.groups());
+        }
+        scratch.clear();
+    }
+
+    private static boolean areEqual(LongVector[] keys, int row, int other) {
+        for (LongVector word : keys) {
+            if (!Word.areEqual(word, row, other)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     void find(LongVector[] keys, int count, int[] groups, Scratch scratch) {
@@ -293,10 +316,11 @@ final class WordTable {
 
     /** A group that the batch being inserted has made is not stored yet, and is known by its first row. */
     private boolean matches(int group, LongVector[] keys, int row) {
+        if (group >= size) {
+            return areEqual(keys, scratch.rows[group - size], row);
+        }
         for (int word = 0; word < words.length; word++) {
-            if (group < size
-                    ? !words[word].matches(group, keys[word], row)
-                    : !Word.areEqual(keys[word], scratch.rows[group - size], row)) {
+            if (!words[word].matches(group, keys[word], row)) {
                 return false;
             }
         }
@@ -328,7 +352,7 @@ final class WordTable {
             packing = loose.codes() <= Packing.MAX_CODES ? loose : tight.codes() <= Packing.MAX_CODES ? tight : null;
             direct = null;
             bitmap = null;
-            index = new TagIndex(Math.max(size, expectedSize));
+            index = new TagIndex(size);
         }
         reindex(stored);
     }
