@@ -12,6 +12,9 @@ public final class Dictionary {
     /** Hashing an entry out of order costs about as much as hashing this many in order. */
     private static final int ENTRIES_PER_LONE_HASH = 4;
 
+    /** Likewise for only reading it. */
+    private static final int ENTRIES_PER_LONE_LOOK = 16;
+
     // Both null if the entries are numbers.
     private final byte[] bytes;
     private final int[] offsets;
@@ -28,6 +31,9 @@ public final class Dictionary {
 
     /** Threads may lose one another's counts, which only puts the hashing off. */
     private long hashesAsked;
+
+    /** Null until it has been looked into. Any thread may do that. */
+    private Boolean isAscii;
 
     public Dictionary(byte[] bytes, int[] offsets, int size) {
         this.bytes = bytes;
@@ -104,6 +110,15 @@ public final class Dictionary {
                 out[i] = all[codes[i]];
             }
         }
+    }
+
+    /** Whether each character of each entry is known to be one byte. It finds out if so many rows are enough to pay for that. */
+    public boolean isAscii(int rows) {
+        Boolean known = isAscii;
+        if (known == null && (long) rows * ENTRIES_PER_LONE_LOOK >= size) {
+            known = isAscii = TextView.isAscii(bytes(), offsets()[0], offsets()[size]);
+        }
+        return known != null && known;
     }
 
     /** Of one entry, worked out afresh. */

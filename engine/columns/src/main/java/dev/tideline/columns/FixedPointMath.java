@@ -91,6 +91,7 @@ public final class FixedPointMath {
         long down = powerOfTen(Math.max(0, shift));
         long mostDividend = Long.MAX_VALUE / up;
         long mostDivisor = DIVISOR_LIMIT / down;
+        int usualScale = Numerics.scaleOfQuotient(0, leastScale);
         FixedPoints quotients = new FixedPoints(size);
         for (int row = 0; row < size; row++) {
             if (nulls != null && nulls[row]) {
@@ -103,7 +104,7 @@ public final class FixedPointMath {
                     || dividend > mostDividend
                     || divisor <= 0
                     || divisor > mostDivisor
-                    || !divide(dividend * up, divisor * down, leastScale, sign, quotients, row)) {
+                    || !divide(dividend * up, divisor * down, usualScale, sign, quotients, row)) {
                 return null;
             }
         }
@@ -111,10 +112,11 @@ public final class FixedPointMath {
     }
 
     private static boolean divide(long dividend, long divisor, int leastScale, long sign, FixedPoints out, int row) {
-        long whole = dividend / divisor;
+        double inverse = 1 / (double) divisor;
+        long whole = quotient(dividend, 1, divisor, inverse);
         long rest = dividend - whole * divisor;
-        long upper = fraction(rest, divisor, BASE);
-        int scale = Numerics.scaleOfQuotient(0, leastScale);
+        long upper = quotient(rest, BASE, divisor, inverse);
+        int scale = leastScale;
         if (whole == 0 && rest != 0) {
             if (upper == 0) {
                 return false;
@@ -127,15 +129,23 @@ public final class FixedPointMath {
         }
         rest = rest * BASE - upper * divisor;
         long power = powerOfTen(scale - DIGITS);
-        long lower = power == 1 ? 0 : fraction(rest, divisor, power);
-        lower += 2 * (rest * power - lower * divisor) >= divisor ? 1 : 0;
-        return whole < BASE && out.set(row, sign, whole, upper, lower * powerOfTen(FixedPoints.MOST_SCALE - scale));
+        long lower = power == 1 ? 0 : quotient(rest, power, divisor, inverse);
+        lower += divisor - 1 - 2 * (rest * power - lower * divisor) >>> 63;
+        return whole < BASE
+                && (power == 1
+                        ? out.set(row, sign, whole, upper + lower, 0)
+                        : out.set(row, sign, whole, upper, lower * powerOfTen(FixedPoints.MOST_SCALE - scale)));
     }
 
-    /** The first digits of a proper fraction, cut off. */
-    private static long fraction(long rest, long divisor, long power) {
-        long guess = (long) ((double) rest / (double) divisor * (double) power);
-        return guess + Math.floorDiv(rest * power - guess * divisor, divisor);
+    /**
+     * A product over a divisor, cut off, where that is a long. Two guesses in doubles and one correction are quicker than the
+     * processor's division, and need no product of 128 bits: each remainder fits a long, so its low word is all of it.
+     */
+    private static long quotient(long value, long factor, long divisor, double inverse) {
+        long guess = (long) ((double) value * (double) factor * inverse);
+        long rest = value * factor - guess * divisor;
+        long nearest = (long) Math.rint((double) rest * inverse);
+        return guess + nearest + (rest - nearest * divisor >> 63);
     }
 
     /** To so many digits after the point, from none to eighteen. The mode is HALF_UP, DOWN, FLOOR or CEILING. */

@@ -116,6 +116,12 @@ public final class FixedPoints {
 
     /** From digits that are not negative, of which the last two may be anything below 2^63. False if it is too large. */
     boolean set(int row, long sign, long first, long second, long third) {
+        if (second < BASE && third < BASE) {
+            whole[row] = sign * first;
+            upper[row] = sign * second;
+            lower[row] = sign * third;
+            return first < BASE;
+        }
         long middle = second + third / BASE;
         long top = first + middle / BASE;
         whole[row] = sign * top;

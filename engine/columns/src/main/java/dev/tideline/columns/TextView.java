@@ -11,6 +11,24 @@ public final class TextView {
     private byte[] bytes = {};
     private int from;
     private int to;
+    private boolean isAscii;
+
+    /** Promises that all the texts that it will be moved to are ASCII, so that it need not read them to count. */
+    public void expectAscii() {
+        isAscii = true;
+    }
+
+    static boolean isAscii(byte[] bytes, int from, int to) {
+        long seen = 0;
+        int at = from;
+        for (; at <= to - Long.BYTES && (seen & TOPS) == 0; at += Long.BYTES) {
+            seen |= LittleEndian.getLong(bytes, at);
+        }
+        for (; at < to && (seen & TOPS) == 0; at++) {
+            seen |= bytes[at];
+        }
+        return (seen & TOPS) == 0;
+    }
 
     public void moveTo(Dictionary dictionary, int code) {
         byte[] its = dictionary.bytes();
@@ -42,6 +60,9 @@ public final class TextView {
     }
 
     public int charactersBefore(int place) {
+        if (isAscii) {
+            return place - from;
+        }
         int continuations = 0;
         int at = from;
         for (; at <= place - Long.BYTES; at += Long.BYTES) {
@@ -56,8 +77,8 @@ public final class TextView {
 
     /** The place so many characters further on, or the end. */
     public int skip(int place, long characters) {
-        if (characters >= to - place) {
-            return to;
+        if (isAscii || characters >= to - place) {
+            return place + (int) Math.min(characters, to - place);
         }
         int at = place;
         long left = characters;

@@ -86,8 +86,11 @@ final class TextRows extends Evaluator {
                 if (vectors[argument] instanceof TextVector text && text.dictionary().size() == 1) {
                     views[argument].moveTo(text.dictionary(), 0);
                     constantBytes += views[argument].byteLength();
-                } else if (vectors[argument] instanceof TextVector) {
+                } else if (vectors[argument] instanceof TextVector text) {
                     listed[count++] = argument;
+                    if (text.dictionary().isAscii(size)) {
+                        views[argument].expectAscii();
+                    }
                 }
             }
             this.varying = Arrays.copyOf(listed, count);

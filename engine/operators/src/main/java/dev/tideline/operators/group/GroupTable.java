@@ -96,6 +96,10 @@ final class GroupTable implements SpillableTable {
         states = Room.ensure(states, size());
     }
 
+    void release() {
+        groups.table().release();
+    }
+
     void closeAll() {
         closeGroups((_, count) -> count);
     }

@@ -106,7 +106,10 @@ public final class Grouping {
         }
         groups.current().ensureGroupWithoutKeys();
         isBehind = false;
-        groups.drain(GroupTable::closeAll);
+        groups.drain(table -> {
+ table.closeAll();
+ table.release();
+ });
         out.finish();
     }
 

@@ -34,9 +34,11 @@ record BulkNumbering(TagIndex index, int groups, int[] firstRows) {
         Arrays.setAll(groups, row -> row);
         crew.runAll(piles, pile -> {
             Cancellation.check();
+            int endSlot = (pile + 1) * (index.slotCount() / piles);
+            index.warmUpEmpty(pile * (index.slotCount() / piles), endSlot);
             for (int block = 0; block < ends.length; block++) {
                 int from = pile == 0 ? block * ROWS_PER_CHORE : ends[block][pile - 1];
-                fill(index, dealt, from, ends[block][pile], (pile + 1) * (index.slotCount() / piles), same, groups);
+                fill(index, dealt, from, ends[block][pile], endSlot, same, groups);
             }
         });
         int[] firstRows = new int[count];

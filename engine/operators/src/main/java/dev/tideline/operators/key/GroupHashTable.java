@@ -78,4 +78,7 @@ public sealed interface GroupHashTable permits NoKeys, TextKeys, WordKeys {
     }
 
     long retainedBytes();
+
+    /** No key will be inserted or looked up again. */
+    default void release() {}
 }

@@ -1,5 +1,6 @@
 package dev.tideline.operators.key;
 
+import java.util.Arrays;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.operators.state.Room;
 
@@ -22,6 +23,9 @@ final class TagIndex {
 
     /** So few that what their first step loaded is still in the nearest cache for the next. */
     private static final int ROWS_TOGETHER = 256;
+
+    private static final int SLOTS_PER_LINE = 8;
+    private static final ThreadLocal<long[]> SPARE = new ThreadLocal<>();
 
     private long[] slots;
     private int sizeLimit;
@@ -194,6 +198,21 @@ final class TagIndex {
         return slot;
     }
 
+    /** Writing a stretch in order brings it into the cache far sooner than first touches here and there do. */
+    void warmUpEmpty(int fromSlot, int toSlot) {
+        for (int slot = fromSlot; slot < toSlot; slot += SLOTS_PER_LINE) {
+            slots[slot] = 0;
+        }
+    }
+
+    /** It will not be used again, so the next index on this thread may have its memory, which is in the cache. */
+    void release() {
+        if (slots.length == PILE_SLOTS) {
+            SPARE.set(slots);
+        }
+        slots = null;
+    }
+
     int slotCount() {
         return slots.length;
     }
@@ -254,7 +273,12 @@ final class TagIndex {
         if (length > MAX_SLOTS) {
             throw Room.exhausted();
         }
-        slots = new long[(int) length];
+        long[] spare = length == PILE_SLOTS ? SPARE.get() : null;
+        if (spare != null) {
+            SPARE.remove();
+            Arrays.fill(spare, 0);
+        }
+        slots = spare != null ? spare : new long[(int) length];
         sizeLimit = slots.length / (slots.length <= CACHED_SLOTS ? 8 : 2);
         shift = Integer.numberOfLeadingZeros(slots.length) + 1;
     }

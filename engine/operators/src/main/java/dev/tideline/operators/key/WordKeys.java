@@ -188,4 +188,9 @@ final class WordKeys implements GroupHashTable {
             return new LongVector(longs, null, count);
         }
     }
+
+    @Override
+    public void release() {
+        table.release();
+    }
 }

@@ -372,4 +372,11 @@ final class WordTable {
             }
         }
     }
+
+    void release() {
+        if (index != null) {
+            index.release();
+            index = null;
+        }
+    }
 }

@@ -47,7 +47,7 @@ class TextShortcutsTest {
     void substringsCountCharacters(@ForAll long seed) {
         Random random = new Random(seed);
         List<String> texts =
-                Stream.generate(() -> word(random, "abé語", 12)).limit(2000).toList();
+                Stream.generate(() -> word(random, seed % 2 == 0 ? "abé語" : "abc", 12)).limit(2000).toList();
         int skipped = random.nextInt(6);
         int kept = random.nextInt(9);
         Vector found = evaluate(
@@ -66,7 +66,7 @@ class TextShortcutsTest {
     @Property(tries = 100)
     void functionsOfBytesAgreeWithThoseOfStrings(@ForAll long seed) {
         Random random = new Random(seed);
-        List<String> texts = Stream.generate(() -> word(random, "aaazZ@[`{  éÉɐȺ語", 30))
+        List<String> texts = Stream.generate(() -> word(random, seed % 2 == 0 ? "aaazZ@[`{  éÉɐȺ語" : "aaazZ@[`{  ", 30))
                 .limit(200)
                 .toList();
         String sought = word(random, "aé ", 2) + "a";
