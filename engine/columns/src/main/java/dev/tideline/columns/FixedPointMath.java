@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Exact arithmetic on {@link FixedPoints}. Each method gives null if some result does not fit, or is an error. */
 public final class FixedPointMath {
-    /** A double's guess at a quotient is then so near that its remainder fits a long. */
-    private static final long DIVISOR_LIMIT = 1L << 52;
-
     /** 2^123 over the base, unsigned. */
     private static final long RECIPROCAL =
             BigInteger.ONE.shiftLeft(123).divide(BigInteger.valueOf(BASE)).longValue();
@@ -75,77 +72,6 @@ public final class FixedPointMath {
         }
         digits[place] += carry;
         digits[place + 1] += rest;
-    }
-
-    /**
-     * Quotients as {@link Numerics#quotient} rounds them, with zero under a NULL.
-     *
-     * @param shift the dividends' scale less the divisors'
-     */
-    public static @Nullable FixedPoints divide(
-            long[] dividends, long[] divisors, int shift, int leastScale, boolean @Nullable [] nulls, int size) {
-        if (Math.abs(shift) > DIGITS || leastScale > FixedPoints.MOST_SCALE) {
-            return null;
-        }
-        long up = powerOfTen(Math.max(0, -shift));
-        long down = powerOfTen(Math.max(0, shift));
-        long mostDividend = Long.MAX_VALUE / up;
-        long mostDivisor = DIVISOR_LIMIT / down;
-        int usualScale = Numerics.scaleOfQuotient(0, leastScale);
-        FixedPoints quotients = new FixedPoints(size);
-        for (int row = 0; row < size; row++) {
-            if (nulls != null && nulls[row]) {
-                continue;
-            }
-            long dividend = Math.abs(dividends[row]);
-            long divisor = Math.abs(divisors[row]);
-            long sign = (dividends[row] ^ divisors[row]) >> 63 | 1;
-            if (dividend < 0
-                    || dividend > mostDividend
-                    || divisor <= 0
-                    || divisor > mostDivisor
-                    || !divide(dividend * up, divisor * down, usualScale, sign, quotients, row)) {
-                return null;
-            }
-        }
-        return quotients;
-    }
-
-    private static boolean divide(long dividend, long divisor, int leastScale, long sign, FixedPoints out, int row) {
-        double inverse = 1 / (double) divisor;
-        long whole = quotient(dividend, 1, divisor, inverse);
-        long rest = dividend - whole * divisor;
-        long upper = quotient(rest, BASE, divisor, inverse);
-        int scale = leastScale;
-        if (whole == 0 && rest != 0) {
-            if (upper == 0) {
-                return false;
-            }
-            scale = Numerics.scaleOfQuotient(FixedPointText.digitsIn(upper) - 1 - DIGITS, leastScale);
-        }
-        if (scale < DIGITS) {
-            long unit = powerOfTen(DIGITS - scale);
-            return whole < BASE && out.set(row, sign, whole, (upper + unit / 2) / unit * unit, 0);
-        }
-        rest = rest * BASE - upper * divisor;
-        long power = powerOfTen(scale - DIGITS);
-        long lower = power == 1 ? 0 : quotient(rest, power, divisor, inverse);
-        lower += divisor - 1 - 2 * (rest * power - lower * divisor) >>> 63;
-        return whole < BASE
-                && (power == 1
-                        ? out.set(row, sign, whole, upper + lower, 0)
-                        : out.set(row, sign, whole, upper, lower * powerOfTen(FixedPoints.MOST_SCALE - scale)));
-    }
-
-    /**
-     * A product over a divisor, cut off, where that is a long. Two guesses in doubles and one correction are quicker than the
-     * processor's division, and need no product of 128 bits: each remainder fits a long, so its low word is all of it.
-     */
-    private static long quotient(long value, long factor, long divisor, double inverse) {
-        long guess = (long) ((double) value * (double) factor * inverse);
-        long rest = value * factor - guess * divisor;
-        long nearest = (long) Math.rint((double) rest * inverse);
-        return guess + nearest + (rest - nearest * divisor >> 63);
     }
 
     /** To so many digits after the point, from none to eighteen. The mode is HALF_UP, DOWN, FLOOR or CEILING. */

@@ -1,5 +1,6 @@
 package dev.tideline.algebra.state;
 
+import dev.tideline.columns.FixedPointQuotients;
 import dev.tideline.algebra.term.Fold;
 import dev.tideline.columns.FixedPointMath;
 import dev.tideline.columns.FixedPoints;
@@ -26,7 +27,7 @@ public final class IntegerAverage extends Total {
         boolean[] empty = emptyGroups(groups, count);
         FixedPoints quotients = totals == null
                 ? null
-                : FixedPointMath.divide(totals, rows(groups, count), argument.scale(), result.scale(), empty, count);
+                : FixedPointQuotients.of(totals, rows(groups, count), argument.scale(), result.scale(), empty, count);
         if (quotients != null) {
             return quotients.toNumerics(empty);
         }

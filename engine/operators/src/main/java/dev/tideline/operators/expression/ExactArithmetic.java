@@ -1,5 +1,6 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.FixedPointQuotients;
 import dev.tideline.columns.FixedPointMath;
 import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.Numerics;
@@ -82,7 +83,7 @@ final class ExactArithmetic extends Evaluator {
             int leastScale = Math.max(type.scale(), rightType.scale());
             return dividends == null || divisors == null
                     ? null
-                    : FixedPointMath.divide(dividends, divisors, shift, leastScale, nulls, first.size());
+                    : FixedPointQuotients.of(dividends, divisors, shift, leastScale, nulls, first.size());
         }
         FixedPoints these = function == Function.MODULO ? null : FixedPoints.of(first, leftType);
         FixedPoints those = these == null ? null : FixedPoints.of(second, rightType);

@@ -96,10 +96,6 @@ final class GroupTable implements SpillableTable {
         states = Room.ensure(states, size());
     }
 
-    void release() {
-        groups.table().release();
-    }
-
     void closeAll() {
         closeGroups((_, count) -> count);
     }

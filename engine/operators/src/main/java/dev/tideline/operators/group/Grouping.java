@@ -106,10 +106,7 @@ public final class Grouping {
         }
         groups.current().ensureGroupWithoutKeys();
         isBehind = false;
-        groups.drain(table -> {
- table.closeAll();
- table.release();
- });
+        groups.drain(GroupTable::closeAll);
         out.finish();
     }
 

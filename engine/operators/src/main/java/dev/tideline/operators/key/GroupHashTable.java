@@ -78,7 +78,4 @@ public sealed interface GroupHashTable permits NoKeys, TextKeys, WordKeys {
     }
 
     long retainedBytes();
-
-    /** No key will be inserted or looked up again. */
-    default void release() {}
 }

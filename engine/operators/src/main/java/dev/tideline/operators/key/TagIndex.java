@@ -25,7 +25,7 @@ final class TagIndex {
     private static final int ROWS_TOGETHER = 256;
 
     private static final int SLOTS_PER_LINE = 8;
-    private static final ThreadLocal<long[]> SPARE = new ThreadLocal<>();
+    
 
     private long[] slots;
     private int sizeLimit;
@@ -205,13 +205,7 @@ final class TagIndex {
         }
     }
 
-    /** It will not be used again, so the next index on this thread may have its memory, which is in the cache. */
-    void release() {
-        if (slots.length == PILE_SLOTS) {
-            SPARE.set(slots);
-        }
-        slots = null;
-    }
+
 
     int slotCount() {
         return slots.length;
@@ -262,10 +256,14 @@ final class TagIndex {
     private void moveTo(long length) {
         long[] old = slots;
         allocate(length);
+        // Whether a slot is empty cannot be predicted, so the entries are first put together without a branch.
+        int entries = 0;
         for (long entry : old) {
-            if (entry != 0) {
-                slots[emptySlot((int) (entry >>> 32))] = entry;
-            }
+            old[entries] = entry;
+            entries += (int) ((entry | -entry) >>> 63);
+        }
+        for (int at = 0; at < entries; at++) {
+            slots[emptySlot((int) (old[at] >>> 32))] = old[at];
         }
     }
 
@@ -273,12 +271,7 @@ final class TagIndex {
         if (length > MAX_SLOTS) {
             throw Room.exhausted();
         }
-        long[] spare = length == PILE_SLOTS ? SPARE.get() : null;
-        if (spare != null) {
-            SPARE.remove();
-            Arrays.fill(spare, 0);
-        }
-        slots = spare != null ? spare : new long[(int) length];
+        slots = new long[(int) length];
         sizeLimit = slots.length / (slots.length <= CACHED_SLOTS ? 8 : 2);
         shift = Integer.numberOfLeadingZeros(slots.length) + 1;
     }

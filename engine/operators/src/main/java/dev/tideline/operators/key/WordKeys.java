@@ -188,9 +188,4 @@ final class WordKeys implements GroupHashTable {
             return new LongVector(longs, null, count);
         }
     }
-
-    @Override
-    public void release() {
-        table.release();
-    }
 }

@@ -372,11 +372,4 @@ final class WordTable {
             }
         }
     }
-
-    void release() {
-        if (index != null) {
-            index.release();
-            index = null;
-        }
-    }
 }

@@ -82,6 +82,36 @@ class JoinTest {
         }
     }
 
+    @Property(tries = 25)
+    void aLargeTableThatIsBuiltInBulkJoinsAsOneBuiltInTurn(@ForAll long seed) {
+        RandomRows random = new RandomRows(seed);
+        Plan.Join join = anyJoin(random);
+        if (join.kind() == JoinKind.FULL) {
+            return;
+        }
+        List<Type> types = join.left().types();
+        List<List<Object>> rows = random.varied(types, 34_000);
+        List<Batch> right = random.batches(types, rows);
+        Batch left = Batch.ofRows(types, rows.subList(0, 3));
+        Recording inTurn = new Recording();
+        StreamingJoin streaming = new StreamingJoin(join, budget, inTurn);
+        right.forEach(streaming.right()::accept);
+        streaming.right().finish();
+        streaming.left().accept(left);
+        streaming.left().finish();
+
+        Recording inBulk = new Recording();
+        MemoryBudget roomy = new MemoryBudget(1L << 32);
+        try (JoinTable table = new JoinTable(join, right, roomy, (count, chore) -> IntStream.range(0, count)
+                .parallel()
+                .forEach(chore))) {
+            table.probe(inBulk).accept(left);
+        }
+
+        assertThat(inBulk.bag()).isEqualTo(inTurn.bag());
+        assertThat(roomy.usedBytes()).isZero();
+    }
+
     /** The budget may be refused at any size, and revoked at any step, whichever inputs have ended by then. */
     @Property(tries = 1500)
     void aJoinThatSpillsGivesTheSameRows(@ForAll long seed) {
