@@ -34,6 +34,15 @@ public final class KeptStates {
         public volatile boolean hasKeptAny;
     }
 
+    /** Where a state may go when it leaves memory. */
+    public enum Tier {
+        /** Nowhere. It has values from other segments, whose erasure would not reach its file. */
+        MEMORY,
+        /** Nobody has yet wanted it twice. */
+        DISK_ONCE_USED,
+        DISK
+    }
+
     /** For an entry and its places in the maps. */
     private static final int ENTRY_BYTES = 256;
 
@@ -43,14 +52,14 @@ public final class KeptStates {
     private static final class Entry {
         final Fingerprint key;
         final Shelf shelf;
-        final boolean mayGoToDisk;
+        Tier tier;
         byte @Nullable [] state;
         StateFiles.@Nullable Place place;
 
-        Entry(Fingerprint key, Shelf shelf, boolean mayGoToDisk) {
+        Entry(Fingerprint key, Shelf shelf, Tier tier) {
             this.key = key;
             this.shelf = shelf;
-            this.mayGoToDisk = mayGoToDisk;
+            this.tier = tier;
         }
     }
 
@@ -113,6 +122,7 @@ public final class KeptStates {
             if (entry == null) {
                 return Optional.empty();
             }
+            entry.tier = entry.tier == Tier.DISK_ONCE_USED ? Tier.DISK : entry.tier;
             if (entry.shelf.fileBytes > 0) {
                 onDisk.addLast(entry.shelf);
             }
@@ -131,11 +141,10 @@ public final class KeptStates {
         return state;
     }
 
-    /** @param mayGoToDisk false if it has values from elsewhere, whose erasure would not reach its file */
-    public synchronized void keep(long segment, Fingerprint key, byte[] state, boolean mayGoToDisk) {
+    public synchronized void keep(long segment, Fingerprint key, byte[] state, Tier tier) {
         if (!has(segment, key)) {
             Shelf shelf = shelves.computeIfAbsent(segment, Shelf::new);
-            Entry entry = new Entry(key, shelf, mayGoToDisk);
+            Entry entry = new Entry(key, shelf, tier);
             shelf.entries.put(key, entry);
             entryBytes += ENTRY_BYTES;
             hold(entry, state);
@@ -194,7 +203,7 @@ public final class KeptStates {
         if (entry.place != null) {
             return;
         }
-        if (files == null || !entry.mayGoToDisk || unwrittenBytes > limits.memoryBytes() / 4) {
+        if (files == null || entry.tier != Tier.DISK || unwrittenBytes > limits.memoryBytes() / 4) {
             remove(entry);
             return;
         }

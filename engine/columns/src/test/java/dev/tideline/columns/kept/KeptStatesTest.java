@@ -1,5 +1,6 @@
 package dev.tideline.columns.kept;
 
+import dev.tideline.columns.kept.KeptStates.Tier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.File;
@@ -45,7 +46,7 @@ class KeptStatesTest {
     @Test
     void aDeletedSegmentAndARestartLeaveNoFile() {
         KeptStates states = filled(40);
-        states.keep(0, key(1000), state(1000), true);
+        states.keep(0, key(1000), state(1000), Tier.DISK);
         IntStream.range(0, 4).forEach(states::forget);
         finishWrites();
         assertThat(files()).isEmpty();
@@ -57,9 +58,9 @@ class KeptStatesTest {
     }
 
     @Test
-    void joinedStatesNeverReachTheDisk() {
+    void joinedAndUnusedStatesNeverReachTheDisk() {
         KeptStates states = filled(0);
-        IntStream.range(0, 40).forEach(number -> states.keep(0, key(number), state(number), false));
+        IntStream.range(0, 40).forEach(number -> states.keep(0, key(number), state(number), number % 2 == 0 ? Tier.MEMORY : Tier.DISK_ONCE_USED));
         finishWrites();
         assertThat(files()).isEmpty();
     }
@@ -76,7 +77,7 @@ class KeptStatesTest {
                 default -> {
                     states.find(number % 4, key(number))
                             .ifPresent(state -> assertThat(state).isEqualTo(state(number)));
-                    states.keep(number % 4, key(number), state(number), true);
+                    states.keep(number % 4, key(number), state(number), Tier.DISK);
                 }
             }
             if (random.nextInt(3) == 0) {
@@ -91,7 +92,7 @@ class KeptStatesTest {
     private KeptStates filled(int count) {
         KeptStates states = new KeptStates(LIMITS, new StateFiles(folder, writes::add));
         for (int number = 0; number < count; number++) {
-            states.keep(number % 4, key(number), state(number), true);
+            states.keep(number % 4, key(number), state(number), Tier.DISK);
             finishWrites();
         }
         return states;

@@ -1,5 +1,7 @@
 package dev.tideline.dataflow.reuse;
 
+import dev.tideline.columns.kept.KeptStates.Tier;
+import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.kept.Fingerprint;
@@ -22,13 +24,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One job's use of a node's {@link KeptStates}. A split's result is kept when the node meets its computation for the
- * second time, so a query that is never repeated pays only for its key. Thread-safe.
+ * second time, or the first if it is tiny and at hand, so a query that is never repeated pays next to nothing. Thread-safe.
  */
 public final class Reuse {
     /** A state is worth keeping if it is this much smaller than the values that it was made from. */
     private static final int VALUES_PER_STATE_BYTE = 4;
 
     private static final int ALWAYS_SMALL_BYTES = 4096;
+
+    /** The most rows or groups of a result that is kept at first sight, for each 65,536 rows that it was made from. */
+    private static final int TINY_ROWS = 128;
 
     /** After so many states in a row were too large, a computation's are made only in every so-manieth job. */
     private static final int MOST_TOO_LARGE = 3;
@@ -74,8 +79,11 @@ public final class Reuse {
             return Optional.empty();
         }
 
-        /** @param state makes the split's result by itself; empty if that is too large to have in memory */
-        default void offer(Supplier<Optional<State>> state) {}
+        /**
+         * @param rows how many rows or groups the attempt has in hand
+         * @param state makes the split's result of those; empty if that is too large to have in memory
+         */
+        default void offer(long rows, Supplier<Optional<State>> state) {}
     }
 
     private record Unkept(boolean isQuick) implements Slot {}
@@ -85,10 +93,13 @@ public final class Reuse {
         private final Fingerprint key;
         private final KeptStates.History history;
 
-        Keyed(SplitData.Morsel morsel, Fingerprint key, KeptStates.History history) {
+        private final boolean isRepeat;
+
+        Keyed(SplitData.Morsel morsel, Fingerprint key, Computation computation) {
+            this.isRepeat = computation.isRepeat();
             this.morsel = morsel;
             this.key = key;
-            this.history = history;
+            this.history = computation.history();
         }
 
         @Override
@@ -102,8 +113,9 @@ public final class Reuse {
         }
 
         @Override
-        public void offer(Supplier<Optional<State>> state) {
-            if (history.tooLargeInARow.get() >= MOST_TOO_LARGE) {
+        public void offer(long rows, Supplier<Optional<State>> state) {
+            boolean isTiny = rows <= (long) TINY_ROWS * Math.ceilDiv(morsel.toRow() - morsel.fromRow(), Chunk.MAX_ROWS);
+            if ((!isRepeat && !isTiny) || history.tooLargeInARow.get() >= MOST_TOO_LARGE) {
                 return;
             }
             long values = (long) columns * (morsel.toRow() - morsel.fromRow());
@@ -115,7 +127,7 @@ public final class Reuse {
                     .map(STATES::encode)
                     .filter(bytes -> bytes.length <= most);
             if (encoded.isPresent()) {
-                states.keep(morsel.segment(), key, encoded.get(), !joins);
+                states.keep(morsel.segment(), key, encoded.get(), joins ? Tier.MEMORY : isRepeat ? Tier.DISK : Tier.DISK_ONCE_USED);
                 history.tooLargeInARow.set(0);
                 history.hasKeptAny = true;
             } else {
@@ -140,8 +152,8 @@ public final class Reuse {
             return new Unkept(true);
         }
         Computation computation = computations.computeIfAbsent(open.get(), own -> meet(known.computation(own)));
-        return computation.isRepeat()
-                ? new Keyed(morsel, known.key(computation.print(), split), computation.history())
+        return computation.isRepeat() || !joins
+                ? new Keyed(morsel, known.key(computation.print(), split), computation)
                 : Slot.NONE;
     }
 

@@ -134,6 +134,11 @@ final class AttemptOutput implements AutoCloseable {
         }
     }
 
+    /** Its rows, or its groups if it is combining them. */
+    long rowsInHand() {
+        return combined == null ? rowsAdded : combined.rows();
+    }
+
     /** Finishes the attempt's rows by themselves, as a piece merges them. Empty if some have gone to the store. */
     Optional<Reuse.State> state() {
         if (!parts.isEmpty()) {

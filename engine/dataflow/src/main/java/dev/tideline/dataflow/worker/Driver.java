@@ -172,7 +172,7 @@ final class Driver {
                 if (slot.find().orElse(null) instanceof Reuse.State kept) {
                     reuse(task, kept, injectedFailure, result);
                 } else if (attempt(task, injectedFailure, scratch, result.gauges(), untilEnough(task, result))) {
-                    slot.offer(result::state);
+                    slot.offer(result.rowsInHand(), result::state);
                 } else {
                     result.close();
                 }
