@@ -83,7 +83,9 @@ final class SegmentFile implements Target {
                 last.dropFirst(last.count() - 1);
                 Slice slice = new Slice(last);
                 slice.next();
-                reader.chunk(0, 0, new Table(1, "t", Sample.COLUMNS, List.of(), 1), last)
+                Chunk[] chunks = new Chunk[1];
+ reader.fetch(0, new int[1], new Table(1, "t", Sample.COLUMNS, List.of(), 1), last, chunks);
+ chunks[0]
                         .read(slice)
                         .get(0);
             }

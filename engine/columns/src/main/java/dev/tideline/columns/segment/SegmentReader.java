@@ -1,5 +1,6 @@
 package dev.tideline.columns.segment;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.DiskWatch;
@@ -43,8 +44,8 @@ public final class SegmentReader {
     /** A chunk's stored bytes are alive until it has been made from them. */
     public static final int COPIES_WHILE_DECODING = 2;
 
-    /** Reading a head and then some blocks takes two reads, which costs more than reading this much. */
-    private static final int MOST_BYTES_ALWAYS_WHOLE = 16 << 10;
+    /** Reading a head and then some blocks takes about as many pages of the disk as reading this much. */
+    private static final int MOST_BYTES_ALWAYS_WHOLE = 8 << 10;
 
     private final Content content;
     private final ChunkCache cache;
@@ -155,31 +156,57 @@ public final class SegmentReader {
                 column(Objects.checkIndex(column, columns())).slots().get(stripe);
         Chunk chunk = cached(slot);
         if (chunk == null) {
-            chunk = load(stripe, column, null);
+            chunk = load(stripe, column);
             readDisk = !(content instanceof Content.InMemory);
             cache.offer(slot, chunk, chunk.bytes());
         }
         return chunk;
     }
 
-    /** As {@link #chunk(int, int, Table)}, but it may read only what these rows need, and then gives no others rightly. */
-    public Chunk chunk(int stripe, int column, Table table, RowMask wanted) {
-        if (column >= columns()) {
-            return chunk(stripe, column, table);
+    /**
+     * Puts some columns of a stripe in {@code chunks}, by their ordinals, unless they are there. It may read only what the
+     * wanted rows need, and a chunk then gives no others rightly.
+     */
+    public void fetch(int stripe, int[] columns, Table table, RowMask wanted, Chunk[] chunks) {
+        List<SparseRead.Wanted> sparse = new ArrayList<>();
+        long sparseBytes = 0;
+        for (int column : columns) {
+            if (chunks[column] != null) {
+                continue;
+            }
+            Cancellation.check();
+            if (column >= columns() || isCachedOrReadWhole(stripe, column, table, wanted)) {
+                chunks[column] = chunk(stripe, column, table);
+            } else {
+                ColumnPage page = column(column).page();
+                sparse.add(new SparseRead.Wanted(column, layout(column), page.chunks().get(stripe)));
+                sparseBytes += page.chunks().get(stripe).length() + page.decodedBytes(stripe);
+            }
         }
-        ChunkCache.CachedColumn known = column(column);
-        Chunk chunk = cached(known.slots().get(stripe));
-        if (chunk != null) {
-            return chunk;
-        }
-        cache.noteUse(table.id(), column);
-        if (isReadWhole(stripe, wanted)
-                || known.page().chunks().get(stripe).length() <= MOST_BYTES_ALWAYS_WHOLE
-                || cache.isWorthKeeping(known.slots().get(stripe), known.page().decodedBytes(stripe))) {
-            return chunk(stripe, column);
+        if (sparse.isEmpty()) {
+            return;
         }
         readDisk = !(content instanceof Content.InMemory);
-        return load(stripe, column, wanted);
+        int rows = shelf.directory.stripeRows(stripe);
+        try {
+            Headroom.call(
+                            sparseBytes * wanted.countOccupiedBlocks() / Math.ceilDiv(rows, Chunk.BLOCK_ROWS),
+                            () -> SparseRead.read(content, sparse, rows, wanted))
+                    .forEach((column, chunk) -> chunks[column] = chunk);
+        } catch (IOException | MalformedException failure) {
+            throw unavailable(failure);
+        }
+    }
+
+    private boolean isCachedOrReadWhole(int stripe, int column, Table table, RowMask wanted) {
+        ChunkCache.CachedColumn known = column(column);
+        if (cached(known.slots().get(stripe)) != null) {
+            return true;
+        }
+        cache.noteUse(table.id(), column);
+        return isReadWhole(stripe, wanted)
+                || known.page().chunks().get(stripe).length() <= MOST_BYTES_ALWAYS_WHOLE
+                || cache.isWorthKeeping(known.slots().get(stripe), known.page().decodedBytes(stripe));
     }
 
     /** Whether these rows are in so many of a stripe's blocks that its chunks are best read whole. */
@@ -257,7 +284,7 @@ public final class SegmentReader {
     public void preload(int stripe, IntPredicate columns) {
         for (int column = 0; column < columns(); column++) {
             if (columns.test(column) && column(column).slots().get(stripe).isEmpty()) {
-                Chunk chunk = load(stripe, column, null);
+                Chunk chunk = load(stripe, column);
                 cache.offerUnasked(column(column).slots().get(stripe), chunk, chunk.bytes());
             }
         }
@@ -316,7 +343,7 @@ public final class SegmentReader {
 
     private List<Batch> read(int stripe, int firstColumn, int count) {
         Chunk[] chunks = new Chunk[count];
-        Arrays.setAll(chunks, column -> load(stripe, firstColumn + column, null));
+        Arrays.setAll(chunks, column -> load(stripe, firstColumn + column));
         return decode(stripe, chunks);
     }
 
@@ -382,23 +409,20 @@ public final class SegmentReader {
         return Headroom.call(extent.length(), () -> extent.readWhole(content));
     }
 
-    /** @param wanted null for all its rows */
-    private Chunk load(int stripe, int column, @Nullable RowMask wanted) {
+    private Type.Layout layout(int column) {
+        return shelf.directory.shape().layouts().get(column);
+    }
+
+    private Chunk load(int stripe, int column) {
         ColumnPage page = column(column).page();
         Extent extent = page.chunks().get(stripe);
-        Type.Layout layout = shelf.directory.shape().layouts().get(column);
         int rows = shelf.directory.stripeRows(stripe);
-        long bytes = extent.length() + page.decodedBytes(stripe);
-        long wantedRows =
-                wanted == null ? rows : Math.min(rows, (long) Chunk.BLOCK_ROWS * wanted.countOccupiedBlocks());
         try {
-            return Headroom.call(bytes * wantedRows / rows, () -> {
-                if (!shelf.directory.inBlocks()) {
-                    return Chunk.decode(extent.read(content), layout, rows);
-                }
-                Parts parts = wanted == null ? extent.readWhole(content) : extent.readHead(content);
-                return ChunkFormat.decode(parts, layout, rows, wanted);
-            });
+            return Headroom.call(
+                    extent.length() + page.decodedBytes(stripe),
+                    () -> shelf.directory.inBlocks()
+                            ? ChunkFormat.decode(extent.readWhole(content), layout(column), rows, null)
+                            : Chunk.decode(extent.read(content), layout(column), rows));
         } catch (IOException | MalformedException failure) {
             throw unavailable(failure);
         }

@@ -37,6 +37,7 @@ public final class Scanner {
     private final int infallibleSieves;
     private final Stripe stripe;
     private final int[] outputColumns;
+    private final int[] outputOrdinals;
 
     /** The hashes of the partition keys that the condition lists, or null if it allows others. */
     private final long[] listedKeys;
@@ -45,6 +46,7 @@ public final class Scanner {
     public Scanner(Plan.Scan scan, Expression condition, List<Integer> outputColumns, List<RuntimeFilter> keyFilters) {
         this.stripe = new Stripe(scan);
         this.outputColumns = outputColumns.stream().mapToInt(Integer::intValue).toArray();
+        this.outputOrdinals = stripe.ordinalsOf(this.outputColumns);
         this.listedKeys = Pruning.keyHashes(scan, condition).orElse(null);
         Map<Integer, PushedPredicate.Packed> packed = new LinkedHashMap<>();
         List<PushedPredicate> general = new ArrayList<>();
@@ -103,6 +105,9 @@ public final class Scanner {
                 stripe.keepKeys(keys);
             }
             apply(sieves.subList(infallibleSieves, sieves.size()));
+            if (stripe.selection.count() > 0) {
+ stripe.fetch(outputOrdinals);
+ }
             for (stripe.slice.rewind(); stripe.slice.next(); ) {
                 Cancellation.checkBetweenBatches();
                 sink.accept(stripe.read(outputColumns, stripe.slice));

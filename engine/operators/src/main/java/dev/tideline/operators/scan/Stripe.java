@@ -108,13 +108,26 @@ final class Stripe {
         return new Batch(slice.size(), vectors);
     }
 
+    /** Those of the table's columns that the scan's stand for. */
+    int[] ordinalsOf(int[] columns) {
+        return Arrays.stream(columns).map(ordinals::get).filter(ordinal -> ordinal < chunks.length).distinct().toArray();
+    }
+
     private Chunk chunkAt(int ordinal) {
         if (chunks[ordinal] == null) {
-            Cancellation.check();
-            fetched.set(ordinal, segment.isReadWhole(number, selection));
-            chunks[ordinal] = segment.chunk(number, ordinal, table, selection);
+            fetch(new int[] {ordinal});
         }
         return chunks[ordinal];
+    }
+
+    /** For the rows that are left, and all at once. */
+    void fetch(int[] wanted) {
+        if (segment.isReadWhole(number, selection)) {
+            for (int ordinal : wanted) {
+                fetched.set(ordinal);
+            }
+        }
+        segment.fetch(number, wanted, table, selection, chunks);
     }
 
     /** A bit for each position. It has no branch, since which rows pass cannot be predicted. */
