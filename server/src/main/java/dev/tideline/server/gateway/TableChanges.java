@@ -50,10 +50,12 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
             for (int ordinal : table.visibleOrdinals()) {
                 int copy = next++;
                 columns.add(copy, table.column(ordinal));
-                if (like.withDefaults() && details.defaults().get(ordinal) instanceof Details.ColumnDefault value) {
+                Details.ColumnDefault value = details.defaults().get(ordinal);
+if (like.withDefaults() && value != null) {
                     copies.add(id -> new ObjectChange.SetDefault(id, copy, Optional.of(value)));
                 }
-                if (like.withComments() && details.comments().get(ordinal) instanceof String text) {
+                String text = details.comments().get(ordinal);
+if (like.withComments() && text != null) {
                     copies.add(id -> new ObjectChange.Comment(id, copy, Optional.of(text)));
                 }
             }

@@ -71,7 +71,8 @@ final class ObjectTables {
 
         @Nullable
         String defaultText() {
-            return relation.defaults().get(ordinal) instanceof Details.ColumnDefault saved ? saved.text() : null;
+            Details.ColumnDefault saved = relation.defaults().get(ordinal);
+return saved == null ? null : saved.text();
         }
     }
 

@@ -57,7 +57,8 @@ public record ViewNames(StoredView view, Directory directory, BiFunction<Catalog
     }
 
     private static Found withItsOldColumns(Found builtIn) {
-        return builtIn instanceof Scanned all && OLD_WIDTHS.get(all.name()) instanceof Integer width
+        Integer width = OLD_WIDTHS.get(builtIn.name());
+return width != null && builtIn instanceof Scanned all
                 ? new Scanned(
                         all.name(),
                         all.table(),

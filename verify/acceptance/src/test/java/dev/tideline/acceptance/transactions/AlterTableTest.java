@@ -155,8 +155,8 @@ class AlterTableTest {
     private static void assertConsistent(String table, int step) throws SQLException {
         String counts = """
                 SELECT (SELECT count(*) FROM %1$s), (SELECT count(*) FROM %1$s WHERE c%2$d = %2$d AND c1 = 1 AND spare IS NULL),
-                    (SELECT count(*) FROM %1$s WHERE amount = id), (SELECT count(*) FROM %1$s WHERE amount >= 300) + (SELECT count(*) FROM %1$s WHERE id < 300)""";
-        assertThat(Set.copyOf(List.of(CLUSTER.query(0, counts.formatted(table, step))
+                    (SELECT count(*) FROM %1$s WHERE amount = id), (SELECT count(*) FROM %1$s WHERE amount >= 300) + (SELECT count(*) FROM %1$s WHERE id < 300)""".formatted(table, step);
+        assertThat(Set.copyOf(List.of(CLUSTER.query(0, counts)
                         .getFirst()
                         .split("\\|", -1))))
                 .hasSize(1);
