@@ -51,11 +51,11 @@ record TableChanges(Catalog catalog, Planner planner, RowWrites rows, TemporaryS
                 int copy = next++;
                 columns.add(copy, table.column(ordinal));
                 Details.ColumnDefault value = details.defaults().get(ordinal);
-if (like.withDefaults() && value != null) {
+                if (like.withDefaults() && value != null) {
                     copies.add(id -> new ObjectChange.SetDefault(id, copy, Optional.of(value)));
                 }
                 String text = details.comments().get(ordinal);
-if (like.withComments() && text != null) {
+                if (like.withComments() && text != null) {
                     copies.add(id -> new ObjectChange.Comment(id, copy, Optional.of(text)));
                 }
             }

@@ -72,7 +72,7 @@ final class ObjectTables {
         @Nullable
         String defaultText() {
             Details.ColumnDefault saved = relation.defaults().get(ordinal);
-return saved == null ? null : saved.text();
+            return saved == null ? null : saved.text();
         }
     }
 

@@ -58,7 +58,7 @@ public record ViewNames(StoredView view, Directory directory, BiFunction<Catalog
 
     private static Found withItsOldColumns(Found builtIn) {
         Integer width = OLD_WIDTHS.get(builtIn.name());
-return width != null && builtIn instanceof Scanned all
+        return width != null && builtIn instanceof Scanned all
                 ? new Scanned(
                         all.name(),
                         all.table(),

@@ -1,14 +1,14 @@
 package dev.tideline.catalog.state;
 
-import dev.tideline.columns.Column;
-import java.util.List;
-import java.util.Optional;
-import dev.tideline.columns.table.Privilege;
-import org.junit.jupiter.api.Test;
-import dev.tideline.columns.Type;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
+import dev.tideline.columns.table.Privilege;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
 
 class ObjectRulesTest {
     private static final Rights ADMIN = new Rights("tideline", 0, Optional.empty(), true, List.of());
@@ -33,15 +33,20 @@ class ObjectRulesTest {
         Directory directory = restored.directory();
         CatalogObject relation = directory.relation("s.u").orElseThrow();
         assertThat(restored.registry).isEqualTo(history.state().registry);
-        assertThat(directory.definition(relation)).isEqualTo(history.state().directory().definition(relation));
+        assertThat(directory.definition(relation))
+                .isEqualTo(history.state().directory().definition(relation));
         assertThat(directory.definition(relation).visibleOrdinals()).containsExactly(2, 1);
         assertThat(directory.details(relation).comments()).isEqualTo(Map.of(2, "wider"));
-        assertThat(relation.privileges()).filteredOn(privilege -> directory.permissionsOf(ada).has(privilege, relation)).containsExactly(Privilege.INSERT);
+        assertThat(relation.privileges())
+                .filteredOn(privilege -> directory.permissionsOf(ada).has(privilege, relation))
+                .containsExactly(Privilege.INSERT);
     }
 
     @Test
     void theLogOfAnEarlierReleaseHeedsNoOwners() {
-        long ada = run(Rights.OPERATOR, new Command.ChangeUsers(new Users.Create("ada", Optional.empty(), List.of(User.Role.WRITER))));
+        long ada = run(
+                Rights.OPERATOR,
+                new Command.ChangeUsers(new Users.Create("ada", Optional.empty(), List.of(User.Role.WRITER))));
         Rights asLogged = new Rights("ada", ada, Optional.of(User.Role.WRITER));
         run(Rights.OPERATOR, new Command.CreateTable("theirs", COLUMNS, List.of(), 1));
         run(asLogged, new Command.DropTable("theirs"));
@@ -57,7 +62,8 @@ class ObjectRulesTest {
 
     /** Returns the version, which is the id of whatever it made. */
     private long run(Rights rights, Command command) {
-        Entry entry = Entry.of(new Command.OnBehalf(rights, command), history.version()).getFirst();
+        Entry entry = Entry.of(new Command.OnBehalf(rights, command), history.version())
+                .getFirst();
         history = history.apply(entry);
         return history.outcome(entry.id()).orElseThrow().orThrow().version();
     }

@@ -156,9 +156,7 @@ class AlterTableTest {
         String counts = """
                 SELECT (SELECT count(*) FROM %1$s), (SELECT count(*) FROM %1$s WHERE c%2$d = %2$d AND c1 = 1 AND spare IS NULL),
                     (SELECT count(*) FROM %1$s WHERE amount = id), (SELECT count(*) FROM %1$s WHERE amount >= 300) + (SELECT count(*) FROM %1$s WHERE id < 300)""".formatted(table, step);
-        assertThat(Set.copyOf(List.of(CLUSTER.query(0, counts)
-                        .getFirst()
-                        .split("\\|", -1))))
+        assertThat(Set.copyOf(List.of(CLUSTER.query(0, counts).getFirst().split("\\|", -1))))
                 .hasSize(1);
     }
 }
