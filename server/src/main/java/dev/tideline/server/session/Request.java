@@ -3,11 +3,25 @@ package dev.tideline.server.session;
 import dev.tideline.sql.Planner.Parameter;
 import dev.tideline.sql.Statement;
 import java.util.List;
+import java.util.Optional;
 
-/** A statement as written, as parsed, and with its values. */
-public record Request(String text, Statement statement, List<Parameter> parameters) {
-    /** The same request, for a statement inside this one. */
+/**
+ * A statement as written, as parsed, and with its values.
+ *
+ * @param binary which columns the client wants in binary, if it can take rows that another node has encoded
+ */
+public record Request(String text, Statement statement, List<Parameter> parameters, Optional<List<Boolean>> binary) {
+    /** One that stays on its gateway. */
+    public Request(String text, Statement statement, List<Parameter> parameters) {
+        this(text, statement, parameters, Optional.empty());
+    }
+
+    /** The same request, for a statement inside this one. Any rows that it gives are first written as text. */
     public Request part(Statement inner) {
-        return new Request(text, inner, parameters);
+        return new Request(text, inner, parameters, binary.map(_ -> List.of()));
+    }
+
+    public Request inFormats(List<Boolean> wanted) {
+        return new Request(text, statement, parameters, Optional.of(wanted));
     }
 }

@@ -1,0 +1,173 @@
+package dev.tideline.server.handover;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.tideline.catalog.ReplicatedCatalog;
+import dev.tideline.catalog.state.Member;
+import dev.tideline.dataflow.protocol.Errors;
+import dev.tideline.server.handover.HandoverMessage.AllowBytes;
+import dev.tideline.server.handover.HandoverMessage.AskPace;
+import dev.tideline.server.handover.HandoverMessage.KeepVersions;
+import dev.tideline.server.handover.HandoverMessage.RunNews;
+import dev.tideline.server.handover.HandoverMessage.StartRun;
+import dev.tideline.server.handover.HandoverMessage.StopRun;
+import dev.tideline.server.handover.HandoverMessage.TellPace;
+import dev.tideline.server.resume.ReadBasis;
+import dev.tideline.server.session.Database.Caller;
+import dev.tideline.server.session.Request;
+import dev.tideline.server.session.Rows;
+import dev.tideline.storage.Storage;
+import dev.tideline.transport.Channel;
+import dev.tideline.transport.Lane;
+import dev.tideline.transport.Transport;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's part in moving reads, as a gateway and as a coordinator. This gives the rest their messages and their timers. */
+public final class Handover {
+    private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
+    private static final Channel CHANNEL = new Channel(47, Lane.RESULTS);
+    private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Transport transport;
+    private final HandoverNode node;
+    private final RemoteRuns remote;
+    private final GuestRuns guests;
+    private final AtomicBoolean roundPending = new AtomicBoolean();
+
+    /** @param folder for temporary files */
+    public Handover(ReplicatedCatalog catalog, Storage storage, Path folder) {
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        int self = catalog.self();
+        OwnPace pace = new OwnPace(Runtime.getRuntime().availableProcessors());
+        this.transport = catalog.transport();
+        HandoverNode.Post post = (to, message) -> catalog.transport().send(to, CHANNEL, HandoverMessage.CODEC.encode(message));
+        this.node = new HandoverNode(
+                catalog,
+                post,
+                pace,
+                new Helpers(self, pace),
+                new KeptSnapshots(self, catalog.localCopy(), storage::pinVersion, heapBytes / 32),
+                new SnapshotClaims(self, storage::pinVersion),
+                storage::pinVersion,
+                folder);
+        this.remote = new RemoteRuns(post, heapBytes / 16);
+        this.guests = new GuestRuns(node);
+    }
+
+    /** @param isServing whether this node takes clients, and so other nodes' reads */
+    public void start(OwnRun.OnBasis runs, BooleanSupplier isServing) {
+        transport.listen(CHANNEL, (from, bytes) -> receive(from, HandoverMessage.CODEC.decode(bytes), runs, isServing));
+        transport.onPeerLost(CHANNEL, lost -> {
+            node.helpers().lost(lost);
+            remote.lost(lost);
+            guests.lost(lost);
+        });
+        tick();
+        Thread.ofPlatform().name("own-pace").daemon().start(this::watchPace);
+        Thread.ofPlatform().name("handover").daemon().start(() -> {
+            HandoverWarmUp.run(node.folder());
+            while (true) {
+                LockSupport.parkNanos(TICK_NANOS);
+                guarded(this::tick);
+            }
+        });
+    }
+
+    /** Empty if the read must stay with its session. Call only for a transaction that has changed nothing. */
+    public Optional<Rows> read(Request request, Caller caller, ReadBasis basis, OwnRun.ForClient here) {
+        return PortableRead.of(request, caller)
+                .map(read -> new MovableRead(node, remote, read, basis, caller).open(here));
+    }
+
+    /** Whether clients would do better on another node. It is never so on most nodes at once. */
+    public boolean isSlowerThanOthers() {
+        return node.pace().isSlow() && node.helpers().isSlowerThanItsNeighbours();
+    }
+
+    private void receive(int from, HandoverMessage message, OwnRun.OnBasis runs, BooleanSupplier isServing) {
+        switch (message) {
+            case StartRun start -> guests.start(from, start, runs);
+            case AllowBytes allow -> guests.allow(from, allow);
+            case StopRun(long run) -> guests.stop(run);
+            case RunNews news -> remote.receive(from, news);
+            case AskPace _ ->
+                node.post().send(from, new TellPace(node.pace().lateNanos(), node.pace().isSlow(), isServing.getAsBoolean()));
+            case TellPace pace -> node.helpers().heard(from, pace);
+            case KeepVersions(List<Long> versions) -> node.kept().wish(from, versions);
+        }
+    }
+
+    private void tick() {
+        node.helpers().chooseFrom(ring());
+        remote.renewAll();
+        guests.tick();
+        node.claims().tick((keeper, versions) -> node.post().send(keeper, new KeepVersions(versions)));
+        node.kept().tick();
+    }
+
+    private List<Integer> ring() {
+        List<Member> members = node.catalog().local().members();
+        List<Integer> ring = new ArrayList<>();
+        for (int step = 1; step < members.size(); step++) {
+            int other = (node.self() + step) % members.size();
+            if (node.catalog().isUp(other) && members.get(other).isActive()) {
+                ring.add(other);
+            }
+        }
+        return ring;
+    }
+
+    /** This thread has no short turns, so it waits for a processor as a query's would. */
+    private void watchPace() {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        long used = system.getProcessCpuTime();
+        long woke = System.nanoTime();
+        long roundNanos = woke;
+        while (true) {
+            LockSupport.parkNanos(OwnPace.INTERVAL_NANOS);
+            long wokeBefore = woke;
+            long usedBefore = used;
+            woke = System.nanoTime();
+            used = system.getProcessCpuTime();
+            long late = Math.max(0, woke - wokeBefore - OwnPace.INTERVAL_NANOS);
+            long spent = used - usedBefore;
+            // A little short of a round, so that a node that runs once in each round misses none.
+            boolean isRoundDue = woke - roundNanos >= Helpers.ROUND_NANOS - OwnPace.INTERVAL_NANOS / 2;
+            roundNanos = isRoundDue ? woke : roundNanos;
+            guarded(() -> notePace(late, spent, isRoundDue));
+        }
+    }
+
+    private void notePace(long lateNanos, long processorNanos, boolean isRoundDue) {
+        boolean wasSlow = node.pace().isSlow();
+        node.pace().woke(lateNanos, processorNanos);
+        boolean hasWork = node.pace().isSuspect() || !remote.isEmpty() || node.helpers().isWatchingAny();
+        // On the network thread, so that no round passes while answers lie unread.
+        if (isRoundDue && hasWork && roundPending.compareAndSet(false, true)) {
+            transport.execute(() -> {
+                roundPending.set(false);
+                node.helpers().beginRound(remote.coordinators(), peer -> node.post().send(peer, new AskPace()));
+            });
+        }
+        if (wasSlow != node.pace().isSlow()) {
+            LOG.info(wasSlow ? "This node is no longer slow" : "This node is slow: it gets too little of its processors");
+        }
+    }
+
+    private static void guarded(Runnable work) {
+        try {
+            work.run();
+        } catch (RuntimeException | OutOfMemoryError failure) {
+            Errors.forClient("Watching over moving queries", failure);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package dev.tideline.server.handover;
+
+import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.server.resume.QueryTicket;
+import dev.tideline.server.resume.Recurrence;
+import java.util.List;
+
+/** Between a gateway, which holds a client's socket, and the coordinator that runs a read for it. */
+sealed interface HandoverMessage {
+    Codec<HandoverMessage> CODEC = Codec.of(HandoverMessage.class);
+
+    /**
+     * @param run new for each run of a read, so that a gateway takes the rows of only one
+     * @param sign whether the client wants a ticket
+     * @param windowBytes how much may be sent at once, since a round trip costs a slow gateway a whole pause
+     */
+    record StartRun(long run, PortableRead read, QueryTicket ticket, boolean sign, long windowBytes)
+            implements HandoverMessage {}
+
+    /** How much may have been sent in all. It is repeated every second, and a run that hears none stops. */
+    record AllowBytes(long run, long bytes) implements HandoverMessage {}
+
+    record StopRun(long run) implements HandoverMessage {}
+
+    /** @param number counts a run's events from zero, since messages can be lost */
+    record RunNews(long run, long number, RunEvent event) implements HandoverMessage {}
+
+    record AskPace() implements HandoverMessage {}
+
+    record TellPace(long lateNanos, boolean slow, boolean serving) implements HandoverMessage {}
+
+    /** All the versions of the catalog that the sender wants kept. */
+    record KeepVersions(List<Long> versions) implements HandoverMessage {}
+
+    sealed interface RunEvent {
+        default boolean isLast() {
+            return switch (this) {
+                case RunFinal _, RunFailed _, RunDeclined _, RunLost _ -> true;
+                case RunOpened _, RunRows _, RunProgress _, RunBounds _ -> false;
+            };
+        }
+    }
+
+    record RunOpened(List<Column> columns, QueryTicket ticket, Recurrence recurrence) implements RunEvent {}
+
+    /** Whole messages of the PostgreSQL protocol, one for each row. */
+    @SuppressWarnings("ArrayRecordComponent") // It is only passed on.
+    record RunRows(byte[] messages) implements RunEvent {}
+
+    record RunProgress(String sentence) implements RunEvent {}
+
+    record RunBounds(String json) implements RunEvent {}
+
+    record RunFinal() implements RunEvent {}
+
+    record RunFailed(SqlState state, String message, int position) implements RunEvent {}
+
+    /** @param byAll no other node would take it either, so it is for its own gateway */
+    record RunDeclined(boolean byAll) implements RunEvent {}
+
+    /** The coordinator has died or forgotten the run, or some of its messages are gone. */
+    record RunLost() implements RunEvent {}
+}

@@ -1,0 +1,87 @@
+package dev.tideline.server.handover;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Whether this node is slow: an ordinary thread keeps waking late, though the process uses little of its processors. So
+ * it is stopped in bursts, or starved by other programs. Its own queries and collections use the processors, and a lone
+ * pause is left out. One thread writes, and any may read.
+ */
+final class OwnPace {
+    static final long INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+    private static final long SLOW_NANOS = MILLISECONDS.toNanos(15);
+    private static final long SUSPECT_NANOS = MILLISECONDS.toNanos(5);
+    private static final long WINDOW_NANOS = MILLISECONDS.toNanos(300);
+    private static final int FEWEST_SAMPLES = 6;
+
+    /** A verdict lasts this long, so that a node on the edge does not flap. */
+    private static final long LASTS_NANOS = MILLISECONDS.toNanos(1000);
+
+    /** A process that has more than this part of its processors is busy, not slow. */
+    private static final int BUSY_SHARE = 3;
+
+    private record Sample(long lateNanos, long processorNanos) {}
+
+    private final int cores;
+    private final Deque<Sample> window = new ArrayDeque<>();
+    private long windowNanos;
+    private long sinceVerdictNanos = LASTS_NANOS;
+    private volatile long lateNanos;
+    private volatile long slowForNanos;
+
+    OwnPace(int cores) {
+        this.cores = cores;
+    }
+
+    /** One sleep of {@link #INTERVAL_NANOS} has ended so late, and the process has used so much meanwhile. */
+    void woke(long late, long processorNanos) {
+        window.addLast(new Sample(late, processorNanos));
+        windowNanos += INTERVAL_NANOS + late;
+        while (window.size() > FEWEST_SAMPLES
+                && windowNanos - INTERVAL_NANOS - window.getFirst().lateNanos() >= WINDOW_NANOS) {
+            windowNanos -= INTERVAL_NANOS + window.removeFirst().lateNanos();
+        }
+        long mean = meanLateness();
+        sinceVerdictNanos = mean >= SLOW_NANOS ? 0 : sinceVerdictNanos + INTERVAL_NANOS + late;
+        boolean slow = sinceVerdictNanos < LASTS_NANOS;
+        long before = slowForNanos;
+        slowForNanos = !slow ? 0 : before == 0 ? 1 : before + INTERVAL_NANOS + late;
+        lateNanos = slow ? Math.max(mean, SLOW_NANOS) : mean;
+    }
+
+    boolean isSlow() {
+        return slowForNanos > 0;
+    }
+
+    /** Zero unless it is slow. */
+    long slowForNanos() {
+        return slowForNanos;
+    }
+
+    /** Whether it may soon be slow, and should know by then who could help. */
+    boolean isSuspect() {
+        return lateNanos >= SUSPECT_NANOS;
+    }
+
+    /** How late its threads usually wake. */
+    long lateNanos() {
+        return lateNanos;
+    }
+
+    private long meanLateness() {
+        long total = 0;
+        long worst = 0;
+        long used = 0;
+        for (Sample sample : window) {
+            total += sample.lateNanos();
+            worst = Math.max(worst, sample.lateNanos());
+            used += sample.processorNanos();
+        }
+        boolean isBusy = used * BUSY_SHARE > windowNanos * cores;
+        return isBusy || window.size() < FEWEST_SAMPLES ? 0 : (total - worst) / (window.size() - 1);
+    }
+}

@@ -1,0 +1,46 @@
+package dev.tideline.server.handover;
+
+import dev.tideline.server.session.Database.Caller;
+import dev.tideline.server.session.Request;
+import dev.tideline.server.session.RowEncoding;
+import dev.tideline.sql.Planner.Parameter;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * All that a client said about a read, in a form that any node can run.
+ *
+ * @param text a query, or the DECLARE or COPY that holds it
+ * @param settings each label that is not at its default, and then its value
+ */
+record PortableRead(
+        String user,
+        long userId,
+        List<String> settings,
+        String text,
+        List<Parameter> parameters,
+        RowEncoding encoding) {
+    /** A coordinator parses a statement without charging anyone's connection for it. */
+    private static final long MOST_CHARACTERS = 1 << 16;
+
+    private static final long CHARACTERS_PER_VALUE = 8;
+
+    /** Empty if it must stay on its gateway. */
+    static Optional<PortableRead> of(Request request, Caller caller) {
+        long size = request.text().length();
+        for (Parameter parameter : request.parameters()) {
+            size += CHARACTERS_PER_VALUE + (parameter.value() instanceof String text ? text.length() : 0);
+        }
+        if (size > MOST_CHARACTERS || !caller.settings().mayLeaveThisNode()) {
+            return Optional.empty();
+        }
+        return request.binary()
+                .map(binary -> new PortableRead(
+                        caller.account().name(),
+                        caller.account().id(),
+                        caller.settings().carried(),
+                        request.text(),
+                        request.parameters(),
+                        new RowEncoding(binary, caller.settings().timeZoneName())));
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tideline.server.resume;
+
+import dev.tideline.plan.Plan;
+import dev.tideline.plan.Plans;
+
+/** How a second run of a read, on the same snapshot but perhaps by another plan, compares with the first. */
+public enum Recurrence {
+    /** It gives the same rows. If they are sorted, ties may come in another order. */
+    SAME_ROWS,
+    /** It gives as many rows, out of the same larger set: the query ends in a LIMIT with no order. */
+    SAME_COUNT,
+    /** It may give another answer, and is of use only if it begins with the rows that were delivered. */
+    MAYBE_SAME_START,
+    /** It may give another answer, and is of use only if it holds the rows that were delivered. */
+    MAYBE_SAME_ROWS;
+
+    /** Whether a second run is sure to complete what the first began. */
+    public boolean isSure() {
+        return this == SAME_ROWS || this == SAME_COUNT;
+    }
+
+    /** @param plan not yet rewritten, so that each LIMIT in it is the user's */
+    public static Recurrence of(Plan plan, boolean readsSystemTables) {
+        if (!readsSystemTables && Plans.hasOneAnswer(plan)) {
+            return SAME_ROWS;
+        }
+        if (Plans.isSorted(plan)) {
+            return MAYBE_SAME_START;
+        }
+        Plan top = plan;
+        while (top instanceof Plan.Project) {
+            top = top.inputs().getFirst();
+        }
+        return !readsSystemTables && top instanceof Plan.Limit limit && Plans.hasOneAnswer(limit.input())
+                ? SAME_COUNT
+                : MAYBE_SAME_ROWS;
+    }
+}
