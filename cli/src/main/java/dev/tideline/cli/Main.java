@@ -29,7 +29,8 @@ import picocli.CommandLine.ScopeType;
             LoadCommand.class,
             ExportCommand.class,
             SalvageCommand.class,
-            SqlCommand.class
+            SqlCommand.class,
+            ProxyCommand.class
         })
 public final class Main {
     @Option(

@@ -1,5 +1,6 @@
 package dev.tideline.server;
 
+import dev.tideline.server.handover.Handover;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
@@ -153,7 +154,8 @@ public final class Node {
         });
         tellTheCatalog(storage::reconcile);
         logins.findUsersIn(catalog);
-        Database database = new Gateway(
+        Handover handover = new Handover(catalog, storage, options.directory().resolve("spill"));
+        Gateway database = new Gateway(
                 catalog,
                 storage,
                 engine,
@@ -161,9 +163,11 @@ public final class Node {
                 log,
                 queue,
                 budget,
-                ClusterDisks.own(options.directory().resolve("spill")));
+                ClusterDisks.own(options.directory().resolve("spill")),
+                handover);
+        handover.start(database::startOn, listener::isServing);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
-        readiness.watch(catalog);
+        readiness.watch(catalog, database);
         listener.serve(database);
         Thread.ofPlatform().name("old-views").daemon().start(() -> StoredViews.logThoseNotKept(catalog.local()));
         shutdownHooks.accept(new Thread(() -> stop(listener, catalog), "stop"));

@@ -1,12 +1,13 @@
 package dev.tideline.server;
 
+import dev.tideline.server.session.Database;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.columns.SqlException;
 import dev.tideline.server.wire.SqlListener;
 import java.time.Duration;
 
 /**
- * Whether a query sent here now could begin. It reads the catalog as a query does, since gossip on who is up says
+ * Whether a query sent here now could begin, and would not be better off elsewhere. It reads the catalog as a query does, since gossip on who is up says
  * little about whom this node can reach.
  */
 final class Readiness {
@@ -15,18 +16,20 @@ final class Readiness {
 
     private final SqlListener listener;
     private volatile ReplicatedCatalog catalog;
+    private volatile Database database;
 
     Readiness(SqlListener listener) {
         this.listener = listener;
     }
 
     /** Must be called before the listener serves. */
-    void watch(ReplicatedCatalog catalog) {
+    void watch(ReplicatedCatalog catalog, Database database) {
+        this.database = database;
         this.catalog = catalog;
     }
 
     boolean isReady() {
-        if (!listener.isServing()) {
+        if (!listener.isServing() || database.standing().slow()) {
             return false;
         }
         try {

@@ -1,5 +1,6 @@
 package dev.tideline.cli.client;
 
+import java.net.URLEncoder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tideline.server.access.Protection;
@@ -51,6 +52,24 @@ public final class Connections {
     /** For showing. */
     public static String withoutPassword(String url) {
         return url.replaceFirst("(://[^:/@]*):[^/]*@", "$1@").replaceAll("([?&]password=)[^&]*", "$1...");
+    }
+
+    /** The same URL, for the node at host:port. */
+    static String at(String url, String address) {
+        URI uri = parse(url);
+        String user = uri.getRawUserInfo() == null ? "" : uri.getRawUserInfo() + "@";
+        String query = uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery();
+        return uri.getScheme() + "://" + user + address + uri.getRawPath() + query;
+    }
+
+    /** The same URL, for that user, whatever it or the environment says. */
+    public static String as(String url, String user, String password) {
+        return url + (parse(url).getRawQuery() == null ? "?" : "&") + "user=" + encoded(user) + "&password="
+                + encoded(password);
+    }
+
+    private static String encoded(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
     }
 
     public static String address(String url) {

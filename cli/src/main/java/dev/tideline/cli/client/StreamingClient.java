@@ -18,7 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.net.URI;
+import java.net.SocketTimeoutException;
 import java.security.cert.X509Certificate;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -38,13 +38,6 @@ public final class StreamingClient implements AutoCloseable {
 
     /** The same, if there are none. */
     public static final Duration PATIENTLY = Duration.ofSeconds(60);
-
-    private static final int CONNECT_MILLIS = 10_000;
-    private static final int LOGGED_IN = 0;
-    private static final int SASL = 10;
-    private static final int VERSION_3 = 3 << 16;
-    private static final int CANCEL_REQUEST = 80877102;
-    private static final String CONNECTION_FAILURE = "08006";
 
     /** Hears what a query returns. Values are in PostgreSQL's text forms, or null. */
     public interface Listener {
@@ -75,10 +68,17 @@ public final class StreamingClient implements AutoCloseable {
     /** An error that the node sent. */
     public static final class NodeError extends SQLException {
         private final int position;
+        private final boolean fatal;
 
         private NodeError(Map<Character, String> fields) {
             super(fields.get('M'), fields.get('C'));
             this.position = Integer.parseInt(fields.getOrDefault('P', "0"));
+            this.fatal = "FATAL".equals(fields.get('S'));
+        }
+
+        /** Whether the node hangs up after it. */
+        boolean isFatal() {
+            return fatal;
         }
 
         /** In characters of the text that was sent, from one. Zero means nowhere in particular. */
@@ -87,10 +87,7 @@ public final class StreamingClient implements AutoCloseable {
         }
     }
 
-    private final Socket socket = new Socket();
-    private final MessageReader in;
-    private final MessageWriter out;
-    private byte[] cancelKey;
+    private final WireConnection connection;
 
     public StreamingClient(String url) throws SQLException {
         this(url, PATIENTLY);
@@ -98,76 +95,24 @@ public final class StreamingClient implements AutoCloseable {
 
     /** @param patience with each step of the login. A frozen node's kernel still takes connections. */
     public StreamingClient(String url, Duration patience) throws SQLException {
-        this(url, patience, Map.of());
+        this.connection = new WireConnection(url, patience, Map.of());
     }
 
     /** Has a seed found its cluster. The node gives up by itself before this client would. */
     public static void foundCluster(String url) throws SQLException {
-        new StreamingClient(url, PATIENTLY.multipliedBy(3), Map.of(Founder.PARAMETER, "on")).close();
-    }
-
-    private StreamingClient(String url, Duration patience, Map<String, String> parameters) throws SQLException {
-        URI uri = Connections.parse(url);
-        Connections.checkKeys(url);
-        try {
-            socket.connect(new InetSocketAddress(uri.getHost(), Connections.port(uri)), CONNECT_MILLIS);
-            socket.setTcpNoDelay(true);
-            socket.setKeepAlive(true);
-            socket.setSoTimeout((int) patience.toMillis());
-            Socket speaking = ClientSockets.negotiate(socket, uri);
-            in = new MessageReader(speaking);
-            out = new MessageWriter(speaking.getOutputStream());
-            logIn(uri, speaking, parameters);
-            socket.setSoTimeout(0);
-        } catch (IOException | UncheckedIOException | ScramException e) {
-            close();
-            throw new SQLException(
-                    "Cannot connect to %s:%d: %s".formatted(uri.getHost(), Connections.port(uri), e.getMessage()),
-                    "08001",
-                    e);
-        } catch (SQLException e) {
-            close();
-            throw e;
-        }
+        new WireConnection(url, PATIENTLY.multipliedBy(3), Map.of(Founder.PARAMETER, "on")).close();
     }
 
     /** From now on, a node that says nothing for so long counts as lost. For statements that are known to be short. */
     public void limitSilence(Duration limit) throws SQLException {
-        try {
-            socket.setSoTimeout((int) limit.toMillis());
-        } catch (IOException e) {
-            throw lost(e);
-        }
+        connection.whenQuiet(limit, () -> {
+            throw new SocketTimeoutException("Read timed out");
+        });
     }
 
     /** Runs one or more statements. Returns only if all are final or saved; rows heard before an exception are still true. */
     public void run(String sql, Listener listener) throws SQLException {
-        SQLException failure = null;
-        try {
-            out.begin('Q').string(sql).end().flush();
-            for (WireMessage message = in.next(); message.type() != 'Z'; message = in.next()) {
-                switch (message.type()) {
-                    case 'D' -> listener.row(values(message));
-                    case 'T' -> listener.described(columns(message));
-                    case 'd' -> listener.copied(message.rest());
-                    case 'C' -> listener.completed(message.string());
-                    case 'N' -> pass(error(message), listener);
-                    case 'E' -> failure = error(message);
-                    case 'G' ->
-                        out.begin('f')
-                                .string("this client sends no data; use ./tideline load")
-                                .end()
-                                .flush();
-                    default -> {}
-                }
-            }
-        } catch (IOException | UncheckedIOException e) {
-            close();
-            throw failure != null ? failure : lost(e);
-        }
-        if (failure != null) {
-            throw failure;
-        }
+        run(connection, sql, listener);
     }
 
     /** Runs statements whose rows do not matter. */
@@ -177,117 +122,52 @@ public final class StreamingClient implements AutoCloseable {
 
     /** Whether more has already arrived, so that a listener may put off flushing its own output. */
     public boolean hasMoreReady() {
-        try {
-            return in.hasBytesReady();
-        } catch (IOException e) {
-            return false;
-        }
+        return connection.hasBytesReady();
     }
 
     /** Asks the node to stop the running statement. From any thread. */
     public void cancel() throws IOException {
-        try (Socket other = new Socket()) {
-            other.connect(socket.getRemoteSocketAddress(), CONNECT_MILLIS);
-            new MessageWriter(other.getOutputStream())
-                    .beginUntyped()
-                    .int32(CANCEL_REQUEST)
-                    .bytes(cancelKey)
-                    .end()
-                    .flush();
-        }
+        connection.cancel();
     }
 
     public boolean isClosed() {
-        return socket.isClosed();
+        return connection.isClosed();
     }
 
     @Override
     public void close() {
+        connection.close();
+    }
+
+    static void run(MessagePipe node, String sql, Listener listener) throws SQLException {
+        SQLException failure = null;
         try {
-            socket.close();
-        } catch (IOException _) {
-            // There is nothing left to lose.
-        }
-    }
-
-    private static SQLException lost(Exception cause) {
-        return new SQLException("The connection to the node was lost.", CONNECTION_FAILURE, cause);
-    }
-
-    private void logIn(URI uri, Socket speaking, Map<String, String> parameters)
-            throws IOException, SQLException, ScramException {
-        out.beginUntyped().int32(VERSION_3).string("user").string(Connections.user(uri));
-        Connections.option(uri, "options")
-                .ifPresent(options -> out.string("options").string(options));
-        parameters.forEach((name, value) -> out.string(name).string(value));
-        out.int8(0).end().flush();
-        boolean proved = false;
-        for (WireMessage message = expect(); message.type() != 'Z'; message = expect()) {
-            if (message.type() == 'K') {
-                cancelKey = message.rest();
-            } else if (message.type() == 'R') {
-                int request = message.int32();
-                if (request == SASL) {
-                    provePassword(message, uri, speaking);
-                    proved = true;
-                } else if (request != LOGGED_IN) {
-                    throw new IOException("it asked for the password itself, which no node does");
+            node.send(text('Q', sql), true);
+            for (WireMessage message = node.next(); message.type() != 'Z'; message = node.next()) {
+                switch (message.type()) {
+                    case 'D' -> listener.row(values(message));
+                    case 'T' -> listener.described(columns(message));
+                    case 'd' -> listener.copied(message.rest());
+                    case 'C' -> listener.completed(message.string());
+                    case 'N' -> pass(error(message), listener);
+                    case 'E' -> failure = error(message);
+                    case 'G' -> node.send(text('f', "this client sends no data; use ./tideline load"), true);
+                    default -> {}
                 }
             }
+        } catch (UncheckedIOException listenerFailed) {
+            node.hangUp();
+            throw failure != null ? failure : WireConnection.lost(listenerFailed);
+        } catch (SQLException lost) {
+            throw failure != null ? failure : lost;
         }
-        if (!proved && Connections.needsBinding(uri)) {
-            throw new IOException("it did not prove that it knows the password");
+        if (failure != null) {
+            throw failure;
         }
     }
 
-    private void provePassword(WireMessage offer, URI uri, Socket speaking)
-            throws IOException, SQLException, ScramException {
-        String password = Connections.password(uri);
-        if (password.isEmpty()) {
-            throw new SQLException("This node needs a password. Set TIDELINE_PASSWORD.", "28P01");
-        }
-        List<String> mechanisms = new ArrayList<>();
-        for (String name = offer.string(); !name.isEmpty(); name = offer.string()) {
-            mechanisms.add(name);
-        }
-        var builder = ScramClient.builder()
-                .advertisedMechanisms(mechanisms)
-                .username("*")
-                .password(password.toCharArray());
-        if (speaking instanceof SSLSocket secured) {
-            var certificate = (X509Certificate) secured.getSession().getPeerCertificates()[0];
-            ClientTls.hash(certificate)
-                    .ifPresent(hash -> builder.channelBinding(TlsServerEndpoint.TLS_SERVER_END_POINT, hash));
-        }
-        ScramClient scram = builder.build();
-        // Before anything is sent: someone in between could pass an unbound proof on, and keep the session.
-        if (Connections.needsBinding(uri) && !scram.getScramMechanism().isPlus()) {
-            throw new IOException("the login cannot be bound to its certificate. To verify that instead, add"
-                    + " sslrootcert=FILE to the URL");
-        }
-        String mechanism = scram.getScramMechanism().getName();
-        byte[] first = scram.clientFirstMessage().toString().getBytes(UTF_8);
-        out.begin('p').string(mechanism).int32(first.length).bytes(first).end().flush();
-        scram.serverFirstMessage(saslText());
-        out.begin('p')
-                .bytes(scram.clientFinalMessage().toString().getBytes(UTF_8))
-                .end()
-                .flush();
-        scram.serverFinalMessage(saslText());
-    }
-
-    private String saslText() throws IOException, SQLException {
-        WireMessage message = expect();
-        message.int32();
-        return new String(message.rest(), UTF_8);
-    }
-
-    private WireMessage expect() throws IOException, SQLException {
-        WireMessage message = in.next();
-        if (message.type() == 'E') {
-            throw error(message);
-        }
-        return message;
+    private static WireMessage text(char type, String text) {
+        return new WireMessage(type, (text.replace('\0', ' ') + '\0').getBytes(UTF_8));
     }
 
     private static String[] values(WireMessage row) {
@@ -321,7 +201,8 @@ public final class StreamingClient implements AutoCloseable {
         return columns;
     }
 
-    private static SQLException error(WireMessage message) {
+    static NodeError error(WireMessage received) {
+        WireMessage message = new WireMessage(received.type(), received.body());
         Map<Character, String> fields = new HashMap<>();
         for (char field = message.character(); field != 0; field = message.character()) {
             fields.put(field, message.string());

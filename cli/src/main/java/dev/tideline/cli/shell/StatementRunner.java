@@ -89,7 +89,7 @@ public final class StatementRunner implements AutoCloseable {
         if (!running) {
             return false;
         }
-        Thread.startVirtualThread(interrupts.getAndIncrement() == 0 ? client::cancel : client::close);
+        Thread.startVirtualThread(interrupts.getAndIncrement() == 0 ? client::cancel : client::hangUp);
         return true;
     }
 

@@ -140,6 +140,10 @@ public final class ReplicatedCatalog implements Catalog, AutoCloseable {
         return history.state().identity() + history.era();
     }
 
+    public LocalCatalog localCopy() {
+        return copy;
+    }
+
     public Transport transport() {
         return transport;
     }

@@ -153,6 +153,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
         }
     }
 
+    /** Keeps the files of a snapshot that is pinned already, here or on another node. Returns what lets them go. */
+    public Runnable pinVersion(long version) {
+        return pins.pin(version)::release;
+    }
+
     /** Begins a transaction's changes. That costs nothing until it makes one. */
     public WriteSet begin() {
         Staging staging = new Staging(catalog, uploads, replicator, replicas, memory);

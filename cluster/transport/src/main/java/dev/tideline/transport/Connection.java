@@ -120,7 +120,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Closeable
             return true;
         }
         header = FrameHeader.decode(prefix, link == null ? Hello.MAX_BYTES : Transport.MAX_MESSAGE_BYTES);
-        if (peer.lane() != Lane.BULK && !transport.allowance.mayReceive(this, header.length(), System.nanoTime())) {
+        if (!peer.lane().isPaced() && !transport.allowance.mayReceive(this, header.length(), System.nanoTime())) {
             toSkip = header.length();
             return false;
         }

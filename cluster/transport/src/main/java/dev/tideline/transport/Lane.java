@@ -7,5 +7,12 @@ public enum Lane {
     /** Files. */
     BULK,
     /** Queries' messages, which must keep their order, and among which a shuffle may queue megabytes. */
-    DATAFLOW
+    DATAFLOW,
+    /** Rows on their way to a slow gateway's clients, which must not wait behind its files or its shuffles. */
+    RESULTS;
+
+    /** Whether its senders keep to a window of their own, so that the transport need drop nothing to save memory. */
+    boolean isPaced() {
+        return this == BULK || this == RESULTS;
+    }
 }

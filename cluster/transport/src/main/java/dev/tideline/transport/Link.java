@@ -64,7 +64,7 @@ final class Link {
 
     boolean offer(Channel channel, byte[] message) {
         if (queuedBytes.get() >= QUEUE_BYTES
-                || hello.lane() != Lane.BULK && !transport.allowance.mayQueue(message.length, queuedBytes.get())) {
+                || !hello.lane().isPaced() && !transport.allowance.mayQueue(message.length, queuedBytes.get())) {
             return false;
         }
         count(message.length + BOOKKEEPING_BYTES);
@@ -79,7 +79,7 @@ final class Link {
 
     private void count(long moreBytes) {
         queuedBytes.addAndGet(moreBytes);
-        if (hello.lane() != Lane.BULK) {
+        if (!hello.lane().isPaced()) {
             transport.allowance.queued(moreBytes);
         }
     }

@@ -20,6 +20,11 @@ public final class Account {
         this.catalog = catalog;
     }
 
+    /** One that has logged in on another node. */
+    public static Account named(String name, long id, Catalog catalog) {
+        return id == BUILT_IN.id && name.equals(BUILT_IN.name) ? BUILT_IN : new Account(name, id, catalog);
+    }
+
     public String name() {
         return name;
     }

@@ -1,5 +1,10 @@
 package dev.tideline.server.gateway;
 
+import java.util.function.BooleanSupplier;
+import dev.tideline.columns.DeepStack;
+import dev.tideline.plan.Plan;
+import dev.tideline.server.resume.Recurrence;
+import dev.tideline.server.handover.OwnRun;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
@@ -28,7 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** One query from its planning to its end. The session's thread drives it; the query log reads it from others. */
-final class Execution implements Slot.Occupant {
+final class Execution implements Slot.Occupant, OwnRun {
     private static final int MAX_LOGGED_CHARACTERS = 2000;
 
     private final String text;
@@ -42,7 +47,11 @@ final class Execution implements Slot.Occupant {
     private final long startedMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     private final long startedNanos = System.nanoTime();
 
-    private Rows rows;
+    private final BooleanSupplier leaves;
+    private Plan plan;
+    private boolean readsSystemTables;
+    private List<Column> columns;
+    private Certificate certificate;
     private QuerySummary outcome;
     private volatile RunningQuery running;
     private volatile Slot slot;
@@ -52,7 +61,8 @@ final class Execution implements Slot.Occupant {
     private volatile Double firstRowMillis;
     private volatile long rowCount;
 
-    Execution(String text, Caller caller, StatementSnapshot view, QueryLog log, QueryQueue queue) {
+    Execution(String text, Caller caller, StatementSnapshot view, QueryLog log, QueryQueue queue, BooleanSupplier leaves) {
+        this.leaves = leaves;
         this.text = shortened(text.strip());
         this.account = caller.account();
         this.view = view;
@@ -76,6 +86,7 @@ final class Execution implements Slot.Occupant {
         for (Duration patience = Duration.ZERO; !slot.await(patience); patience = interruption.beforeWaiting()) {
             reports.queued();
             checkCancelled();
+            leaveIfSlow();
         }
     }
 
@@ -120,21 +131,52 @@ final class Execution implements Slot.Occupant {
         }
     }
 
-    void follow(List<Column> columns, Certificate certificate, RunningQuery query) {
+    /** @param planned as it was written, before any rewrite */
+    void follow(Plan planned, boolean namesSystemTables, Certificate certified, RunningQuery query) {
         running = query;
-        rows = new Rows(
-                columns,
-                this::next,
-                () -> end("cancelled", null),
-                new Rows.Running(certificate, query, () -> cancelled));
+        plan = planned;
+        readsSystemTables = namesSystemTables;
+        columns = planned.columns();
+        certificate = certified;
+    }
+
+    @Override
+    public List<Column> columns() {
+        return columns;
+    }
+
+    @Override
+    public long version() {
+        return snapshot;
+    }
+
+    @Override
+    public boolean readsSystemTables() {
+        return readsSystemTables;
+    }
+
+    @Override
+    public Recurrence recurrence() {
+        return DeepStack.call(() -> Recurrence.of(plan, readsSystemTables));
+    }
+
+    @Override
+    public Rows.Running running() {
+        return new Rows.Running(certificate, running, () -> cancelled);
+    }
+
+    @Override
+    public void close() {
+        end("cancelled", null);
     }
 
     long id() {
         return id;
     }
 
+    /** Call it once. */
     Rows rows() {
-        return rows;
+        return new Rows(columns, this::next, this::close, running());
     }
 
     /** Once it has ended. */
@@ -143,6 +185,10 @@ final class Execution implements Slot.Occupant {
     }
 
     void fail(Throwable failure) {
+        if (failure instanceof LeftException) {
+            end("moved", null);
+            return;
+        }
         SqlState state = switch (Cancellation.unwrap(failure)) {
             case SqlException error -> error.state();
             case OutOfMemoryError _, StackOverflowError _ -> SqlState.RESOURCE_LIMIT;
@@ -153,12 +199,14 @@ final class Execution implements Slot.Occupant {
                 shortened(state.code() + ": " + failure.getMessage()));
     }
 
-    private Batch next(long maxRows) {
+    @Override
+    public Batch next(long maxRows) {
         try {
             Cancellation.checkBetweenBatches();
             interruption.check();
             report();
             while (!cancelled && !running.isReady()) {
+                leaveIfSlow();
                 running.awaitReady(interruption.beforeWaiting());
                 report();
             }
@@ -182,7 +230,13 @@ final class Execution implements Slot.Occupant {
         if (slot.isWaiting()) {
             reports.queued();
         } else {
-            reports.running(running, rows.columns());
+            reports.running(running, columns);
+        }
+    }
+
+    private void leaveIfSlow() {
+        if (leaves.getAsBoolean()) {
+            throw new LeftException();
         }
     }
 

@@ -1,5 +1,10 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.catalog.state.Rights;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.server.resume.ReadBasis;
+import dev.tideline.server.handover.OwnRun;
+import dev.tideline.server.handover.Handover;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Column;
@@ -51,6 +56,7 @@ public final class Gateway implements Database {
     private final MemoryBudget memory;
     private final Queries queries;
     private final Writes writes;
+    private final Handover handover;
 
     public Gateway(
             Catalog catalog,
@@ -60,7 +66,9 @@ public final class Gateway implements Database {
             QueryLog log,
             QueryQueue queue,
             MemoryBudget memory,
-            SpillSpace disk) {
+            SpillSpace disk,
+            Handover handover) {
+        this.handover = handover;
         this.catalog = catalog;
         this.storage = storage;
         this.memory = memory;
@@ -71,6 +79,31 @@ public final class Gateway implements Database {
     @Override
     public Transaction begin(Instant now) {
         return new AccessControl(new OpenTransaction(now));
+    }
+
+    @Override
+    public Standing standing() {
+        return handover.standing();
+    }
+
+    /** As {@link OwnRun.OnBasis}. */
+    public OwnRun startOn(Request request, Caller caller, ReadBasis basis, Optional<CatalogState> snapshot) {
+        Rights rights = AccessControl.toRead(caller);
+        StatementSnapshot view = new StatementSnapshot(
+                catalog,
+                storage,
+                storage.begin(),
+                snapshot.orElse(null),
+                basis,
+                caller,
+                rights,
+                state -> held.hold(rights.id(), state));
+        return start(request, view, caller, () -> false);
+    }
+
+    private Execution start(Request request, StatementSnapshot view, Caller caller, BooleanSupplier leaves) {
+        Statement.Query query = (Statement.Query) request.statement();
+        return queries.start(request.text(), () -> planner.plan(query, view.context(request)), view, caller, leaves);
     }
 
     private final class OpenTransaction implements Transaction {
@@ -103,15 +136,17 @@ public final class Gateway implements Database {
 
         @Override
         public Rows read(Request request, Caller caller) {
-            StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller));
             if (request.statement() instanceof Statement.Explain explain) {
-                try (view) {
+                try (StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller))) {
                     return explain(explain, request, view, caller);
                 }
             }
-            Statement.Query query = (Statement.Query) request.statement();
-            return queries.start(request.text(), () -> planner.plan(query, view.context(request)), view, caller)
-                    .rows();
+            ReadBasis basis = snapshots.nextBasis(caller, AccessControl.toRead(caller));
+            Function<BooleanSupplier, Execution> here =
+                    leaves -> start(request, snapshots.on(basis, caller, AccessControl.toRead(caller)), caller, leaves);
+            // Only this node knows what the transaction has changed.
+            return (changes.isEmpty() ? handover.read(request, caller, basis, here::apply) : Optional.<Rows>empty())
+                    .orElseGet(() -> here.apply(() -> false).rows());
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import java.util.function.BooleanSupplier;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
@@ -47,9 +48,13 @@ final class Queries {
         Set<String> scanned = tablesOf(plan);
         view.stageRowsOf(scanned);
         // Only a plan that reads one is walked here, since filling in takes locks and must not run out of stack midway.
-        return scanned.stream().anyMatch(name -> SystemTables.find(name).isPresent())
+        return hasSystemTable(scanned)
                 ? system.fillIn(plan, view::state, caller.account())
                 : plan;
+    }
+
+    private static boolean hasSystemTable(Set<String> names) {
+        return names.stream().anyMatch(name -> SystemTables.find(name).isPresent());
     }
 
     private static Set<String> tablesOf(Plan plan) {
@@ -85,19 +90,19 @@ final class Queries {
     }
 
     /** The execution takes over the view, and closes it however the query ends. */
-    Execution start(String text, Supplier<Plan> planning, StatementSnapshot view, Caller caller) {
-        return start(text, planning, view, caller, false, Optional.empty());
+    Execution start(String text, Supplier<Plan> planning, StatementSnapshot view, Caller caller, BooleanSupplier leaves) {
+        return start(text, planning, view, caller, false, Optional.empty(), leaves);
     }
 
     /** Like {@link #start}, but workers may store the rows themselves, and then give none. */
     Execution startInto(Table table, String text, Plan plan, StatementSnapshot view, Caller caller) {
         boolean values = DeepStack.call(() -> isValues(plan));
-        return start(text, () -> plan, view, caller, false, values ? Optional.empty() : Optional.of(table));
+        return start(text, () -> plan, view, caller, false, values ? Optional.empty() : Optional.of(table), () -> false);
     }
 
     /** Like {@link #start}, with figures for each step. */
     Execution measure(String text, Plan plan, StatementSnapshot view, Caller caller) {
-        return start(text, () -> plan, view, caller, true, Optional.empty());
+        return start(text, () -> plan, view, caller, true, Optional.empty(), () -> false);
     }
 
     /** These need no upload until their rows leave memory, which in a block may be long after. */
@@ -132,8 +137,9 @@ final class Queries {
             StatementSnapshot view,
             Caller caller,
             boolean measured,
-            Optional<Table> into) {
-        Execution execution = new Execution(text, caller, view, log, queue);
+            Optional<Table> into,
+            BooleanSupplier leaves) {
+        Execution execution = new Execution(text, caller, view, log, queue, leaves);
         try {
             Plan plan = planning.get();
             QueryPlans whole = certify(plan, view, caller, measured);
@@ -157,7 +163,8 @@ final class Queries {
                     into.map(table ->
                             new QueryOptions.Target(table, view.changes().openUpload())));
             execution.follow(
-                    plan.columns(),
+                    plan,
+                    hasSystemTable(tablesOf(plan)),
                     certificate,
                     idle.watch(engine.start(
                             execution.id(), certificate, view.taken(), options, admission, certified.fallback())));

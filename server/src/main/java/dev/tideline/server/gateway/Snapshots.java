@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SqlException;
@@ -29,6 +30,11 @@ final class Snapshots implements AutoCloseable {
 
     /** @param rights what the statement needs. Whatever snapshot is taken for it must grant them. */
     StatementSnapshot next(Caller caller, Rights rights) {
+        return on(nextBasis(caller, rights), caller, rights);
+    }
+
+    /** It names a version only under REPEATABLE READ. */
+    ReadBasis nextBasis(Caller caller, Rights rights) {
         // As in PostgreSQL, even SELECT 1 fixes it.
         if (repeated == null && caller.settings().repeatableRead()) {
             PinnedSnapshot first = StatementSnapshot.pin(storage, caller.interruption(), rights);
@@ -40,12 +46,18 @@ final class Snapshots implements AutoCloseable {
             }
             repeated = first;
         }
+        ReadBasis basis = ReadBasis.fresh(now, caller.interruption().statementStart());
+        return repeated == null ? basis : basis.at(repeated.state().version());
+    }
+
+    /** @param basis from {@link #nextBasis} */
+    StatementSnapshot on(ReadBasis basis, Caller caller, Rights rights) {
         return new StatementSnapshot(
                 catalog,
                 storage,
                 changes,
                 repeated == null ? null : repeated.state(),
-                now,
+                basis,
                 caller,
                 rights,
                 state -> held.hold(rights.id(), state));

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.algebra.AggregateFunction.Defined;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
@@ -42,7 +43,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final Rights rights;
     private final WriteSet changes;
     private final Zone timeZone;
-    private final Instant now;
+    private final ReadBasis basis;
     private final Function<CatalogState, HeldCatalogs.Hold> holding;
     private HeldCatalogs.Hold hold = HeldCatalogs.Hold.NONE;
     private PinnedSnapshot pinned;
@@ -55,13 +56,13 @@ final class StatementSnapshot implements AutoCloseable {
             Storage storage,
             WriteSet changes,
             CatalogState committed,
-            Instant now,
+            ReadBasis basis,
             Caller caller,
             Rights rights,
             Function<CatalogState, HeldCatalogs.Hold> holding) {
         this.rights = rights;
         this.holding = holding;
-        this.now = now;
+        this.basis = basis;
         this.changes = changes;
         this.committed = committed;
         this.catalog = catalog;
@@ -93,9 +94,9 @@ final class StatementSnapshot implements AutoCloseable {
                 this::aggregate,
                 request.parameters(),
                 user,
-                now,
-                interruption.statementStart(),
-                ThreadLocalRandom.current().nextLong(),
+                basis.now(),
+                basis.statementStart(),
+                basis.seed(),
                 timeZone);
     }
 

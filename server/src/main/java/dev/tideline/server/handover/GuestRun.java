@@ -2,7 +2,7 @@ package dev.tideline.server.handover;
 
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.History;
-import dev.tideline.catalog.state.Role;
+import dev.tideline.catalog.state.User.Role;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.SqlException;

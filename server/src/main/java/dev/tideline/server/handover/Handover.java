@@ -1,5 +1,8 @@
 package dev.tideline.server.handover;
 
+import dev.tideline.server.system.Ports;
+import dev.tideline.transport.Address;
+import dev.tideline.server.session.Database.Standing;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.catalog.state.Member;
@@ -42,6 +45,7 @@ public final class Handover {
     private final RemoteRuns remote;
     private final GuestRuns guests;
     private final AtomicBoolean roundPending = new AtomicBoolean();
+    private volatile List<String> others = List.of();
 
     /** @param folder for temporary files */
     public Handover(ReplicatedCatalog catalog, Storage storage, Path folder) {
@@ -88,9 +92,13 @@ public final class Handover {
                 .map(read -> new MovableRead(node, remote, read, basis, caller).open(here));
     }
 
-    /** Whether clients would do better on another node. It is never so on most nodes at once. */
-    public boolean isSlowerThanOthers() {
-        return node.pace().isSlow() && node.helpers().isSlowerThanItsNeighbours();
+    /** It is never slow on most nodes at once. */
+    public Standing standing() {
+        // The identity is a part of the tickets' key, so clients get only half of its bits.
+        return new Standing(
+                Long.hashCode(node.catalog().local().identity()),
+                others,
+                node.pace().isSlow() && node.helpers().isSlowerThanItsNeighbours());
     }
 
     private void receive(int from, HandoverMessage message, OwnRun.OnBasis runs, BooleanSupplier isServing) {
@@ -107,15 +115,18 @@ public final class Handover {
     }
 
     private void tick() {
-        node.helpers().chooseFrom(ring());
+        List<Member> members = node.catalog().local().members();
+        others = node.helpers().chooseFrom(ring(members)).stream()
+                .map(members::get)
+                .map(member -> new Address(member.host(), member.port() - Ports.TRANSPORT_OFFSET).toString())
+                .toList();
         remote.renewAll();
         guests.tick();
         node.claims().tick((keeper, versions) -> node.post().send(keeper, new KeepVersions(versions)));
         node.kept().tick();
     }
 
-    private List<Integer> ring() {
-        List<Member> members = node.catalog().local().members();
+    private List<Integer> ring(List<Member> members) {
         List<Integer> ring = new ArrayList<>();
         for (int step = 1; step < members.size(); step++) {
             int other = (node.self() + step) % members.size();

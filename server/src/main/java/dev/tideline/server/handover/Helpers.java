@@ -50,8 +50,12 @@ final class Helpers {
         this.own = own;
     }
 
-    /** @param ring the other nodes that are up, beginning after this one. Neighbours may share a rack, so some are distant. */
-    synchronized void chooseFrom(List<Integer> ring) {
+    /**
+     * Returns those that it chose. Neighbours may share a rack, so some are distant.
+     *
+     * @param ring the other nodes that are up, beginning after this one
+     */
+    synchronized List<Integer> chooseFrom(List<Integer> ring) {
         neighbours = List.copyOf(ring.subList(0, Math.min(NEIGHBOURS, ring.size())));
         Set<Integer> chosen = new LinkedHashSet<>(neighbours);
         for (int part = 1; part <= DISTANT && !ring.isEmpty(); part++) {
@@ -59,6 +63,7 @@ final class Helpers {
         }
         candidates = List.copyOf(chosen);
         standbys = List.copyOf(ring.subList(0, Math.min(STANDBYS, ring.size())));
+        return candidates;
     }
 
     List<Integer> standbys() {

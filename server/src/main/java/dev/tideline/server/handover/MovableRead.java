@@ -29,6 +29,8 @@ final class MovableRead {
     /** The batches that have left are merely kept, so that a healthy read need not fingerprint its rows. */
     private static final long MOST_KEPT_BYTES = 128 << 10;
 
+    private static final long BYTES_PER_BATCH = 128;
+
     private final HandoverNode node;
     private final RemoteRuns runs;
     private final PortableRead read;
@@ -127,10 +129,11 @@ final class MovableRead {
 
     private @Nullable Batch keep(@Nullable Batch batch) {
         if (batch != null && mayLeave) {
-            given.add(batch);
-            givenBytes += Batches.bytes(batch) + batch.size();
+            givenBytes += Batches.bytes(batch) + batch.size() + BYTES_PER_BATCH;
             if (givenBytes > MOST_KEPT_BYTES) {
                 stay();
+            } else {
+                given.add(Batches.trimmed(batch));
             }
         }
         return batch;

@@ -1,5 +1,8 @@
 package dev.tideline.server.session;
 
+import java.util.Optional;
+import dev.tideline.server.resume.Recurrence;
+import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.columns.SqlState;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.io.InputStream;
@@ -28,6 +31,18 @@ public interface Client {
 
     /** Likewise, what is known of the rows that wait. */
     default void bounds(BoundsReport report) {}
+
+    /** Whether it could resume a read through another gateway, given a {@link #ticket}. */
+    default boolean wantsTickets() {
+        return false;
+    }
+
+    default void ticket(QueryTicket ticket, Recurrence recurrence) {}
+
+    /** The ticket that it has brought for its next read, once. */
+    default Optional<QueryTicket> takeTicket() {
+        return Optional.empty();
+    }
 
     /** May take a millisecond. */
     boolean hasGone();

@@ -1,5 +1,8 @@
 package dev.tideline.server.session;
 
+import java.time.Duration;
+import java.util.Map;
+import java.util.List;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.server.access.Account;
 import dev.tideline.storage.WriteSet;
@@ -9,6 +12,15 @@ import java.time.Instant;
 public interface Database {
     /** The session on whose behalf a statement runs. */
     record Caller(Account account, Settings settings, Interruption interruption, Client client) {
+        /** For one read of another node's session, whose gateway watches its timeout. */
+        public static Caller standingIn(Account account, List<String> carried, Client client) {
+            Settings settings = new Settings(Map.of());
+            settings.adopt(carried);
+            Interruption interruption = new Interruption(client);
+            interruption.startClock(Duration.ZERO);
+            return new Caller(account, settings, interruption, client);
+        }
+
         /** Call when a statement has written rows, whatever becomes of them. Its transaction is then a try at the load id. */
         public void wroteRows() {
             settings.loadId().countAsTry();
@@ -30,4 +42,16 @@ public interface Database {
      * @param now what now() gives in it
      */
     Transaction begin(Instant now);
+
+    /**
+     * @param cluster the same on all of one cluster's nodes
+     * @param others where some other nodes take clients, as host:port
+     * @param slow whether clients would do better on one of those
+     */
+    record Standing(long cluster, List<String> others, boolean slow) {}
+
+    /** This node's, among the others. It is free. */
+    default Standing standing() {
+        return new Standing(0, List.of(), false);
+    }
 }

@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import java.util.function.Supplier;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
@@ -26,6 +27,7 @@ public final class Rows implements AutoCloseable {
     private volatile Running running;
     private LongFunction<Batch> source;
     private Runnable onClose;
+    private Supplier<Optional<RowEncoding>> encoding = Optional::empty;
     /** The result on which this is a window, or itself. */
     private final Rows whole;
 
@@ -64,6 +66,17 @@ public final class Rows implements AutoCloseable {
     private static long planBytes(Running running) {
         Plan plan = running.certificate().plan();
         return DeepStack.call(() -> 2 * PlanSize.check(plan) + PlanSize.ofRows(plan));
+    }
+
+    /** For a source that may give rows which another node has encoded. It is asked about the latest batch. */
+    public Rows encodedAs(Supplier<Optional<RowEncoding>> ofLatestBatch) {
+        encoding = ofLatestBatch;
+        return this;
+    }
+
+    /** Empty if the latest batch holds values. Only a {@link Request} that names its formats gets any other. */
+    public Optional<RowEncoding> encoding() {
+        return whole.encoding.get();
     }
 
     public List<Column> columns() {
@@ -153,6 +166,7 @@ public final class Rows implements AutoCloseable {
             running = null;
             source = _ -> null;
             onClose = () -> {};
+            encoding = Optional::empty;
         }
     }
 

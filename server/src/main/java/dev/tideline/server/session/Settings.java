@@ -1,5 +1,7 @@
 package dev.tideline.server.session;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
@@ -29,6 +31,11 @@ public final class Settings {
     /** It has rules of its own, so its value is not among the others. */
     private final LoadIdSetting loadId = new LoadIdSetting();
 
+    /** Another connection with the same start would have that id again, and might take a write for a repeat. */
+    private final boolean startedWithLoadId;
+
+    private boolean staysOnThisNode;
+
     Settings(Map<String, String> startup) {
         for (Setting setting : Setting.values()) {
             values.put(setting, setting.initial);
@@ -46,6 +53,7 @@ public final class Settings {
             }
         });
         initial.putAll(values);
+        startedWithLoadId = !loadId.text().isEmpty();
     }
 
     public Duration partitionDeadline() {
@@ -104,6 +112,45 @@ public final class Settings {
 
     LoadIdSetting loadId() {
         return loadId;
+    }
+
+    /** Call when the session gains anything but a setting on which a read may depend. Its reads then never move. */
+    public void stayOnThisNode() {
+        staysOnThisNode = true;
+    }
+
+    /** Whether another node that has {@link #carried} would read as this one does. */
+    public boolean mayLeaveThisNode() {
+        return !staysOnThisNode;
+    }
+
+    /** Whether it would also write as this one does, so that the whole session could go on there. */
+    public boolean mayGoOnElsewhere() {
+        return !staysOnThisNode && !startedWithLoadId && loadId.text().isEmpty();
+    }
+
+    /** The label of each setting that is not at its default, and then its value. */
+    public List<String> carried() {
+        List<String> carried = new ArrayList<>();
+        values.forEach((setting, value) -> {
+            if (!value.equals(setting.initial)) {
+                carried.add(setting.label);
+                carried.add(value);
+            }
+        });
+        return carried;
+    }
+
+    /** Call outside a transaction, with what another session has {@link #carried}. */
+    public void adopt(List<String> carried) {
+        values.replaceAll((setting, _) -> setting.initial);
+        for (int at = 0; at + 1 < carried.size(); at += 2) {
+            set(carried.get(at), carried.get(at + 1));
+        }
+    }
+
+    public String timeZoneName() {
+        return values.get(Setting.TIME_ZONE);
     }
 
     /** The settings that the protocol announces to clients. */

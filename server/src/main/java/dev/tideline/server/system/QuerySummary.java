@@ -6,7 +6,7 @@ import java.util.Locale;
 /**
  * A row of {@code system.queries}. Times are in milliseconds from the start, and null until they are known.
  *
- * @param state "queued", "running", "final", "failed" or "cancelled"
+ * @param state "queued", "running", "final", "failed", "cancelled", or "moved" to another node
  * @param error the SQLSTATE and message, if it did not end well
  */
 public record QuerySummary(

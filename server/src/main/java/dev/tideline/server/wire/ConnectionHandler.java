@@ -30,6 +30,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionHandler.class);
     private static final String UNNAMED = "";
     private static final int MAX_NAMED = 10_000;
+    private static final int MOST_MEMENTO_BYTES = 1 << 20;
 
     /** A message, the text decoded from it, and the copy in between. */
     private static final long COPIES_OF_A_MESSAGE = 4;
@@ -58,6 +59,7 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     private final MessageReader in;
     private final MessageWriter out;
     private final Replies replies;
+    private final Optional<Mementos> mementos;
     private final Session session;
     private final ConnectionMemory memory;
     private final Map<String, Prepared> statements = new HashMap<>();
@@ -79,7 +81,9 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         this.memory = memory;
         this.in = in;
         this.out = out;
-        this.replies = new Replies(in, out, this::timeZone);
+        boolean resumes = startup.remove(Memento.EXTENSION) != null;
+        this.mementos = resumes ? Optional.of(new Mementos(out, database)) : Optional.empty();
+        this.replies = new Replies(in, out, this::timeZone, resumes);
         this.session = new Session(database, account, replies, startup);
     }
 
@@ -121,6 +125,10 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     private void answerAll(BusyClients turnstile) throws IOException {
         sendReady();
         for (WireMessage message = nextMessage(); message.type() != 'X'; message = nextMessage()) {
+            if (message.type() == Memento.TYPE && idle && session.status() == Session.Status.IDLE && mementos.isPresent()) {
+                restore(message);
+                continue;
+            }
             if (idle) {
                 turnstile.enter(this);
                 // A cancel that came while nothing ran was meant for something that is over.
@@ -142,6 +150,37 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
             if (idle && !session.hasUnsavedChanges()) {
                 turnstile.leave(this);
             }
+        }
+    }
+
+    /** A session that lacks any of what its client relies on must not go on, so an error here ends the connection. */
+    private void restore(WireMessage message) {
+        if (message.length() > MOST_MEMENTO_BYTES) {
+            throw new SqlException(SqlState.RESOURCE_LIMIT, "A prepared statement is too long to be carried over.");
+        }
+        try {
+            restore(Memento.read(message), message.length());
+        } catch (NullPointerException | StackOverflowError _) {
+            throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a memento is not one that a node has sent");
+        }
+    }
+
+    private void restore(Memento memento, int messageBytes) {
+        switch (memento) {
+            case Memento.SessionState state -> {
+                session.settings().adopt(state.settings());
+                reportedSettings.clear();
+            }
+            case Memento.ReadBegun read -> replies.bring(read.ticket());
+            case Memento.StatementKept kept -> {
+                memory.charge(new Held(Kind.SYNTAX_TREE, UNNAMED), ConnectionMemory.parsedBytes(kept.text()));
+                List<WireType> types =
+                        kept.declared().stream().map(WireType::ofOid).toList();
+                prepare(kept.name(), Excerpt.ours(kept.text()), types, messageBytes)
+                        .restore(kept);
+            }
+            case Memento.NodeNews _, Memento.StatementGone _ ->
+                throw new SqlException(SqlState.PROTOCOL_VIOLATION, "only a node sends such a memento");
         }
     }
 
@@ -260,17 +299,22 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
         for (int left = message.int16(); left > 0; left--) {
             types.add(WireType.ofOid(message.int32()));
         }
-        checkRoom(statements);
         if (!name.equals(UNNAMED) && statements.get(name) instanceof Prepared former && former.holdsItsName()) {
             throw new SqlException(SqlState.DUPLICATE_STATEMENT, "prepared statement \"" + name + "\" already exists");
         }
         Excerpt.Lexed lexed = parts.isEmpty() ? Excerpt.ours("") : parts.getFirst();
         current = lexed.source();
+        prepare(name, lexed, types, message.length());
+        out.begin('1').end();
+    }
+
+    private Prepared prepare(String name, Excerpt.Lexed lexed, List<WireType> types, int messageBytes) {
+        checkRoom(statements);
         Held held = new Held(Kind.STATEMENT, name);
         Prepared prepared = new Prepared(lexed, types, bytes -> memory.chargeMore(held, bytes));
-        memory.charge(held, 2L * message.length() + BYTES_PER_OBJECT);
+        memory.charge(held, 2L * messageBytes + BYTES_PER_OBJECT);
         statements.put(name, prepared);
-        out.begin('1').end();
+        return prepared;
     }
 
     private void bind(WireMessage message) {
@@ -424,6 +468,8 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
                 out.begin('S').string(name).string(value).end();
             }
         });
+        replies.takeTicket();
+        mementos.ifPresent(kept -> kept.sendChanges(session.settings(), statements));
         out.begin('Z').int8(status).end();
         replies.flush();
         memory.releaseIf(holder -> !isKept((Held) holder));

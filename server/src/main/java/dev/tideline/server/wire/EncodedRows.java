@@ -6,7 +6,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.text.ValueText;
-import dev.tideline.columns.text.Zone;
+import dev.tideline.columns.Zone;
 import dev.tideline.server.resume.DeliveredRows;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;

@@ -1,5 +1,7 @@
 package dev.tideline.server.wire;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.util.Arrays;
@@ -18,6 +20,18 @@ record FormatCodes(boolean[] binary) {
             binary[i] = code == 1;
         }
         return new FormatCodes(binary);
+    }
+
+    static FormatCodes of(List<Boolean> listed) {
+        boolean[] binary = new boolean[listed.size()];
+        for (int i = 0; i < binary.length; i++) {
+            binary[i] = listed.get(i);
+        }
+        return new FormatCodes(binary);
+    }
+
+    List<Boolean> toList() {
+        return IntStream.range(0, binary.length).mapToObj(i -> binary[i]).toList();
     }
 
     boolean[] forEach(int count) {

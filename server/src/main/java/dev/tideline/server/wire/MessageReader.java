@@ -27,11 +27,18 @@ public final class MessageReader {
             super(in, LOOKAHEAD_BYTES);
         }
 
-        /** Null unless all of the next message has arrived, and its length makes sense. */
-        WireMessage takeWhole() {
+        /** That of the next message's body. Negative unless all of it has arrived, and its length makes sense. */
+        int wholeLength() {
             int body = pos + HEADER_BYTES;
             int length = body > count ? -1 : (int) WireMessage.INT.get(buf, pos + 1) - Integer.BYTES;
-            if (length < 0 || length > count - body) {
+            return length > count - body ? -1 : length;
+        }
+
+        /** Null unless it has a {@link #wholeLength}. */
+        WireMessage takeWhole() {
+            int body = pos + HEADER_BYTES;
+            int length = wholeLength();
+            if (length < 0) {
                 return null;
             }
             char type = (char) Byte.toUnsignedInt(buf[pos]);
@@ -47,8 +54,13 @@ public final class MessageReader {
     private int unreadData;
 
     public MessageReader(Socket socket) throws IOException {
+        this(socket, socket.getInputStream());
+    }
+
+    /** @param bytes the socket's */
+    public MessageReader(Socket socket, InputStream bytes) {
         this.socket = socket;
-        this.buffer = new Buffer(socket.getInputStream());
+        this.buffer = new Buffer(bytes);
         this.in = new DataInputStream(buffer);
     }
 
@@ -110,12 +122,17 @@ public final class MessageReader {
         }
     }
 
+    /** Whether {@link #next} would not wait. It asks nothing of the system, and so may miss what has just arrived. */
+    public boolean hasWholeMessage() {
+        return buffer.wholeLength() >= 0;
+    }
+
     public boolean hasBytesReady() throws IOException {
         return in.available() > 0;
     }
 
     /** A stranger may send only small messages. The very first has no type. */
-    WireMessage nextInHandshake(boolean typed) throws IOException {
+    public WireMessage nextInHandshake(boolean typed) throws IOException {
         return read(typed ? (char) in.readUnsignedByte() : 0, MAX_HANDSHAKE_BYTES, _ -> true);
     }
 

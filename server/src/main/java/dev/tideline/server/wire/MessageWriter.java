@@ -70,6 +70,16 @@ public final class MessageWriter implements BinarySink {
         return this;
     }
 
+    /** Whole messages that are encoded already. */
+    void messages(byte[] bytes, int from, int length) {
+        size = complete;
+        dropSplices();
+        complete = bytes(bytes, from, length).size;
+        if (size >= FULL_BYTES || !splices.isEmpty()) {
+            flush();
+        }
+    }
+
     /** The one reply that is not a message. */
     void sendByte(char reply) {
         complete = int8(reply).size;
@@ -87,6 +97,7 @@ public final class MessageWriter implements BinarySink {
             if (complete > sent) {
                 out.write(buffer, sent, complete - sent);
             }
+            out.flush();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

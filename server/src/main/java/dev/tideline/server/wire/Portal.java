@@ -23,7 +23,7 @@ final class Portal implements AutoCloseable {
     Portal(Prepared prepared, List<Parameter> parameters, FormatCodes formats, BlockScope scope) {
         this.scope = scope;
         this.prepared = prepared;
-        this.request = prepared.with(parameters);
+        this.request = prepared.with(parameters).inFormats(formats.toList());
         this.formats = formats;
     }
 

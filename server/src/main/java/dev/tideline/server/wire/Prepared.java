@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import dev.tideline.server.wire.Memento.ResultHeading;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -21,8 +22,6 @@ import java.util.function.LongConsumer;
 final class Prepared {
     record Description(List<WireType> parameters, Optional<List<Column>> columns) {}
 
-    /** What a driver remembers of a column. */
-    private record Heading(String name, WireType type, int modifier) {}
 
     /** Drivers prepare the statement again when they get this error. */
     static final String RESULT_CHANGED = "cached plan must not change result type";
@@ -43,9 +42,10 @@ final class Prepared {
     private final int highestParameter;
 
     private List<WireType> inferredTypes;
-    private List<Heading> result;
+    private List<ResultHeading> result;
 
     private boolean hasFailed;
+    private int revision;
 
     /** One that is not kept once it has run. */
     Prepared(Excerpt.Lexed lexed) {
@@ -69,6 +69,7 @@ final class Prepared {
 
     void markFailed() {
         hasFailed = true;
+        revision++;
     }
 
     /** PostgreSQL finds at the Parse many errors that we find later, so after one a driver may take the name to be free. */
@@ -94,6 +95,7 @@ final class Prepared {
         if (inferredTypes == null) {
             charge.accept(BYTES_PER_PARAMETER * inferred.size());
         }
+        revision++;
         inferredTypes = new ArrayList<>();
         for (int i = 0; i < Math.max(declaredTypes.size(), inferred.size()); i++) {
             WireType fallback = i < inferred.size() ? WireType.of(inferred.get(i)) : WireType.TEXT;
@@ -134,19 +136,52 @@ final class Prepared {
 
     /** Drivers remember a result's columns, and would misread the rows of a table that was created anew. */
     void checkResult(List<Column> columns) {
-        List<Heading> now = asDescribed(columns).stream()
-                .map(column -> new Heading(
-                        column.name(), WireType.of(column.type()), column.type().modifier()))
+        List<ResultHeading> now = asDescribed(columns).stream()
+                .map(column -> new ResultHeading(
+                        column.name(), WireType.of(column.type()).oid, column.type().modifier()))
                 .toList();
         if (result == null) {
-            charge.accept(now.stream()
-                    .mapToLong(
-                            heading -> BYTES_PER_HEADING + 2L * heading.name().length())
-                    .sum());
-            result = now;
+            promise(now);
         } else if (!result.equals(now)) {
             throw new SqlException(SqlState.NOT_SUPPORTED, RESULT_CHANGED);
         }
+    }
+
+    /** Rises whenever its {@link #memento} may have changed. */
+    int revision() {
+        return revision;
+    }
+
+    Memento.StatementKept memento(String name) {
+        return new Memento.StatementKept(
+                name,
+                source.text(),
+                oids(declaredTypes),
+                Optional.ofNullable(inferredTypes).map(Prepared::oids),
+                Optional.ofNullable(result),
+                hasFailed);
+    }
+
+    /** Holds it to what another node has told the client. */
+    void restore(Memento.StatementKept kept) {
+        kept.inferred().ifPresent(oids -> {
+            charge.accept(BYTES_PER_PARAMETER * oids.size());
+            inferredTypes = oids.stream().map(WireType::ofOid).toList();
+        });
+        kept.result().ifPresent(this::promise);
+        hasFailed = kept.hasFailed();
+    }
+
+    private void promise(List<ResultHeading> headings) {
+        charge.accept(headings.stream()
+                .mapToLong(heading -> BYTES_PER_HEADING + 2L * heading.name().length())
+                .sum());
+        result = headings;
+        revision++;
+    }
+
+    private static List<Integer> oids(List<WireType> types) {
+        return types.stream().map(type -> type.oid).toList();
     }
 
     private WireType declared(int parameter) {

@@ -1,5 +1,10 @@
 package dev.tideline.server.wire;
 
+import java.util.Objects;
+import dev.tideline.columns.SqlException;
+import dev.tideline.server.session.RowEncoding;
+import dev.tideline.server.resume.Recurrence;
+import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
@@ -24,11 +29,14 @@ final class Replies implements Client {
     private final MessageReader in;
     private final MessageWriter out;
     private final Supplier<Zone> timeZone;
+    private final boolean wantsTickets;
+    private Optional<QueryTicket> brought = Optional.empty();
     private boolean rowsAreWaiting;
     private volatile Rows sending;
     private final AtomicLong batchesSent = new AtomicLong();
 
-    Replies(MessageReader in, MessageWriter out, Supplier<Zone> timeZone) {
+    Replies(MessageReader in, MessageWriter out, Supplier<Zone> timeZone, boolean wantsTickets) {
+        this.wantsTickets = wantsTickets;
         this.timeZone = timeZone;
         this.in = in;
         this.out = out;
@@ -44,7 +52,47 @@ final class Replies implements Client {
 
     /** Returns how many were sent. Fewer than the limit means that the result is final. */
     long sendRows(Rows rows, FormatCodes formats, long limit) {
-        return send(rows, limit, new RowEncoder(out, rows.columns(), formats, timeZone.get())::write);
+        Zone zone = timeZone.get();
+        RowEncoder encoder = new RowEncoder(out, rows.columns(), formats, zone);
+        return send(rows, limit, batch -> {
+            RowEncoding encoding = rows.encoding().orElse(null);
+            if (encoding == null) {
+                encoder.write(batch);
+            } else if (encoding.isAllText()
+                    && (formats.toList().contains(true) || !encoding.zone().equals(zone.name()))) {
+                encoder.write(EncodedRows.decode(batch, rows.columns(), Zone.ofSetting(encoding.zone())));
+            } else {
+                EncodedRows.write(batch, out);
+            }
+        });
+    }
+
+    @Override
+    public boolean wantsTickets() {
+        return wantsTickets;
+    }
+
+    @Override
+    public void ticket(QueryTicket ticket, Recurrence recurrence) {
+        if (ticket.isSigned()) {
+            new Memento.ReadBegun(ticket, recurrence).write(out);
+        }
+    }
+
+    @Override
+    public Optional<QueryTicket> takeTicket() {
+        Optional<QueryTicket> taken = brought;
+        brought = Optional.empty();
+        return taken;
+    }
+
+    /** Only the lack of a signature tells a ticket that has never left the cluster, and is trusted. */
+    void bring(QueryTicket ticket) {
+        if (!ticket.isSigned()) {
+            throw new SqlException(SqlState.NO_PRIVILEGE, "This ticket is not signed.");
+        }
+        brought = Optional.of(
+                new QueryTicket(Objects.requireNonNull(ticket.basis()), List.copyOf(ticket.standbys()), ticket.signature()));
     }
 
     /** From any thread: the result that is being sent. */
@@ -143,14 +191,26 @@ final class Replies implements Client {
                     .toArray(byte[][]::new);
             out.begin('d').bytes(records.line(names)).end();
         }
+        Consumer<Batch> lines = copyLines(out, columns, format, zone);
         long sent = send(rows, Long.MAX_VALUE, batch -> {
-            for (int row = 0; row < batch.size(); row++) {
-                Cancellation.check();
-                out.begin('d').bytes(records.line(columns, batch, row, zone)).end();
+            if (rows.encoding().isPresent()) {
+                EncodedRows.write(batch, out);
+            } else {
+                lines.accept(batch);
             }
         });
         out.begin('c').end();
         return sent;
+    }
+
+    static Consumer<Batch> copyLines(MessageWriter out, List<Column> columns, CopyFormat format, Zone zone) {
+        RecordWriter records = new RecordWriter(format);
+        return batch -> {
+            for (int row = 0; row < batch.size(); row++) {
+                Cancellation.check();
+                out.begin('d').bytes(records.line(columns, batch, row, zone)).end();
+            }
+        };
     }
 
     private void announceCopy(char type, int columns, boolean binary) {

@@ -2,7 +2,7 @@ package dev.tideline.server.wire;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
-import dev.tideline.columns.text.Zone;
+import dev.tideline.columns.Zone;
 import dev.tideline.server.session.RowEncoding;
 import dev.tideline.sql.Statement;
 import java.io.ByteArrayOutputStream;

@@ -12,17 +12,17 @@ import java.util.Map;
 import java.util.Optional;
 
 /** A connection until its login: whether it is encrypted, and what it came for. */
-final class StartUp implements AutoCloseable {
+public final class StartUp implements AutoCloseable {
     private static final int VERSION_3 = 3 << 16;
     private static final int CANCEL_REQUEST = 80877102;
     private static final int TLS_REQUEST = 80877103;
     private static final int GSS_REQUEST = 80877104;
 
-    sealed interface Purpose {}
+    public sealed interface Purpose {}
 
-    record Cancel(long key) implements Purpose {}
+    public record Cancel(long key) implements Purpose {}
 
-    record Start(Map<String, String> parameters) implements Purpose {}
+    public record Start(Map<String, String> parameters) implements Purpose {}
 
     private final Optional<ClientTls> tls;
     private Socket socket;
@@ -30,21 +30,21 @@ final class StartUp implements AutoCloseable {
     private MessageWriter out;
     private boolean encrypted;
 
-    StartUp(Socket socket, Optional<ClientTls> tls) throws IOException {
+    public StartUp(Socket socket, Optional<ClientTls> tls) throws IOException {
         this.tls = tls;
         use(socket);
     }
 
-    MessageReader in() {
+    public MessageReader in() {
         return in;
     }
 
-    MessageWriter out() {
+    public MessageWriter out() {
         return out;
     }
 
     /** A browser gets no further than the first length: "POST" and "GET " are both far too large. */
-    Purpose read() throws IOException {
+    public Purpose read() throws IOException {
         WireMessage message = in.nextInHandshake(false);
         int code = message.int32();
         for (int asked = 0; asked < 2 && !encrypted && (code == TLS_REQUEST || code == GSS_REQUEST); asked++) {
@@ -95,7 +95,7 @@ final class StartUp implements AutoCloseable {
         List<String> extensions = new ArrayList<>();
         for (String name = message.string(); !name.isEmpty(); name = message.string()) {
             String value = message.string();
-            if (name.startsWith("_pq_.")) {
+            if (name.startsWith("_pq_.") && !name.equals(Memento.EXTENSION)) {
                 extensions.add(name);
             } else {
                 parameters.put(name, value);

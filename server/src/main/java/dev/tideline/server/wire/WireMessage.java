@@ -20,7 +20,7 @@ public final class WireMessage {
     private final byte[] body;
     private int position;
 
-    WireMessage(char type, byte[] body) {
+    public WireMessage(char type, byte[] body) {
         this.type = type;
         this.body = body;
     }
@@ -39,6 +39,11 @@ public final class WireMessage {
 
     public char type() {
         return type;
+    }
+
+    /** All of it, however much has been read. It must not be changed. */
+    public byte[] body() {
+        return body;
     }
 
     public char character() {

@@ -1,5 +1,6 @@
 package dev.tideline.catalog.copy;
 
+import java.util.Optional;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.state.CatalogState;
@@ -260,6 +261,23 @@ public final class LocalCatalog {
             tip = link.tip();
         }
         return new Deltas(state().identity(), era, version, entries, tip);
+    }
+
+    /** Of a recent version. */
+    public Optional<Tip> tip(long version) {
+        History now = history;
+        return now.version() == version
+                ? Optional.of(now.tip())
+                : Optional.ofNullable(tail.get(version)).map(Link::tip);
+    }
+
+    /** Makes a past version again from an earlier one of this copy, if the entries between them are still kept. */
+    public Optional<History> replay(History earlier, long version) {
+        History next = earlier;
+        while (next.version() < version && tail.get(next.version() + 1) instanceof Link link) {
+            next = next.apply(Entry.CODEC.decode(link.entry()));
+        }
+        return next.version() == version ? Optional.of(next) : Optional.empty();
     }
 
     /** Whether the copy reached the version in time. */

@@ -28,7 +28,11 @@ import java.util.concurrent.atomic.AtomicReference;
 public final class Pins {
     /** Holds back the horizon until it is released. */
     public final class Pin {
-        private final long version = catalog.local().version();
+        private final long version;
+
+        private Pin(long version) {
+            this.version = version;
+        }
 
         public void release() {
             pins.remove(this);
@@ -95,7 +99,12 @@ public final class Pins {
 
     /** To be called before the snapshot is read, which is then no older than the pin. */
     public Pin pin() {
-        Pin pin = new Pin();
+        return pin(catalog.local().version());
+    }
+
+    /** For a version that some other pin, on any node, still holds. A horizon that has passed it does not go back. */
+    public Pin pin(long version) {
+        Pin pin = new Pin(version);
         pins.add(pin);
         return pin;
     }

@@ -1,0 +1,2 @@
+/** Gives any PostgreSQL client on this machine a session that outlives its node. */
+package dev.tideline.cli.proxy;

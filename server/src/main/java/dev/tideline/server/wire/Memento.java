@@ -1,0 +1,82 @@
+package dev.tideline.server.wire;
+
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.columns.wire.MalformedException;
+import dev.tideline.server.resume.QueryTicket;
+import dev.tideline.server.resume.Recurrence;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A part of a session, which a node tells a client that asked for {@link #EXTENSION}. The client keeps it, and gives it
+ * back to another node to go on there. So the client need not know what any statement does to a session.
+ */
+public sealed interface Memento {
+    /** A start-up parameter. A server that does not know it says so, and sends none. */
+    String EXTENSION = "_pq_.tideline_resume";
+
+    /** The message's type, in both directions. */
+    char TYPE = 'm';
+
+    Codec<Memento> CODEC = Codec.of(Memento.class);
+
+    /**
+     * The node's own news, before the first ReadyForQuery and before any other when it has changed.
+     *
+     * @param cluster tells this cluster from another at a similar address
+     * @param others where some other nodes take clients, as host:port
+     * @param slow whether clients would do better on one of those
+     */
+    record NodeNews(long cluster, List<String> others, boolean slow) implements Memento {}
+
+    /**
+     * Likewise, the session's.
+     *
+     * @param settings each label that is not at its default, and then its value
+     * @param tied whether it holds something that no memento carries, such as a load id
+     */
+    record SessionState(List<String> settings, boolean tied) implements Memento {}
+
+    /**
+     * Likewise, a prepared statement's, with what the client may have been told of it.
+     *
+     * @param declared the OIDs of its parameters
+     */
+    record StatementKept(
+            String name,
+            String text,
+            List<Integer> declared,
+            Optional<List<Integer>> inferred,
+            Optional<List<ResultHeading>> result,
+            boolean hasFailed)
+            implements Memento {}
+
+    /** What a driver remembers of a column. */
+    record ResultHeading(String name, int oid, int modifier) {}
+
+    record StatementGone(String name) implements Memento {}
+
+    /** Before a read's first row. Given back, it applies to the next read, if that comes before a ReadyForQuery. */
+    record ReadBegun(QueryTicket ticket, Recurrence recurrence) implements Memento {}
+
+    static Memento read(WireMessage message) {
+        try {
+            if (CODEC.decode(message.body()) instanceof Memento memento) {
+                return memento;
+            }
+        } catch (MalformedException _) {
+            // Reported below, like a null.
+        }
+        throw new SqlException(SqlState.PROTOCOL_VIOLATION, "a memento is damaged, or from a later build");
+    }
+
+    default WireMessage message() {
+        return new WireMessage(TYPE, CODEC.encode(this));
+    }
+
+    default void write(MessageWriter out) {
+        out.begin(TYPE).bytes(CODEC.encode(this)).end();
+    }
+}

@@ -1,0 +1,50 @@
+package dev.tideline.server.wire;
+
+import dev.tideline.server.session.Database;
+import dev.tideline.server.session.Settings;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one client's {@link Memento}s up to date. Only the session's thread uses it. */
+final class Mementos {
+    private record Told(Prepared prepared, int revision) {}
+
+    private final MessageWriter out;
+    private final Database database;
+    private final Map<String, Told> statements = new HashMap<>();
+    private Memento.@Nullable NodeNews node;
+    private Memento.@Nullable SessionState session;
+
+    Mementos(MessageWriter out, Database database) {
+        this.out = out;
+        this.database = database;
+    }
+
+    /** Call before each ReadyForQuery. */
+    void sendChanges(Settings settings, Map<String, Prepared> prepared) {
+        Database.Standing standing = database.standing();
+        var nodeNow = new Memento.NodeNews(standing.cluster(), standing.others(), standing.slow());
+        if (!nodeNow.equals(node)) {
+            node = nodeNow;
+            nodeNow.write(out);
+        }
+        var sessionNow = new Memento.SessionState(settings.carried(), !settings.mayGoOnElsewhere());
+        if (!sessionNow.equals(session)) {
+            session = sessionNow;
+            sessionNow.write(out);
+        }
+        prepared.forEach((name, statement) -> {
+            Told now = new Told(statement, statement.revision());
+            if (!now.equals(statements.put(name, now))) {
+                statement.memento(name).write(out);
+            }
+        });
+        if (statements.size() > prepared.size()) {
+            statements.keySet().stream()
+                    .filter(name -> !prepared.containsKey(name))
+                    .forEach(name -> new Memento.StatementGone(name).write(out));
+            statements.keySet().retainAll(prepared.keySet());
+        }
+    }
+}
