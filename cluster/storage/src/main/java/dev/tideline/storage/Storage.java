@@ -3,24 +3,34 @@ package dev.tideline.storage;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.columns.segment.ChunkCache;
+import dev.tideline.columns.segment.PartitionRuns;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
 import dev.tideline.storage.cluster.Uploads;
+import dev.tideline.storage.deletes.FingerprintCalls;
+import dev.tideline.storage.deletes.PendingDeletes;
+import dev.tideline.storage.deletes.Rewrites;
 import dev.tideline.storage.disk.Intake;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.ingest.Staging;
 import dev.tideline.storage.ingest.WorkerUploads;
 import dev.tideline.storage.placement.Placement;
+import dev.tideline.storage.shipping.BorrowedSegments;
 import dev.tideline.storage.shipping.Replicas;
 import dev.tideline.storage.shipping.Replicator;
 import dev.tideline.storage.upkeep.CompactionPolicy;
 import dev.tideline.storage.upkeep.Compactor;
 import dev.tideline.storage.upkeep.Drains;
+import dev.tideline.storage.upkeep.FreshRewrites;
+import dev.tideline.storage.upkeep.FreshUpkeep;
 import dev.tideline.storage.upkeep.Maintenance;
 import dev.tideline.storage.upkeep.Mover;
 import dev.tideline.storage.upkeep.Preloader;
@@ -38,6 +48,7 @@ import dev.tideline.transport.Transport;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One node's part in keeping the cluster's rows. Queries {@link #pinSnapshot pin a snapshot} and
@@ -49,6 +60,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private static final String SEGMENTS = "segments";
     private static final int DISK_THREADS = 4;
     private static final int SYNC_THREADS = 8;
+    private static final int FINGERPRINT_THREADS = 2;
+    private static final int BORROWING_THREADS = 8;
     private static final int SHIPPING_THREADS = 8 + 2 * Runtime.getRuntime().availableProcessors();
 
     private final Catalog catalog;
@@ -61,6 +74,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final Uploads uploads;
     private final Replicas replicas;
     private final Replicator replicator;
+    private final FingerprintCalls fingerprints;
+    private final BorrowedSegments borrowed;
     private final WorkerUploads workerUploads;
     private final TilingPolicy tiling;
     private final Scrubber scrubber;
@@ -80,12 +95,17 @@ public final class Storage implements SegmentSource, AutoCloseable {
         replicas = new Replicas(
                 transport, store, intake, () -> catalog.isUp(catalog.self()), background.pool("disk", DISK_THREADS));
         replicator = new Replicator(catalog, replicas, peers);
+        fingerprints = new FingerprintCalls(
+                catalog::self, transport, peers, store, background.pool("fingerprint", FINGERPRINT_THREADS));
+        Rewrites rewrites = new Rewrites(catalog, fingerprints);
         workerUploads =
                 new WorkerUploads(transport, catalog, uploads, replicator, background.pool("ship", SHIPPING_THREADS));
+        borrowed = new BorrowedSegments(
+                catalog, peers, store, replicas, cache, scratch, background.pool("borrow", BORROWING_THREADS));
         SpareCapacity spare = SpareCapacity.ofThisNode();
         scrubber = new Scrubber(store, spare, peers);
         tiling = new TilingPolicy(options.fewestStretches(), options.segmentBytes());
-        Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch);
+        Tiler tiler = new Tiler(catalog, peers, uploads, store, replicator, memory, tiling, scratch, rewrites);
         reconciler = new Reconciler(catalog, peers, uploads, store);
         Withdrawals withdrawals = new Withdrawals(catalog, peers, store);
         Sweeper sweeper = new Sweeper(
@@ -94,16 +114,25 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 catalog,
                 peers,
                 new Mover(catalog, peers, uploads, store, replicator, spare),
-                new Compactor(catalog, peers, uploads, store, replicator, memory),
+                new Compactor(catalog, peers, uploads, store, replicator, memory, rewrites),
                 options.segmentBytes());
 
+        FreshRewrites fresh = new FreshRewrites(
+                rewrites,
+                catalog,
+                peers,
+                store,
+                replicas,
+                memory,
+                () -> new Staging(catalog, uploads, replicator, replicas, memory));
+        background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
         background.everyBeat("watch", peers::beat, spare::sample);
         background.everyBeat("scrub", scrubber::scrub);
         background.everyBeat("preload", new Preloader(store, cache)::preload);
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
         background.everyBeat(
                 "withdraw", whenServing(withdrawals::reportOwnDamage), whenServing(withdrawals::reportGoneNodes));
-        background.everyBeat("sweep", whenServing(sweeper::sweep));
+        background.everyBeat("sweep", borrowed::returnIdle, whenServing(sweeper::sweep));
         background.everyBeat("pins", pins::pollIfWanted);
         background.everyBeat("drains", whenServing(new Drains(catalog, pins)::finish));
         background.everyBeat("steward", whenServing(maintenance::tend));
@@ -139,7 +168,12 @@ public final class Storage implements SegmentSource, AutoCloseable {
 
     @Override
     public SegmentReader open(long id, long checksum) {
-        return store.open(id, checksum);
+        return borrowed.open(id, checksum).orElseGet(() -> store.open(id, checksum));
+    }
+
+    @Override
+    public CompletableFuture<PartitionRuns> borrow(Table table, long id, long checksum, List<Integer> holders) {
+        return borrowed.borrow(table, id, checksum, holders);
     }
 
     /** The latest snapshot, with its files kept from deletion. Blocks, and fails with 58000 if the catalog cannot be read. */
@@ -161,7 +195,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
     /** Begins a transaction's changes. That costs nothing until it makes one. */
     public WriteSet begin() {
         Staging staging = new Staging(catalog, uploads, replicator, replicas, memory);
-        return new WriteSet(catalog, staging, memory, scratch);
+        return new WriteSet(
+                catalog, staging, memory, scratch, new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict));
     }
 
     /** For the segments that this node makes as a worker of any node's statement. */
@@ -203,7 +238,10 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 survey.merges().stream()
                                 .mapToInt(merge -> merge.segments().size())
                                 .sum()
-                        + toTile,
+                        + toTile
+                        + table.pages(Segment.FRESH).stream()
+                                .mapToInt(SegmentPage::size)
+                                .sum(),
                 survey.moves().size(),
                 (int) underReplicated);
     }

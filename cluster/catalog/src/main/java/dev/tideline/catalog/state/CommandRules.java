@@ -38,6 +38,7 @@ final class CommandRules {
     private final long version;
 
     private final long clockMillis;
+    private final List<Deletion> deletions = new ArrayList<>();
     private long identity;
     private List<Member> members;
     private Tables tables;
@@ -98,7 +99,7 @@ final class CommandRules {
     }
 
     private CatalogState.Step finish(Outcome outcome) {
-        return new CatalogState.Step(state(), outcome);
+        return new CatalogState.Step(state(), outcome, deletions);
     }
 
     private CatalogState state() {
@@ -129,6 +130,7 @@ final class CommandRules {
             case CreateAndLoad load ->
                 load(load.upload(), create(load.table(), version), load.segments(), load.loadId());
             case MergeSegments merge -> merge(merge);
+            case Command.DealSegments deal -> deal(deal);
             case ChangeReplicas change -> changeReplicas(change);
             case Join(String host, int port) -> join(host, port);
             case Found founding -> found(founding);
@@ -195,6 +197,10 @@ final class CommandRules {
             case Append(long table, List<Segment> segments) -> {
                 requireTable(table);
                 tables = tables.append(table, segments);
+            }
+            case TransactionStep.Delete delete -> {
+                requireTable(delete.table());
+                tables = DeleteRules.apply(delete, tables, clockMillis, deletions::add);
             }
             case Define(Command command, long id, List<Premise> premises) -> {
                 premises.forEach(this::requireStillTrue);
@@ -354,6 +360,13 @@ final class CommandRules {
                 command.table(),
                 command.merges().stream().map(Merge::merged).toList());
         tables = new SegmentRules(tables, members).merge(command);
+        return saved(command.table());
+    }
+
+    private Outcome deal(Command.DealSegments command) {
+        Vouching.check(command, uploads);
+        end(command.upload(), command.table(), command.children());
+        tables = new DealRules(tables, members).deal(command);
         return saved(command.table());
     }
 

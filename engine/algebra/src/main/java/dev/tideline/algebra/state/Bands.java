@@ -2,8 +2,8 @@ package dev.tideline.algebra.state;
 
 import dev.tideline.algebra.fold.Sums;
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
@@ -132,7 +132,7 @@ final class Bands {
     /** For each group, NULL or a text that lists each band and its words. */
     Vector export(int[] groups, int count) {
         if (slots == 1) {
-            return Batches.nulls(Type.TEXT, count);
+            return TextVector.allNull(count);
         }
         VectorBuilder texts = new VectorBuilder(Type.TEXT);
         for (int i = 0; i < count; i++) {
@@ -153,6 +153,9 @@ final class Bands {
     }
 
     void merge(int[] groups, int count, Vector texts) {
+        if (((TextVector) texts).isSharedNulls()) {
+            return;
+        }
         boolean[] nulls = texts.nulls();
         for (int row = 0; row < count; row++) {
             if (nulls == null || !nulls[row]) {

@@ -163,6 +163,10 @@ public final class SegmentPage {
         return partition;
     }
 
+    public boolean isFresh() {
+        return partition == Segment.FRESH;
+    }
+
     public int size() {
         return size;
     }
@@ -260,6 +264,10 @@ public final class SegmentPage {
 
     public int summaryCount() {
         return isSmall() ? 0 : columns;
+    }
+
+    public long highestId() {
+        return highestId;
     }
 
     boolean mayHave(long id) {
