@@ -162,10 +162,10 @@ public final class LocalProxy implements AutoCloseable {
     private static void passRequests(StartUp client, RoamingSession session) {
         try (session;
                 client) {
-            for (WireMessage message = client.in().next();
-                    message.type() != 'X' && message.type() != Memento.TYPE;
-                    message = client.in().next()) {
-                session.send(message, !client.in().hasWholeMessage());
+            for (boolean isLast = false; !isLast; ) {
+                WireMessage message = client.in().next();
+                isLast = message.type() == 'X';
+                session.send(message, isLast || !client.in().hasWholeMessage());
             }
         } catch (IOException _) {
             // The client has gone.

@@ -94,6 +94,11 @@ final class Queries {
         return start(text, planning, view, caller, false, Optional.empty(), leaves);
     }
 
+    /** For a part of a write, which never moves. */
+    Execution start(String text, Supplier<Plan> planning, StatementSnapshot view, Caller caller) {
+        return start(text, planning, view, caller, () -> false);
+    }
+
     /** Like {@link #start}, but workers may store the rows themselves, and then give none. */
     Execution startInto(Table table, String text, Plan plan, StatementSnapshot view, Caller caller) {
         boolean values = DeepStack.call(() -> isValues(plan));
