@@ -11,6 +11,7 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SpillSpace;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Table;
@@ -72,7 +73,7 @@ public final class Gateway implements Database {
         this.catalog = catalog;
         this.storage = storage;
         this.memory = memory;
-        this.queries = new Queries(engine, system, log, queue);
+        this.queries = new Queries(engine, storage, system, log, queue);
         this.writes = new Writes(catalog, planner, queries, log, disk);
     }
 
@@ -207,8 +208,13 @@ public final class Gateway implements Database {
             case Statement.CreateTableAs create -> planner.plan(create.query(), view.context(request));
             default -> planner.plan((Statement.Query) explain.subject(), view.context(request));
         };
+        if (view.names().hidesRows()) {
+            throw new SqlException(
+                    SqlState.NO_PRIVILEGE,
+                    "permission denied: EXPLAIN tells of all the rows beneath a view, so it needs SELECT on what the view reads");
+        }
         Optional<Table> target = writes.tables().targetOf(explain.subject(), planned, view);
-        Plan plan = queries.filledIn(planned, view, caller);
+        Plan plan = queries.filledIn(planned, view);
         Function<Plan, Certificate> certifier = each -> {
             caller.interruption().check();
             return queries.certify(each, view, caller);

@@ -5,6 +5,7 @@ import dev.tideline.columns.Batch;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
@@ -29,7 +30,7 @@ record RowCorrections(Planner planner, Queries queries) {
     String truncate(Statement.Truncate truncate, WriteStatement write) {
         StatementSnapshot view = write.view();
         List<Table> tables = truncate.tables().stream()
-                .map(name -> RowWrites.target(name, view.state()).table())
+                .map(name -> view.names().content(name, Privilege.TRUNCATE).table())
                 .toList();
         for (Table table : tables) {
             view.stageRowsOf(Set.of(table.name()));
@@ -46,7 +47,11 @@ record RowCorrections(Planner planner, Queries queries) {
         if (!correction.returning().isEmpty()) {
             throw SqlException.notSupported("RETURNING");
         }
-        Table table = RowWrites.target(statement.table(), view.state()).table();
+        Table table = correction.privileges().stream()
+                .map(needed -> view.names().content(statement.table(), needed))
+                .toList()
+                .getFirst()
+                .table();
         Plan plan = planner.plan(statement, view.context(request));
         // The query gives the view up as it ends.
         CatalogState committed = view.committed();

@@ -118,7 +118,7 @@ final class GuestRun implements Client {
         }
         // An old snapshot would still grant what has been revoked since.
         CatalogState latest = caller.interruption().whileWatching(node.catalog()::read);
-        caller.account().rights(Optional.of(Role.READER)).check(latest.users());
+        caller.account().rights(Optional.of(Role.READER)).check(latest);
         History history = node.kept().at(basis.version()).orElse(null);
         if (history == null) {
             return new RunDeclined(false);

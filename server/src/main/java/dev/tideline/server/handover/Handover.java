@@ -148,12 +148,13 @@ public final class Handover {
             long wokeBefore = woke;
             long usedBefore = used;
             woke = System.nanoTime();
-            used = system.getProcessCpuTime();
             long late = Math.max(0, woke - wokeBefore - OwnPace.INTERVAL_NANOS);
-            long spent = used - usedBefore;
             // A little short of a round, so that a node that runs once in each round misses none.
             boolean isRoundDue = woke - roundNanos >= Helpers.ROUND_NANOS - OwnPace.INTERVAL_NANOS / 2;
             roundNanos = isRoundDue ? woke : roundNanos;
+            // Asking goes through all the process's threads, which is too much for every sleep.
+            used = isRoundDue ? system.getProcessCpuTime() : used;
+            long spent = used - usedBefore;
             guarded(() -> notePace(late, spent, isRoundDue));
         }
     }

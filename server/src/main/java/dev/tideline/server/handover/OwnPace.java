@@ -18,8 +18,13 @@ final class OwnPace {
     private static final long WINDOW_NANOS = MILLISECONDS.toNanos(300);
     private static final int FEWEST_SAMPLES = 6;
 
-    /** A verdict lasts this long, so that a node on the edge does not flap. */
-    private static final long LASTS_NANOS = MILLISECONDS.toNanos(1000);
+    /**
+     * A starved node wakes promptly once it has been relieved of its work, and so looks well. It costs little to stay
+     * relieved, so a verdict outlasts its last sign by as long as the signs went on, within these bounds.
+     */
+    private static final long SHORTEST_VERDICT_NANOS = MILLISECONDS.toNanos(2000);
+
+    private static final long LONGEST_VERDICT_NANOS = MILLISECONDS.toNanos(8000);
 
     /** A process that has more than this part of its processors is busy, not slow. */
     private static final int BUSY_SHARE = 3;
@@ -29,7 +34,7 @@ final class OwnPace {
     private final int cores;
     private final Deque<Sample> window = new ArrayDeque<>();
     private long windowNanos;
-    private long sinceVerdictNanos = LASTS_NANOS;
+    private long sinceSignNanos;
     private volatile long lateNanos;
     private volatile long slowForNanos;
 
@@ -46,18 +51,24 @@ final class OwnPace {
             windowNanos -= INTERVAL_NANOS + window.removeFirst().lateNanos();
         }
         long mean = meanLateness();
-        sinceVerdictNanos = mean >= SLOW_NANOS ? 0 : sinceVerdictNanos + INTERVAL_NANOS + late;
-        boolean slow = sinceVerdictNanos < LASTS_NANOS;
-        long before = slowForNanos;
-        slowForNanos = !slow ? 0 : before == 0 ? 1 : before + INTERVAL_NANOS + late;
-        lateNanos = slow ? Math.max(mean, SLOW_NANOS) : mean;
+        long signsForNanos = slowForNanos;
+        if (mean >= (isSlow() ? SUSPECT_NANOS : SLOW_NANOS)) {
+            slowForNanos = isSlow() ? signsForNanos + sinceSignNanos + INTERVAL_NANOS + late : 1;
+            sinceSignNanos = 0;
+        } else {
+            sinceSignNanos += INTERVAL_NANOS + late;
+            if (sinceSignNanos > Math.clamp(signsForNanos, SHORTEST_VERDICT_NANOS, LONGEST_VERDICT_NANOS)) {
+                slowForNanos = 0;
+            }
+        }
+        lateNanos = isSlow() ? Math.max(mean, SLOW_NANOS) : mean;
     }
 
     boolean isSlow() {
         return slowForNanos > 0;
     }
 
-    /** Zero unless it is slow. */
+    /** From the first sign of it to the latest. Zero unless it is slow. */
     long slowForNanos() {
         return slowForNanos;
     }

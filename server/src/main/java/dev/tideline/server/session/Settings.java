@@ -5,6 +5,7 @@ import java.util.List;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
+import dev.tideline.server.access.SearchPath;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -34,7 +35,7 @@ public final class Settings {
     /** Another connection with the same start would have that id again, and might take a write for a repeat. */
     private final boolean startedWithLoadId;
 
-    private boolean staysOnThisNode;
+    private final TemporarySchema temporarySchema = new TemporarySchema();
 
     Settings(Map<String, String> startup) {
         for (Setting setting : Setting.values()) {
@@ -80,6 +81,14 @@ public final class Settings {
         return Double.parseDouble(values.get(Setting.TASK_FAILURE_RATE));
     }
 
+    public SearchPath searchPath() {
+        return new SearchPath(SearchPath.parse(values.get(Setting.SEARCH_PATH)), temporarySchema.name());
+    }
+
+    public TemporarySchema temporarySchema() {
+        return temporarySchema;
+    }
+
     public Zone timeZone() {
         return Zone.ofSetting(values.get(Setting.TIME_ZONE));
     }
@@ -114,19 +123,14 @@ public final class Settings {
         return loadId;
     }
 
-    /** Call when the session gains anything but a setting on which a read may depend. Its reads then never move. */
-    public void stayOnThisNode() {
-        staysOnThisNode = true;
-    }
-
-    /** Whether another node that has {@link #carried} would read as this one does. */
+    /** Whether another node that has {@link #carried} would read as this one does. Any other state must say no here. */
     public boolean mayLeaveThisNode() {
-        return !staysOnThisNode;
+        return temporarySchema.name().isEmpty();
     }
 
     /** Whether it would also write as this one does, so that the whole session could go on there. */
     public boolean mayGoOnElsewhere() {
-        return !staysOnThisNode && !startedWithLoadId && loadId.text().isEmpty();
+        return mayLeaveThisNode() && !startedWithLoadId && loadId.text().isEmpty();
     }
 
     /** The label of each setting that is not at its default, and then its value. */

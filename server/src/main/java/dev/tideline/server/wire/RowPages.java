@@ -11,22 +11,17 @@ import java.util.function.Consumer;
 
 /** Encodes rows as their gateway would have, into pages of whole messages for {@link EncodedRows}. */
 public final class RowPages {
+    /** Each page wakes two of a slow gateway's threads. */
+    private static final int PAGE_BYTES = 256 << 10;
+
+    private final Page page;
     private final MessageWriter out;
     private final Consumer<Batch> encoder;
 
     /** @param statement the client's. If it is a COPY, rows are its lines. */
     public RowPages(List<Column> columns, RowEncoding encoding, Statement statement, Consumer<byte[]> pages) {
-        this.out = new MessageWriter(new ByteArrayOutputStream() {
-            @Override
-            public void flush() {
-                if (size() > 0) {
-                    byte[] page = toByteArray();
-                    buf = new byte[0];
-                    reset();
-                    pages.accept(page);
-                }
-            }
-        });
+        this.page = new Page(pages);
+        this.out = new MessageWriter(page);
         Zone zone = Zone.ofSetting(encoding.zone());
         this.encoder = statement instanceof Statement.CopyTo copy
                 ? Replies.copyLines(out, columns, copy.format(), zone)
@@ -39,5 +34,31 @@ public final class RowPages {
 
     public void flush() {
         out.flush();
+        page.send();
+    }
+
+    private static final class Page extends ByteArrayOutputStream {
+        private final Consumer<byte[]> pages;
+
+        Page(Consumer<byte[]> pages) {
+            this.pages = pages;
+        }
+
+        /** The writer calls this between messages. */
+        @Override
+        public void flush() {
+            if (size() >= PAGE_BYTES) {
+                send();
+            }
+        }
+
+        void send() {
+            if (size() > 0) {
+                byte[] whole = toByteArray();
+                buf = buf.length > 4 * PAGE_BYTES ? new byte[0] : buf;
+                reset();
+                pages.accept(whole);
+            }
+        }
     }
 }

@@ -11,12 +11,16 @@ import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.certify.Certifier;
 import dev.tideline.plan.check.Checker;
 import dev.tideline.plan.estimate.Pruning;
+import dev.tideline.plan.estimate.Samples;
 import dev.tideline.plan.explain.Explain;
+import dev.tideline.plan.rewrite.RewriteOptions;
+import dev.tideline.plan.rewrite.RewriteRule;
 import dev.tideline.plan.rewrite.Rewriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -39,6 +43,20 @@ class RewritesTest {
                 Snapshot snapshot =
                         random.nextBoolean() ? tables.snapshot() : enlarged(tables.snapshot(), 1_000_000, random);
                 assertSameAnswer(plans.plan(1 + random.nextInt(4)), snapshot, node, seed);
+            }
+        }
+    }
+
+    @Test
+    void soHasOneWithARuleLeftOutAndNoRegardForCosts() {
+        for (int seed = 0; seed < SEEDS / 3; seed++) {
+            Random random = new Random(seed);
+            RandomTables tables = new RandomTables(random);
+            SingleNode node = new SingleNode(tables.rows);
+            RandomPlans plans = new RandomPlans(random, tables);
+            for (RewriteRule rule : RewriteRule.values()) {
+                RewriteOptions options = new RewriteOptions(Samples.NONE, 5, Set.of(rule), true);
+                assertSameAnswer(plans.plan(1 + random.nextInt(4)), tables.snapshot(), node, seed, options);
             }
         }
     }
@@ -75,7 +93,12 @@ class RewritesTest {
     }
 
     private static void assertSameAnswer(Plan plan, Snapshot snapshot, SingleNode node, int seed) {
-        Plan rewritten = Rewriter.rewrite(plan, snapshot);
+        assertSameAnswer(plan, snapshot, node, seed, RewriteOptions.DEFAULT);
+    }
+
+    private static void assertSameAnswer(
+            Plan plan, Snapshot snapshot, SingleNode node, int seed, RewriteOptions options) {
+        Plan rewritten = Rewriter.rewrite(plan, snapshot, options);
         Certificate certificate = Certifier.certify(rewritten, snapshot, false);
         Supplier<String> story = story(seed, Certifier.certify(plan, snapshot, false), certificate);
 

@@ -3,6 +3,8 @@ package dev.tideline.sql.bind;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Privilege;
+import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.RowChanges;
 import dev.tideline.columns.table.Table;
 import dev.tideline.plan.Expression;
@@ -12,6 +14,7 @@ import dev.tideline.plan.Function;
 import dev.tideline.plan.JoinKind;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
+import dev.tideline.sql.syntax.TableNames;
 import dev.tideline.sql.tree.Correction;
 import dev.tideline.sql.tree.Correction.Action;
 import dev.tideline.sql.tree.Correction.Assignment;
@@ -41,6 +44,7 @@ import java.util.stream.IntStream;
  */
 public final class CorrectionBinder {
     private final Correction correction;
+    private final Namespace.Target target;
     private final Table table;
     private final Scope outer;
     private final List<Expression> old;
@@ -55,10 +59,12 @@ public final class CorrectionBinder {
 
     private final Block block;
 
-    private CorrectionBinder(Scope outer, Correction correction, Table table) {
+    private CorrectionBinder(Scope outer, Correction correction) {
         this.outer = outer;
         this.correction = correction;
-        this.table = table;
+        this.target =
+                correction.privileges().stream().map(this::target).toList().getFirst();
+        this.table = target.table();
         int width = table.columns().size();
         Result scan = Result.of(outer.binding(), new Plan.Scan(table, Plans.positions(0, width + Table.HIDDEN.size())));
         old = scan.values().subList(0, width);
@@ -67,18 +73,18 @@ public final class CorrectionBinder {
         targetNames = namesOf(old);
 
         Map<FromNode, FromBinder.Source> bound = new IdentityHashMap<>();
-        FromBinder.Source target = new FromBinder.Source(scan.relation(), targetNames);
+        FromBinder.Source rows = new FromBinder.Source(scan.relation(), targetNames);
         if (correction.from().getFirst() instanceof FromNode.Join join) {
             FromBinder.Source source = new FromBinder(outer).list(List.of(join.right()));
             Relation.With marked = source.relation().compute(List.of(Expression.TRUE));
             sourceNames = source.names();
             sourceMark = marked.values().getFirst();
-            bound.put(join.left(), target);
+            bound.put(join.left(), rows);
             bound.put(join.right(), new FromBinder.Source(marked.relation(), sourceNames));
         } else {
             sourceNames = Names.NONE;
             sourceMark = Expression.TRUE;
-            bound.put(correction.from().getFirst(), target);
+            bound.put(correction.from().getFirst(), rows);
         }
         FromBinder.Source joined = new FromBinder(outer, bound).list(correction.from());
         allNames = joined.names();
@@ -86,11 +92,17 @@ public final class CorrectionBinder {
     }
 
     /** @param parts the query that holds the statement's nodes, and any WITH */
-    public static Plan plan(Binding binding, Correction correction, QueryNode parts, Table table) {
+    public static Plan plan(Binding binding, Correction correction, QueryNode parts) {
         Scope top = Scope.top(binding, parts);
         Scope outer = parts instanceof QueryNode.With with ? CommonTables.declare(top, with, List.of()) : top;
-        CorrectionBinder binder = new CorrectionBinder(outer, correction, table);
+        CorrectionBinder binder = new CorrectionBinder(outer, correction);
         return binding.within(binder.block, binder::changes);
+    }
+
+    private Namespace.Target target(Privilege needed) {
+        return outer.binding()
+                .lookups()
+                .target(TableNames.of(correction.target().path()), needed);
     }
 
     private Plan changes() {
@@ -251,7 +263,7 @@ public final class CorrectionBinder {
     }
 
     private TypedExpression defaultOf(int ordinal) {
-        return TypedExpression.of(new Literal(null, table.column(ordinal).type()));
+        return TypedExpression.of(Defaults.of(outer.binding(), target, ordinal));
     }
 
     /** The target's names stand for the row as it is afterwards. */
@@ -261,7 +273,7 @@ public final class CorrectionBinder {
         }
         Names changed = namesOf(row);
         Map<String, List<Field>> others = new HashMap<>(allNames.tables());
-        others.remove(correction.alias());
+        others.keySet().removeAll(targetNames.tables().keySet());
         List<Field> columns = allNames.columns();
         Names rest = new Names(columns.subList(targetNames.columns().size(), columns.size()), others);
         Scope scope = outer.inside(
@@ -282,7 +294,12 @@ public final class CorrectionBinder {
         List<Field> fields = table.visibleOrdinals().stream()
                 .map(ordinal -> new Field(table.column(ordinal).name(), TypedExpression.of(row.get(ordinal))))
                 .toList();
-        return new Names(fields, Map.of(correction.alias(), fields));
+        fields.forEach(field -> outer.binding().lookups().whenRead(field, () -> target(Privilege.SELECT)));
+        boolean hasAlias = !correction.alias().equals(correction.target().path().getLast());
+        return Names.ofRelation(
+                correction.alias(),
+                hasAlias ? correction.alias() : RelationName.of(table.name()).qualified(),
+                fields);
     }
 
     private Scope scopeOf(Sides sides) {

@@ -59,7 +59,11 @@ class SecurityTest extends SecuredCluster {
     @Test
     void eachRoleAllowsOnlyItsOwnStatements(@TempDir Path folder) throws Exception {
         CLUSTER.execute(
-                0, "CREATE TABLE kept (x INTEGER)", "INSERT INTO kept VALUES (1)", "CREATE USER bo PASSWORD 'b'");
+                0,
+                "CREATE TABLE kept (x INTEGER)",
+                "INSERT INTO kept VALUES (1)",
+                "GRANT INSERT ON kept TO writer",
+                "CREATE USER bo PASSWORD 'b'");
         String bo = url(2, "bo", "b");
         List<List<String>> statements = List.of(
                 List.of(
@@ -92,10 +96,10 @@ class SecurityTest extends SecuredCluster {
                 }
                 if (level == 1) {
                     assertThat(psql(bo, "COPY kept FROM STDIN;\n3\n\\.\n").errors())
-                            .contains("needs the role writer");
+                            .contains("permission denied for table kept");
                     assertThat(Finished.tideline("load", "--url", bo, "kept", file)
                                     .errors())
-                            .contains("needs the role writer");
+                            .contains("permission denied for table kept");
                 }
                 CLUSTER.execute(0, "GRANT " + roles.get(level) + " TO bo");
                 for (String sql : statements.get(level)) {
@@ -110,7 +114,7 @@ class SecurityTest extends SecuredCluster {
                 .contains("10");
         assertFails("42501", () -> run(bo, "ALTER USER tideline PASSWORD 'mine'"));
         assertFails("42704", () -> run(bo, "GRANT owner TO bo"));
-        assertFails("0A000", () -> run(bo, "GRANT SELECT ON kept TO bo"));
+        assertFails("0A000", () -> run(bo, "GRANT SELECT (x) ON kept TO bo"));
         assertFails("42710", () -> run(bo, "CREATE USER bo"));
     }
 
@@ -134,7 +138,11 @@ class SecurityTest extends SecuredCluster {
 
     @Test
     void revokingReachesOpenBlocks() throws SQLException {
-        CLUSTER.execute(0, "CREATE TABLE held (x INTEGER)", "CREATE USER blocker PASSWORD 'b' IN ROLE writer");
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE held (x INTEGER)",
+                "GRANT INSERT ON held TO writer",
+                "CREATE USER blocker PASSWORD 'b' IN ROLE writer");
         try (StreamingClient writing = new StreamingClient(url(3, "blocker", "b"));
                 StreamingClient reading = new StreamingClient(url(4, "blocker", "b"))) {
             writing.run("BEGIN; INSERT INTO held VALUES (1)");

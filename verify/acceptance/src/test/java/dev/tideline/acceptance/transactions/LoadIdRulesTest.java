@@ -62,7 +62,7 @@ class LoadIdRulesTest extends SharedCluster {
 
     @Test
     void whoeverSendsThem() throws IOException, SQLException {
-        first.query("CREATE USER id_writer PASSWORD 'p' IN ROLE writer");
+        first.query("CREATE USER id_writer PASSWORD 'p' IN ROLE writer; GRANT INSERT ON id_a TO id_writer");
         try (var colleague = new StreamingClient(CLUSTER.url(2).replace("//tideline@", "//id_writer:p@"))) {
             colleague.run(SET + "INSERT INTO id_a VALUES (1)");
         }
