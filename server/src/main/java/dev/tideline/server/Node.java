@@ -1,6 +1,5 @@
 package dev.tideline.server;
 
-import dev.tideline.server.handover.Handover;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.CatalogSettings;
 import dev.tideline.catalog.ReplicatedCatalog;
@@ -25,9 +24,9 @@ import dev.tideline.server.console.ClusterOverview;
 import dev.tideline.server.console.Console;
 import dev.tideline.server.gateway.Gateway;
 import dev.tideline.server.gateway.WarmUp;
+import dev.tideline.server.handover.Handover;
 import dev.tideline.server.http.HttpPort;
 import dev.tideline.server.queue.QueryQueue;
-import dev.tideline.server.session.Database;
 import dev.tideline.server.spill.ClusterDisks;
 import dev.tideline.server.system.Activity;
 import dev.tideline.server.system.Metrics;

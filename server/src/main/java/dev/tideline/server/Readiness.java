@@ -1,8 +1,8 @@
 package dev.tideline.server;
 
-import dev.tideline.server.session.Database;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.columns.SqlException;
+import dev.tideline.server.session.Database;
 import dev.tideline.server.wire.SqlListener;
 import java.time.Duration;
 

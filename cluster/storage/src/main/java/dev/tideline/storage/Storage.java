@@ -11,6 +11,7 @@ import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.storage.cluster.Leases;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Pins;
 import dev.tideline.storage.cluster.Uploads;
@@ -20,6 +21,7 @@ import dev.tideline.storage.deletes.Rewrites;
 import dev.tideline.storage.disk.Intake;
 import dev.tideline.storage.disk.SegmentStore;
 import dev.tideline.storage.ingest.LoadMemory;
+import dev.tideline.storage.ingest.StagedFiles;
 import dev.tideline.storage.ingest.Staging;
 import dev.tideline.storage.ingest.WorkerUploads;
 import dev.tideline.storage.placement.Placement;
@@ -73,6 +75,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final PeerHealth peers;
     private final Pins pins;
     private final Uploads uploads;
+    private final Leases leases;
+    private final StagedFiles stagedFiles;
     private final Replicas replicas;
     private final Replicator replicator;
     private final FingerprintCalls fingerprints;
@@ -92,6 +96,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
         peers = new PeerHealth(catalog);
         pins = new Pins(transport, catalog, peers);
         uploads = new Uploads(catalog, peers, pins);
+        leases = new Leases(catalog, peers, uploads, background.pool("lease", 1));
+        stagedFiles = new StagedFiles(catalog);
         Intake intake = new Intake(store, scratch, background.pool("sync", SYNC_THREADS));
         replicas = new Replicas(
                 transport, store, intake, () -> catalog.isUp(catalog.self()), background.pool("disk", DISK_THREADS));
@@ -127,7 +133,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 memory,
                 () -> new Staging(catalog, uploads, replicator, replicas, memory));
         background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
-        background.everyBeat("watch", peers::beat, spare::sample);
+        background.everyBeat("staged", whenServing(stagedFiles::repair));
+        background.everyBeat("watch", peers::beat, leases::endIfOver, spare::sample);
         background.everyBeat("scrub", scrubber::scrub);
         background.everyBeat("preload", new Preloader(store, cache)::preload);
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
@@ -200,7 +207,13 @@ public final class Storage implements SegmentSource, AutoCloseable {
     public WriteSet begin() {
         Staging staging = new Staging(catalog, uploads, replicator, replicas, memory);
         return new WriteSet(
-                catalog, staging, memory, scratch, new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict));
+                catalog,
+                staging,
+                leases,
+                stagedFiles,
+                memory,
+                scratch,
+                new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict));
     }
 
     /** For the segments that this node makes as a worker of any node's statement. */

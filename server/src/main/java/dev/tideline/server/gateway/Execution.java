@@ -1,24 +1,23 @@
 package dev.tideline.server.gateway;
 
-import java.util.function.BooleanSupplier;
-import dev.tideline.columns.DeepStack;
-import dev.tideline.plan.Plan;
-import dev.tideline.server.resume.Recurrence;
-import dev.tideline.server.handover.OwnRun;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.dataflow.gateway.RunningQuery;
 import dev.tideline.dataflow.gateway.Tactic;
 import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.handover.OwnRun;
 import dev.tideline.server.queue.QueryCost;
 import dev.tideline.server.queue.QueryQueue;
 import dev.tideline.server.queue.Slot;
+import dev.tideline.server.resume.Recurrence;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Rows;
@@ -30,6 +29,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** One query from its planning to its end. The session's thread drives it; the query log reads it from others. */
@@ -61,7 +61,13 @@ final class Execution implements Slot.Occupant, OwnRun {
     private volatile Double firstRowMillis;
     private volatile long rowCount;
 
-    Execution(String text, Caller caller, StatementSnapshot view, QueryLog log, QueryQueue queue, BooleanSupplier leaves) {
+    Execution(
+            String text,
+            Caller caller,
+            StatementSnapshot view,
+            QueryLog log,
+            QueryQueue queue,
+            BooleanSupplier leaves) {
         this.leaves = leaves;
         this.text = shortened(text.strip());
         this.account = caller.account();

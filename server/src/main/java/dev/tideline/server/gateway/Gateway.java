@@ -1,12 +1,9 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.catalog.state.Rights;
-import dev.tideline.catalog.state.CatalogState;
-import dev.tideline.server.resume.ReadBasis;
-import dev.tideline.server.handover.OwnRun;
-import dev.tideline.server.handover.Handover;
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.MemoryBudget;
@@ -22,7 +19,10 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.explain.Explain;
 import dev.tideline.plan.explain.Hints;
+import dev.tideline.server.handover.Handover;
+import dev.tideline.server.handover.OwnRun;
 import dev.tideline.server.queue.QueryQueue;
+import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;

@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import java.util.function.BooleanSupplier;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
@@ -29,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Takes plans through the rewriter and the certifier to the engine. */
@@ -53,9 +53,7 @@ final class Queries {
         Set<String> scanned = tablesOf(plan);
         view.stageRowsOf(scanned);
         // Only a plan that reads one is walked here, since filling in takes locks and must not run out of stack midway.
-        return hasSystemTable(scanned)
-                ? system.fillIn(plan, view.names().viewer())
-                : plan;
+        return hasSystemTable(scanned) ? system.fillIn(plan, view.names().viewer()) : plan;
     }
 
     private static boolean hasSystemTable(Set<String> names) {
@@ -96,7 +94,8 @@ final class Queries {
     }
 
     /** The execution takes over the view, and closes it however the query ends. */
-    Execution start(String text, Supplier<Plan> planning, StatementSnapshot view, Caller caller, BooleanSupplier leaves) {
+    Execution start(
+            String text, Supplier<Plan> planning, StatementSnapshot view, Caller caller, BooleanSupplier leaves) {
         return start(text, planning, view, caller, false, Optional.empty(), leaves);
     }
 
@@ -108,7 +107,8 @@ final class Queries {
     /** Like {@link #start}, but workers may store the rows themselves, and then give none. */
     Execution startInto(Table table, String text, Plan plan, StatementSnapshot view, Caller caller) {
         boolean values = DeepStack.call(() -> isValues(plan));
-        return start(text, () -> plan, view, caller, false, values ? Optional.empty() : Optional.of(table), () -> false);
+        return start(
+                text, () -> plan, view, caller, false, values ? Optional.empty() : Optional.of(table), () -> false);
     }
 
     /** Like {@link #start}, with figures for each step. */

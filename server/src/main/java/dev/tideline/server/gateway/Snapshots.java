@@ -1,9 +1,9 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SqlException;
+import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
@@ -12,11 +12,14 @@ import java.time.Instant;
 
 /** A transaction's isolation: a new snapshot for each statement, or under REPEATABLE READ the first statement's for all. */
 final class Snapshots implements AutoCloseable {
+    private static final long A_MOMENT_NANOS = 5_000_000;
+
     private final Catalog catalog;
     private final Storage storage;
     private final WriteSet changes;
     private final Instant now;
     private final HeldCatalogs held;
+    private long takenAtNanos = System.nanoTime() - A_MOMENT_NANOS;
     private PinnedSnapshot repeated;
     private HeldCatalogs.Hold repeatedHold = HeldCatalogs.Hold.NONE;
 
@@ -64,7 +67,11 @@ final class Snapshots implements AutoCloseable {
                 basis,
                 caller,
                 rights,
-                state -> held.hold(rights.id(), state));
+                System.nanoTime() - takenAtNanos < A_MOMENT_NANOS,
+                state -> {
+                    takenAtNanos = System.nanoTime();
+                    return held.hold(rights.id(), state);
+                });
     }
 
     @Override

@@ -93,7 +93,8 @@ final class GuestRun implements Client {
         PortableRead read = start.read();
         Caller caller;
         try {
-            caller = Caller.standingIn(Account.named(read.user(), read.userId(), node.catalog()), read.settings(), this);
+            caller =
+                    Caller.standingIn(Account.named(read.user(), read.userId(), node.catalog()), read.settings(), this);
         } catch (SqlException _) {
             // The gateway's build knows a setting that this one does not.
             send(new RunDeclined(false));

@@ -1,8 +1,5 @@
 package dev.tideline.server.handover;
 
-import dev.tideline.server.system.Ports;
-import dev.tideline.transport.Address;
-import dev.tideline.server.session.Database.Standing;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.catalog.state.Member;
@@ -16,9 +13,12 @@ import dev.tideline.server.handover.HandoverMessage.StopRun;
 import dev.tideline.server.handover.HandoverMessage.TellPace;
 import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
+import dev.tideline.server.session.Database.Standing;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
+import dev.tideline.server.system.Ports;
 import dev.tideline.storage.Storage;
+import dev.tideline.transport.Address;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Lane;
 import dev.tideline.transport.Transport;
@@ -53,7 +53,8 @@ public final class Handover {
         int self = catalog.self();
         OwnPace pace = new OwnPace(Runtime.getRuntime().availableProcessors());
         this.transport = catalog.transport();
-        HandoverNode.Post post = (to, message) -> catalog.transport().send(to, CHANNEL, HandoverMessage.CODEC.encode(message));
+        HandoverNode.Post post =
+                (to, message) -> catalog.transport().send(to, CHANNEL, HandoverMessage.CODEC.encode(message));
         this.node = new HandoverNode(
                 catalog,
                 post,
@@ -108,7 +109,11 @@ public final class Handover {
             case StopRun(long run) -> guests.stop(run);
             case RunNews news -> remote.receive(from, news);
             case AskPace _ ->
-                node.post().send(from, new TellPace(node.pace().lateNanos(), node.pace().isSlow(), isServing.getAsBoolean()));
+                node.post()
+                        .send(
+                                from,
+                                new TellPace(
+                                        node.pace().lateNanos(), node.pace().isSlow(), isServing.getAsBoolean()));
             case TellPace pace -> node.helpers().heard(from, pace);
             case KeepVersions(List<Long> versions) -> node.kept().wish(from, versions);
         }
@@ -162,16 +167,21 @@ public final class Handover {
     private void notePace(long lateNanos, long processorNanos, boolean isRoundDue) {
         boolean wasSlow = node.pace().isSlow();
         node.pace().woke(lateNanos, processorNanos);
-        boolean hasWork = node.pace().isSuspect() || !remote.isEmpty() || node.helpers().isWatchingAny();
+        boolean hasWork =
+                node.pace().isSuspect() || !remote.isEmpty() || node.helpers().isWatchingAny();
         // On the network thread, so that no round passes while answers lie unread.
         if (isRoundDue && hasWork && roundPending.compareAndSet(false, true)) {
             transport.execute(() -> {
                 roundPending.set(false);
-                node.helpers().beginRound(remote.coordinators(), peer -> node.post().send(peer, new AskPace()));
+                node.helpers()
+                        .beginRound(remote.coordinators(), peer -> node.post().send(peer, new AskPace()));
             });
         }
         if (wasSlow != node.pace().isSlow()) {
-            LOG.info(wasSlow ? "This node is no longer slow" : "This node is slow: it gets too little of its processors");
+            LOG.info(
+                    wasSlow
+                            ? "This node is no longer slow"
+                            : "This node is slow: it gets too little of its processors");
         }
     }
 

@@ -30,7 +30,8 @@ final class HandoverWarmUp {
         List<Column> columns = List.of(new Column("k", Type.BIGINT, false));
         RowEncoding text = new RowEncoding(List.of(), "UTC");
         PortableRead read = new PortableRead("", 0, List.of(), "", List.of(), text);
-        QueryTicket ticket = new TicketSeal(1, Tip.NONE).sign(new QueryTicket(new ReadBasis(0, 0, 0, 0), List.of(), ""), read);
+        QueryTicket ticket =
+                new TicketSeal(1, Tip.NONE).sign(new QueryTicket(new ReadBasis(0, 0, 0, 0), List.of(), ""), read);
         for (HandoverMessage message : List.of(
                 new StartRun(0, read, ticket, false, 0),
                 new RunNews(0, 0, new RunOpened(columns, ticket, Recurrence.SAME_ROWS)))) {
@@ -41,7 +42,8 @@ final class HandoverWarmUp {
                 LongStream.range(0, ROWS).mapToObj(k -> List.of(k * k * k)).toList());
         for (int i = 0; i < BATCHES; i++) {
             try (DeliveredRows delivered = new DeliveredRows(Recurrence.SAME_ROWS, folder)) {
-                RowPages pages = new RowPages(columns, text, new Statement.Empty(), page -> EncodedRows.admitted(page, delivered));
+                RowPages pages = new RowPages(
+                        columns, text, new Statement.Empty(), page -> EncodedRows.admitted(page, delivered));
                 pages.write(batch);
                 pages.flush();
             }

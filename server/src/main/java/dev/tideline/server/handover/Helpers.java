@@ -128,7 +128,9 @@ final class Helpers {
     }
 
     synchronized long slowForNanos(int node) {
-        return node == self ? own.slowForNanos() : peers.get(node) instanceof Peer peer ? peer.roundsSlow * ROUND_NANOS : 0;
+        return node == self
+                ? own.slowForNanos()
+                : peers.get(node) instanceof Peer peer ? peer.roundsSlow * ROUND_NANOS : 0;
     }
 
     synchronized long silentForNanos(int node) {

@@ -73,7 +73,8 @@ final class KeptSnapshots {
     boolean has(long version) {
         return version >= copy.version()
                 || kept.containsKey(version)
-                || (kept.floorKey(version) instanceof Long floor && copy.tip(floor + 1).isPresent());
+                || (kept.floorKey(version) instanceof Long floor
+                        && copy.tip(floor + 1).isPresent());
     }
 
     Optional<Tip> tip(long version) {
@@ -90,7 +91,8 @@ final class KeptSnapshots {
             checkpoints.put(latest.version(), now);
         }
         checkpoints.values().removeIf(seen -> now - seen > TICKS_KEPT);
-        wishes.entrySet().removeIf(wish -> wish.getKey() != self && now - wish.getValue().tick() > TICKS_KEPT);
+        wishes.entrySet()
+                .removeIf(wish -> wish.getKey() != self && now - wish.getValue().tick() > TICKS_KEPT);
 
         Set<Long> wanted = new HashSet<>();
         wishes.values().forEach(wish -> wanted.addAll(wish.versions()));
@@ -114,7 +116,8 @@ final class KeptSnapshots {
         Map<List<Long>, Long> weighed = new HashMap<>();
         long bytes = 0;
         History later = latest;
-        for (History history : kept.headMap(latest.version(), false).descendingMap().values()) {
+        for (History history :
+                kept.headMap(latest.version(), false).descendingMap().values()) {
             List<Long> pair = List.of(history.version(), later.version());
             long weight =
                     weights.get(pair) instanceof Long known ? known : Footprint.dropped(history.state(), later.state());

@@ -8,7 +8,6 @@ import dev.tideline.server.resume.DeliveredRows;
 import dev.tideline.server.resume.MovePolicy;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.ReadBasis;
-import dev.tideline.server.resume.Recurrence;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.RowEncoding;
 import dev.tideline.server.session.Rows;

@@ -150,7 +150,8 @@ final class RelayedRead implements AutoCloseable {
             }
             // Another node's shortage, or its lack of voters, need not be this one's.
             if (first instanceof RunFailed failed
-                    && (coordinator == node.self() || !SqlState.isTrouble(failed.state().code()))) {
+                    && (coordinator == node.self()
+                            || !SqlState.isTrouble(failed.state().code()))) {
                 throw error(failed);
             }
             if (isOptional && !(first instanceof RunLost) && !first.equals(new RunDeclined(false))) {
@@ -174,7 +175,9 @@ final class RelayedRead implements AutoCloseable {
         }
         if (ticket.basis().version() != ReadBasis.LATEST) {
             for (int standby : ticket.standbys()) {
-                if (standby != self && !tried.contains(standby) && node.catalog().isUp(standby)) {
+                if (standby != self
+                        && !tried.contains(standby)
+                        && node.catalog().isUp(standby)) {
                     helpersAsked++;
                     return OptionalInt.of(standby);
                 }
@@ -222,15 +225,18 @@ final class RelayedRead implements AutoCloseable {
         return isSafe
                 && !isSettled
                 && MovePolicy.leavesSlowNode(slow, current.ageNanos())
-                && (ticket.basis().version() == ReadBasis.LATEST || node.kept().has(ticket.basis().version()))
-                && ((!node.pace().isSlow() && !tried.contains(node.self())) || node.helpers().hasAny(tried));
+                && (ticket.basis().version() == ReadBasis.LATEST
+                        || node.kept().has(ticket.basis().version()))
+                && ((!node.pace().isSlow() && !tried.contains(node.self()))
+                        || node.helpers().hasAny(tried));
     }
 
     private void countLoss() {
         if (++losses > MovePolicy.MOST_LOSSES) {
             throw new SqlException(
                     SqlState.UNREACHABLE,
-                    "%d nodes in turn were lost while they ran this query, so it is given to no other.".formatted(losses));
+                    "%d nodes in turn were lost while they ran this query, so it is given to no other."
+                            .formatted(losses));
         }
     }
 

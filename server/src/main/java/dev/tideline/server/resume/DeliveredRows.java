@@ -63,8 +63,7 @@ public final class DeliveredRows implements AutoCloseable {
 
     /** Whether another run is sure to be of use. */
     public boolean isSureToResume() {
-        return count == 0
-                || (logFailure == null && recurrence.isSure());
+        return count == 0 || (logFailure == null && recurrence.isSure());
     }
 
     /** The rows that follow are a new run's, from its first. */

@@ -57,7 +57,8 @@ final class ScratchQueue {
 
     void add(byte[] bytes, int from, int length) throws IOException {
         long needed = (long) Integer.BYTES + length;
-        if (chunks.isEmpty() || chunks.getLast().used + needed > chunks.getLast().bytes.byteSize()) {
+        if (chunks.isEmpty()
+                || chunks.getLast().used + needed > chunks.getLast().bytes.byteSize()) {
             chunks.add(new Chunk(memory.allocate(Math.max(needed, nextChunkBytes))));
             nextChunkBytes = Math.min(2 * nextChunkBytes, LARGEST_CHUNK_BYTES);
         }

@@ -1,11 +1,11 @@
 package dev.tideline.server.session;
 
-import java.util.Optional;
-import dev.tideline.server.resume.Recurrence;
-import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.columns.SqlState;
+import dev.tideline.server.resume.QueryTicket;
+import dev.tideline.server.resume.Recurrence;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.io.InputStream;
+import java.util.Optional;
 
 /** What a session needs of its connection. */
 public interface Client {

@@ -1,12 +1,12 @@
 package dev.tideline.server.session;
 
-import java.time.Duration;
-import java.util.Map;
-import java.util.List;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.server.access.Account;
 import dev.tideline.storage.WriteSet;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 
 /** The cluster, as a session sees it. Thread-safe. */
 public interface Database {

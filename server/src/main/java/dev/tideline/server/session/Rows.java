@@ -1,6 +1,5 @@
 package dev.tideline.server.session;
 
-import java.util.function.Supplier;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Column;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /** A result that is being read. It ends in null only if it is final; any other end is an exception, every time. */
 public final class Rows implements AutoCloseable {

@@ -1,14 +1,14 @@
 package dev.tideline.server.session;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
 import dev.tideline.server.access.SearchPath;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

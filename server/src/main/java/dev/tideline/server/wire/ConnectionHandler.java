@@ -125,7 +125,10 @@ final class ConnectionHandler implements StalledClients.Reader, AutoCloseable {
     private void answerAll(BusyClients turnstile) throws IOException {
         sendReady();
         for (WireMessage message = nextMessage(); message.type() != 'X'; message = nextMessage()) {
-            if (message.type() == Memento.TYPE && idle && session.status() == Session.Status.IDLE && mementos.isPresent()) {
+            if (message.type() == Memento.TYPE
+                    && idle
+                    && session.status() == Session.Status.IDLE
+                    && mementos.isPresent()) {
                 restore(message);
                 continue;
             }

@@ -5,8 +5,8 @@ import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.TextVector;
-import dev.tideline.columns.text.ValueText;
 import dev.tideline.columns.Zone;
+import dev.tideline.columns.text.ValueText;
 import dev.tideline.server.resume.DeliveredRows;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -77,10 +77,12 @@ public final class EncodedRows {
             Cancellation.check();
             int code = messages.codes()[row];
             int body = page.offsets()[code] + HEADER_BYTES + Short.BYTES;
-            WireMessage message = new WireMessage('D', Arrays.copyOfRange(page.bytes(), body, page.offsets()[code + 1]));
+            WireMessage message =
+                    new WireMessage('D', Arrays.copyOfRange(page.bytes(), body, page.offsets()[code + 1]));
             List<@Nullable Object> values = new ArrayList<>();
             for (Column column : columns) {
-                values.add(message.textValue() instanceof String text ? ValueText.parse(column.type(), text, zone) : null);
+                values.add(
+                        message.textValue() instanceof String text ? ValueText.parse(column.type(), text, zone) : null);
             }
             decoded.add(values);
         }

@@ -1,10 +1,10 @@
 package dev.tideline.server.wire;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Which values are binary. No code means all text, and one code speaks for all. */
 record FormatCodes(boolean[] binary) {

@@ -1,6 +1,5 @@
 package dev.tideline.server.wire;
 
-import dev.tideline.server.wire.Memento.ResultHeading;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
@@ -9,6 +8,7 @@ import dev.tideline.columns.Zone;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Session;
 import dev.tideline.server.session.Signature;
+import dev.tideline.server.wire.Memento.ResultHeading;
 import dev.tideline.sql.Planner.Parameter;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
@@ -21,7 +21,6 @@ import java.util.function.LongConsumer;
 /** A parsed statement. It is planned afresh for every execution, with that one's values and snapshot. */
 final class Prepared {
     record Description(List<WireType> parameters, Optional<List<Column>> columns) {}
-
 
     /** Drivers prepare the statement again when they get this error. */
     static final String RESULT_CHANGED = "cached plan must not change result type";
@@ -138,7 +137,9 @@ final class Prepared {
     void checkResult(List<Column> columns) {
         List<ResultHeading> now = asDescribed(columns).stream()
                 .map(column -> new ResultHeading(
-                        column.name(), WireType.of(column.type()).oid, column.type().modifier()))
+                        column.name(),
+                        WireType.of(column.type()).oid,
+                        column.type().modifier()))
                 .toList();
         if (result == null) {
             promise(now);

@@ -1,24 +1,24 @@
 package dev.tideline.server.wire;
 
-import java.util.Objects;
-import dev.tideline.columns.SqlException;
-import dev.tideline.server.session.RowEncoding;
-import dev.tideline.server.resume.Recurrence;
-import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
 import dev.tideline.server.copy.RecordWriter;
+import dev.tideline.server.resume.QueryTicket;
+import dev.tideline.server.resume.Recurrence;
 import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.Client;
 import dev.tideline.server.session.Interruption;
+import dev.tideline.server.session.RowEncoding;
 import dev.tideline.server.session.Rows;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -91,8 +91,8 @@ final class Replies implements Client {
         if (!ticket.isSigned()) {
             throw new SqlException(SqlState.NO_PRIVILEGE, "This ticket is not signed.");
         }
-        brought = Optional.of(
-                new QueryTicket(Objects.requireNonNull(ticket.basis()), List.copyOf(ticket.standbys()), ticket.signature()));
+        brought = Optional.of(new QueryTicket(
+                Objects.requireNonNull(ticket.basis()), List.copyOf(ticket.standbys()), ticket.signature()));
     }
 
     /** From any thread: the result that is being sent. */

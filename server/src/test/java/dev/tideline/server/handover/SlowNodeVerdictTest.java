@@ -67,8 +67,9 @@ class SlowNodeVerdictTest {
         OwnPace pace = calm();
         sleeps(pace, 10, (slow >> node & 1) * 80, 0);
         Helpers helpers = new Helpers(node, pace);
-        List<Integer> ring =
-                IntStream.range(1, nodes).mapToObj(step -> (node + step) % nodes).toList();
+        List<Integer> ring = IntStream.range(1, nodes)
+                .mapToObj(step -> (node + step) % nodes)
+                .toList();
         helpers.chooseFrom(ring);
         helpers.beginRound(Set.of(), peer -> helpers.heard(peer, new TellPace(0, (slow >> peer & 1) == 1, true)));
         return helpers;

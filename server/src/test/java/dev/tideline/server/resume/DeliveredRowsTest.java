@@ -36,7 +36,8 @@ class DeliveredRowsTest {
                             shuffled(answer, random).subList(0, first),
                             shuffled(answer, random).subList(0, second),
                             shuffled(answer, random));
-                    assertThat(client.stream().sorted()).isEqualTo(answer.stream().sorted().toList());
+                    assertThat(client.stream().sorted())
+                            .isEqualTo(answer.stream().sorted().toList());
                 }
             }
         }
@@ -121,7 +122,9 @@ class DeliveredRowsTest {
     }
 
     private static List<String> rows(int count, int different) {
-        return IntStream.range(0, count).mapToObj(row -> "row " + row % different).toList();
+        return IntStream.range(0, count)
+                .mapToObj(row -> "row " + row % different)
+                .toList();
     }
 
     private static List<String> shuffled(List<String> rows, Random random) {

@@ -1,6 +1,5 @@
 package dev.tideline.catalog.copy;
 
-import java.util.Optional;
 import dev.tideline.catalog.fence.Position;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.state.CatalogState;
@@ -10,6 +9,7 @@ import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Tip;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;

@@ -29,6 +29,17 @@ record SegmentIndex(PSortedMap<Long, Block> blocks) {
                     sorted.stream().mapToInt(Listing::partition).toArray());
         }
 
+        /** Takes an id that it lacks. */
+        Block plus(Listing added) {
+            int at = -Arrays.binarySearch(ids, added.id()) - 1;
+            Block grown = new Block(Arrays.copyOf(ids, ids.length + 1), Arrays.copyOf(partitions, ids.length + 1));
+            System.arraycopy(ids, at, grown.ids, at + 1, ids.length - at);
+            System.arraycopy(partitions, at, grown.partitions, at + 1, ids.length - at);
+            grown.ids[at] = added.id();
+            grown.partitions[at] = added.partition();
+            return grown;
+        }
+
         Stream<Listing> listings() {
             Listing[] all = new Listing[ids.length];
             Arrays.setAll(all, index -> new Listing(ids[index], partitions[index]));
@@ -46,6 +57,14 @@ record SegmentIndex(PSortedMap<Long, Block> blocks) {
     SegmentIndex with(Stream<Listing> changes) {
         List<Listing> sorted =
                 changes.sorted(Comparator.comparingLong(Listing::id)).toList();
+        // A small commit adds one id, many times a second, on every node.
+        if (sorted.size() == 1
+                && sorted.getFirst().partition() != ABSENT
+                && blocks.floorEntry(sorted.getFirst().id()) instanceof Map.Entry<Long, Block> block
+                && block.getValue().ids().length < BLOCK_IDS
+                && partition(sorted.getFirst().id()) == ABSENT) {
+            return new SegmentIndex(blocks.plus(block.getKey(), block.getValue().plus(sorted.getFirst())));
+        }
         SegmentIndex index = this;
         for (int from = 0, to = 0; from < sorted.size(); from = to) {
             Long next = index.blocks.higherKey(sorted.get(from).id());

@@ -1,0 +1,88 @@
+package dev.tideline.columns.table;
+
+import dev.tideline.columns.Droppable;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of some pages together, each part worked out when it is first wanted. A table's snapshots share that of its
+ * partitions for as long as only its fresh segments change, so a small commit costs the next query nothing that grows with
+ * the table. Thread-safe.
+ */
+final class PageSums {
+    record Totals(int segments, long rows, long deletedRows, long bytes, int pages, long pageBytes, long summaries) {}
+
+    private final List<List<SegmentPage>> lists;
+    private final Droppable<Map<Integer, Summary>> summaries = new Droppable<>();
+    private final Droppable<Map<Integer, ZoneMaps>> marks = new Droppable<>();
+    private volatile @Nullable List<SegmentPage> pages;
+    private volatile @Nullable Totals totals;
+
+    PageSums(List<List<SegmentPage>> lists) {
+        this.lists = lists;
+    }
+
+    List<SegmentPage> pages() {
+        List<SegmentPage> known = pages;
+        if (known == null) {
+            known = lists.stream().flatMap(List::stream).toList();
+            pages = known;
+        }
+        return known;
+    }
+
+    Summary summary(int column) {
+        return summaries.get(ConcurrentHashMap::new).computeIfAbsent(column, _ -> summarise(pages().stream(), column));
+    }
+
+    /** The bounds of each of the {@link #pages}. */
+    ZoneMaps marks(int column) {
+        ColumnStatistics whole = summary(column).merged();
+        return marks.get(ConcurrentHashMap::new)
+                .computeIfAbsent(
+                        column,
+                        _ -> ZoneMaps.of(
+                                whole,
+                                pages().stream()
+                                        .map(page -> page.statistics(column))
+                                        .toArray(ColumnStatistics[]::new)));
+    }
+
+    Totals totals() {
+        Totals known = totals;
+        if (known == null) {
+            known = add();
+            totals = known;
+        }
+        return known;
+    }
+
+    static Summary summarise(Stream<SegmentPage> pages, int column) {
+        return pages.map(page -> page.summary(column)).reduce(Summary.NONE, Summary::plus);
+    }
+
+    private Totals add() {
+        int segments = 0;
+        long rows = 0;
+        long deleted = 0;
+        long bytes = 0;
+        int count = 0;
+        long pageBytes = 0;
+        long summarised = 0;
+        for (List<SegmentPage> list : lists) {
+            for (SegmentPage page : list) {
+                segments += page.size();
+                rows += page.rows();
+                deleted += page.deletedRows();
+                bytes += page.bytes();
+                count++;
+                summarised += page.summaryCount();
+                pageBytes += page.encoded().length;
+            }
+        }
+        return new Totals(segments, rows, deleted, bytes, count, pageBytes, summarised);
+    }
+}
