@@ -1,5 +1,11 @@
 package dev.tideline.server.console;
 
+import dev.tideline.server.wire.WireMessage;
+import dev.tideline.server.wire.Memento;
+import dev.tideline.server.resume.Recurrence;
+import dev.tideline.server.resume.QueryTicket;
+import java.util.Base64;
+import java.util.Optional;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.gateway.Progress;
 import dev.tideline.server.session.BoundsReport;
@@ -30,8 +36,12 @@ final class Browser implements Client {
     private long rows;
     private long reportedAt = System.nanoTime() - REPORT_NANOS;
     private boolean gone;
+    private boolean wantsTickets;
+    private Optional<QueryTicket> brought;
 
-    Browser(OutputStream out) {
+    /** @param ticket as it was sent to the page, if that has lost its node in the middle of this script */
+    Browser(OutputStream out, Optional<String> ticket) {
+        this.brought = ticket.map(Browser::readTicket);
         this.out = out;
     }
 
@@ -39,6 +49,39 @@ final class Browser implements Client {
         progress = statement;
         bounds = itsBounds;
         rows = 0;
+    }
+
+    /** Several queries would share a transaction, which no ticket covers. */
+    void giveTickets(boolean hasOneQuery) {
+        wantsTickets = hasOneQuery;
+    }
+
+    @Override
+    public boolean wantsTickets() {
+        return wantsTickets;
+    }
+
+    /** The page keeps only the first rows, so it can join two runs only if they give the same ones. */
+    @Override
+    public void ticket(QueryTicket ticket, Recurrence recurrence) {
+        if (ticket.isSigned() && recurrence == Recurrence.SAME_ROWS) {
+            send("ticket", Base64.getEncoder().encodeToString(new Memento.ReadBegun(ticket, recurrence).message().body()));
+        }
+    }
+
+    @Override
+    public Optional<QueryTicket> takeTicket() {
+        Optional<QueryTicket> taken = brought;
+        brought = Optional.empty();
+        return taken;
+    }
+
+    private static QueryTicket readTicket(String text) {
+        if (Memento.read(new WireMessage(Memento.TYPE, Base64.getDecoder().decode(text))) instanceof Memento.ReadBegun read
+                && read.ticket() != null) {
+            return read.ticket().fromOutside();
+        }
+        throw new IllegalArgumentException("no ticket");
     }
 
     void count(int more) {

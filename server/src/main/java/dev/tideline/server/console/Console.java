@@ -1,5 +1,6 @@
 package dev.tideline.server.console;
 
+import java.util.Optional;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import dev.tideline.catalog.state.User.Role;
@@ -68,13 +69,22 @@ public final class Console {
         } else if (!isText(sql)) {
             HttpPort.reply(exchange, HttpURLConnection.HTTP_BAD_REQUEST, "The SQL must be UTF-8, with no zero byte.");
         } else {
+            Browser browser;
+            try {
+                browser = new Browser(
+                        exchange.getResponseBody(),
+                        Optional.ofNullable(exchange.getRequestHeaders().getFirst("Tideline-Ticket")));
+            } catch (SqlException | IllegalArgumentException _) {
+                HttpPort.reply(exchange, HttpURLConnection.HTTP_BAD_REQUEST, "That is no ticket.");
+                return;
+            }
             begin(exchange, "application/x-ndjson", 0);
             Script.Mode mode = switch (exchange.getRequestURI().getQuery()) {
                 case "explain" -> Script.Mode.EXPLAIN;
                 case "analyze" -> Script.Mode.ANALYZE;
                 case null, default -> Script.Mode.RUN;
             };
-            new Script(new Browser(exchange.getResponseBody()), mode, shares)
+            new Script(browser, mode, shares)
                     .run(new String(sql, StandardCharsets.UTF_8), database, account);
         }
     }

@@ -1,5 +1,6 @@
 package dev.tideline.server.console;
 
+import dev.tideline.server.wire.EncodedRows;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
@@ -75,6 +76,7 @@ final class Script {
         List<Statements.Part> parts = Statements.locate(sql);
         List<Request> requests = parts.stream().map(this::parse).toList();
         browser.send("reads", requests.stream().allMatch(Script::onlyReads));
+        browser.giveTickets(requests.stream().filter(request -> request.statement() instanceof Statement.Query).count() == 1);
         String tag = "";
         for (int index = 0; index < parts.size(); index++) {
             offset = parts.get(index).offset();
@@ -111,7 +113,7 @@ final class Script {
         String text = part.text();
         Statement statement = part.parse();
         if (mode == Mode.RUN || statement instanceof Statement.SetSetting) {
-            return new Request(text, statement, List.of());
+            return new Request(text, statement, List.of()).inFormats(List.of());
         }
         Statement.Query query = switch (statement) {
             case Statement.Query plain -> plain;
@@ -160,6 +162,9 @@ final class Script {
         rowsLeft = MOST_ROWS;
         charactersLeft = MOST_CHARACTERS;
         for (Batch batch = rows.next(Batch.USUAL_ROWS); batch != null; batch = rows.next(Batch.USUAL_ROWS)) {
+            if (rows.encoding().isPresent() && rowsLeft > 0 && charactersLeft > 0) {
+                batch = EncodedRows.decode(batch, rows.columns(), zone);
+            }
             List<List<String>> texts = new ArrayList<>();
             for (int row = 0; row < batch.size() && rowsLeft > 0 && charactersLeft > 0; row++, rowsLeft--) {
                 texts.add(texts(rows.columns(), batch.row(row), zone));

@@ -98,6 +98,7 @@ public final class Gateway implements Database {
                 basis,
                 caller,
                 rights,
+                false,
                 state -> held.hold(rights.id(), state));
         return start(request, view, caller, () -> false);
     }

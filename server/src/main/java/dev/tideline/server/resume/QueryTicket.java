@@ -1,5 +1,8 @@
 package dev.tideline.server.resume;
 
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.SqlException;
+import java.util.Objects;
 import java.util.List;
 
 /**
@@ -11,5 +14,13 @@ import java.util.List;
 public record QueryTicket(ReadBasis basis, List<Integer> standbys, String signature) {
     public boolean isSigned() {
         return !signature.isEmpty();
+    }
+
+    /** For one that a client has brought. Only the lack of a signature tells one that has never left, and is trusted. */
+    public QueryTicket fromOutside() {
+        if (basis == null || signature == null || !isSigned() || standbys.stream().anyMatch(Objects::isNull)) {
+            throw new SqlException(SqlState.NO_PRIVILEGE, "This is no ticket that a node has signed.");
+        }
+        return this;
     }
 }

@@ -68,8 +68,8 @@ public final class EncodedRows {
         }
     }
 
-    /** The values of DataRows that are all text, for a FETCH that wants another form than its cursor began with. */
-    static Batch decode(Batch rows, List<Column> columns, Zone zone) {
+    /** The values of DataRows that are all text, for the console, or a FETCH that wants another form than its cursor's. */
+    public static Batch decode(Batch rows, List<Column> columns, Zone zone) {
         TextVector messages = (TextVector) rows.column(0);
         Dictionary page = messages.dictionary();
         List<List<@Nullable Object>> decoded = new ArrayList<>();

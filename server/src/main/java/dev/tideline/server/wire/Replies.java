@@ -86,13 +86,8 @@ final class Replies implements Client {
         return taken;
     }
 
-    /** Only the lack of a signature tells a ticket that has never left the cluster, and is trusted. */
     void bring(QueryTicket ticket) {
-        if (!ticket.isSigned()) {
-            throw new SqlException(SqlState.NO_PRIVILEGE, "This ticket is not signed.");
-        }
-        brought = Optional.of(new QueryTicket(
-                Objects.requireNonNull(ticket.basis()), List.copyOf(ticket.standbys()), ticket.signature()));
+        brought = Optional.of(ticket.fromOutside());
     }
 
     /** From any thread: the result that is being sent. */

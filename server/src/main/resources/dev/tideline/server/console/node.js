@@ -17,8 +17,8 @@ function pointTo(sql, offset) {
 }
 
 /** Calls the handler named by each line of news. Returns only if the node said "final", and then its command tag. */
-export async function runSql(sql, mode = 'run', handlers = {}, signal) {
-  const response = await request(`sql?${mode}`, { method: 'POST', body: sql, signal });
+export async function runSql(sql, mode = 'run', handlers = {}, signal, ticket) {
+  const response = await request(`sql?${mode}`, { method: 'POST', body: sql, signal, headers: ticket ? { 'Tideline-Ticket': ticket } : {} });
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let rest = '';
   for (let part = await reader.read(); !part.done; part = await reader.read()) {

@@ -1,7 +1,7 @@
 // Runs the editor's text, and keeps the result's status true.
 
 import { byId, coalesced, count, duration, html, number } from './dom.js';
-import { runSql } from './node.js';
+import { runAndResume } from './resume.js';
 import { chosenText } from './editor.js';
 import { drawBounds } from './bounds.js';
 import { drawChart } from './chart.js';
@@ -101,7 +101,7 @@ async function run(mode) {
   setRunning(new AbortController());
   const clock = setInterval(redraw, 100);
   try {
-    succeed(mode, await runSql(chosenText(), mode, handlers, cancel.signal));
+    succeed(mode, await runAndResume(chosenText(), mode, handlers, cancel.signal));
   } catch (failure) {
     fail(failure);
   } finally {

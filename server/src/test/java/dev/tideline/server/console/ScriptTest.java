@@ -1,5 +1,6 @@
 package dev.tideline.server.console;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.server.access.Account;
@@ -32,7 +33,7 @@ class ScriptTest {
 
     private String run(int values) throws IOException {
         var out = new ByteArrayOutputStream();
-        new Script(new Browser(out), Script.Mode.RUN, syntaxTrees)
+        new Script(new Browser(out, Optional.empty()), Script.Mode.RUN, syntaxTrees)
                 .run("SELECT 1 IN (" + "1,".repeat(values) + ")", null, Account.BUILT_IN);
         return out.toString(StandardCharsets.UTF_8);
     }

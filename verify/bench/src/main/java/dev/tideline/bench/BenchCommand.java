@@ -1,5 +1,6 @@
 package dev.tideline.bench;
 
+import dev.tideline.bench.gateway.GatewayCommand;
 import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.control.MembersCommand;
 import dev.tideline.bench.control.SegmentsCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Option;
         name = "bench",
         subcommands = {
             DayCommand.class,
+            GatewayCommand.class,
             KernelsCommand.class,
             LargeCommand.class,
             MembersCommand.class,

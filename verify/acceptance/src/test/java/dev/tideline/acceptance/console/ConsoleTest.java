@@ -222,6 +222,22 @@ class ConsoleTest {
     }
 
     @Test
+    void aResultThatIsCutOffGoesOnAtTheSameAddress() {
+        page.script("""
+                const whole = window.fetch;
+                window.fetch = async (address, options) => {
+                  if (!address.includes('/sql')) return whole(address, options);
+                  window.fetch = whole;
+                  const lines = (await (await whole(address, options)).text()).split('\\n');
+                  const firstRows = lines.findIndex(line => line.startsWith('{"rows"'));
+                  return new Response(lines.slice(0, firstRows + 1).join('\\n') + '\\n');
+                };""");
+        page.run("SELECT i, random(), now() FROM generate_series(1, 9000) g (i)");
+        page.await("#state", "Final");
+        assertThat(page.text("#summary")).startsWith("9,000 rows ·");
+    }
+
+    @Test
     @Order(Integer.MAX_VALUE)
     void aGatewayThatDiesLeavesTheResultIncomplete() {
         cluster.pause(holders);

@@ -35,6 +35,7 @@ public final class DrillWorkload {
     private final SplittableRandom seeds;
     private final SplittableRandom blockSeeds;
     private final SplittableRandom selectSeeds;
+    private final SplittableRandom roamingSeeds;
     private final AtomicInteger nextWrite = new AtomicInteger(Load.BASE.size());
     private final Queue<String> dropped = new ConcurrentLinkedQueue<>();
     private final List<CompletableFuture<Void>> running = new ArrayList<>();
@@ -54,6 +55,7 @@ public final class DrillWorkload {
         this.seeds = new SplittableRandom(seed);
         this.blockSeeds = new SplittableRandom(~seed);
         this.selectSeeds = new SplittableRandom(Long.reverse(seed));
+        this.roamingSeeds = new SplittableRandom(Long.reverseBytes(seed));
     }
 
     /** Creates and fills the tables, which must not exist, and starts the clients. */
@@ -75,6 +77,11 @@ public final class DrillWorkload {
             repeat(Duration.ofMillis(700), random -> read(team, anyCensus(random), random));
         }
         repeat(Duration.ofSeconds(2), this::useScratchTable);
+        repeat(
+                Duration.ofMillis(200),
+                () -> stopping,
+                roamingSeeds.split(),
+                random -> client.readAndResume(random.nextInt(nodes), anyQuery(random), anySettings(random)));
         SelectWriter selects = new SelectWriter(client, nextWrite, dropped);
         for (int each = 0; each < SELECT_WRITERS; each++) {
             repeat(Duration.ofSeconds(1), () -> stopping, selectSeeds.split(), selects::write);

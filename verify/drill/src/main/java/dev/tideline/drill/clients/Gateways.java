@@ -1,5 +1,6 @@
 package dev.tideline.drill.clients;
 
+import dev.tideline.cli.client.RoamingClient;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.drill.history.Call;
@@ -78,6 +79,17 @@ public final class Gateways {
                         progress.completed = true;
                     }
                 });
+            }
+        });
+    }
+
+    /** Like {@link #run}, for a read that goes on elsewhere if its node slows or dies. */
+    Call runAndResume(int node, String settings, String sql, Consumer<String[]> rows) {
+        return attempt(node, progress -> {
+            try (RoamingClient client = new RoamingClient(List.of(progress.url))) {
+                progress.sending();
+                client.run(settings + "; " + sql, rows::accept);
+                progress.completed = true;
             }
         });
     }

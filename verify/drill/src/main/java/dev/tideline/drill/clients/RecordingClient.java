@@ -1,5 +1,7 @@
 package dev.tideline.drill.clients;
 
+import java.util.function.Consumer;
+import java.util.function.Function;
 import static java.util.stream.Collectors.joining;
 
 import dev.tideline.drill.history.Answer;
@@ -39,9 +41,17 @@ record RecordingClient(Gateways gateways, Recorder recorder) {
     }
 
     Call read(int node, ModelQuery query, String settings) {
+        return read(query, settings, rows -> gateways.run(node, settings, query.sql(), rows));
+    }
+
+    /** As the shell does, which carries on through another node. Its runs together must be one answer. */
+    Call readAndResume(int node, ModelQuery query, String settings) {
+        return read(query, settings, rows -> gateways.runAndResume(node, settings, query.sql(), rows));
+    }
+
+    private Call read(ModelQuery query, String settings, Function<Consumer<String[]>, Call> how) {
         List<String> rows = new ArrayList<>();
-        Call call = gateways.run(
-                node, settings, query.sql(), values -> rows.add(query.shape().line(rows.size(), values)));
+        Call call = how.apply(values -> rows.add(query.shape().line(rows.size(), values)));
         Answer answer = Answer.of(rows);
         boolean digestSuffices = call.succeeded() && query.shape() != Shape.CENSUS && rows.size() > MOST_ROWS_KEPT;
         recorder.add(new Event.Read(call, query, settings, digestSuffices ? answer.withoutRows() : answer));
