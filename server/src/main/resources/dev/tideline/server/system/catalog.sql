@@ -1,22 +1,29 @@
 -- PostgreSQL's names for what the system tables know. Each statement has the form CREATE VIEW name AS query.
 
 CREATE VIEW system.types AS
-SELECT * FROM (VALUES
-    ('boolean', 16, 'bool', 'boolean', 1, 'B', NULL),
-    ('smallint', 21, 'int2', 'smallint', 2, 'N', 16),
-    ('integer', 23, 'int4', 'integer', 4, 'N', 32),
-    ('bigint', 20, 'int8', 'bigint', 8, 'N', 64),
-    ('real', 700, 'float4', 'real', 4, 'N', 24),
-    ('double', 701, 'float8', 'double precision', 8, 'N', 53),
-    ('decimal', 1700, 'numeric', 'numeric', -1, 'N', NULL),
-    ('text', 25, 'text', 'text', -1, 'S', NULL),
-    ('varchar', 1043, 'varchar', 'character varying', -1, 'S', NULL),
-    ('name', 19, 'name', 'name', 64, 'S', NULL),
-    ('date', 1082, 'date', 'date', 4, 'D', NULL),
-    ('timestamp', 1114, 'timestamp', 'timestamp without time zone', 8, 'D', NULL),
-    ('timestamptz', 1184, 'timestamptz', 'timestamp with time zone', 8, 'D', NULL),
-    ('interval', 1186, 'interval', 'interval', 16, 'T', NULL)
-) t (kind, oid, short_name, long_name, bytes, category, bits);
+WITH plain (kind, oid, short_name, long_name, bytes, category, bits, array_oid) AS (VALUES
+    ('boolean', 16, 'bool', 'boolean', 1, 'B', NULL, 1000),
+    ('smallint', 21, 'int2', 'smallint', 2, 'N', 16, 1005),
+    ('integer', 23, 'int4', 'integer', 4, 'N', 32, 1007),
+    ('bigint', 20, 'int8', 'bigint', 8, 'N', 64, 1016),
+    ('real', 700, 'float4', 'real', 4, 'N', 24, 1021),
+    ('double', 701, 'float8', 'double precision', 8, 'N', 53, 1022),
+    ('decimal', 1700, 'numeric', 'numeric', -1, 'N', NULL, 1231),
+    ('text', 25, 'text', 'text', -1, 'S', NULL, 1009),
+    ('varchar', 1043, 'varchar', 'character varying', -1, 'S', NULL, 1015),
+    ('name', 19, 'name', 'name', 64, 'S', NULL, 1003),
+    ('date', 1082, 'date', 'date', 4, 'D', NULL, 1182),
+    ('timestamp', 1114, 'timestamp', 'timestamp without time zone', 8, 'D', NULL, 1115),
+    ('timestamptz', 1184, 'timestamptz', 'timestamp with time zone', 8, 'D', NULL, 1185),
+    ('interval', 1186, 'interval', 'interval', 16, 'T', NULL, 1187),
+    ('time', 1083, 'time', 'time without time zone', 8, 'D', NULL, 1183),
+    ('record', 2249, 'record', 'record', -1, 'P', NULL, 2287),
+    ('uuid', 2950, 'uuid', 'uuid', 16, 'U', NULL, 2951),
+    ('bytea', 17, 'bytea', 'bytea', -1, 'U', NULL, 1001),
+    ('json', 114, 'json', 'json', -1, 'U', NULL, 199),
+    ('jsonb', 3802, 'jsonb', 'jsonb', -1, 'U', NULL, 3807))
+SELECT *, 0 AS element_oid FROM plain
+UNION ALL SELECT kind || '[]', array_oid, '_' || short_name, long_name || '[]', -1, 'A', NULL, 0, oid FROM plain;
 
 CREATE VIEW information_schema.schemata AS
 SELECT current_database() AS catalog_name, schema_name, owner AS schema_owner FROM system.schemas WHERE privileges <> '';
@@ -39,12 +46,12 @@ FROM system.grants WHERE relation_name IS NOT NULL;
 
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, relation_name AS table_name, column_name, ordinal_position,
-    column_default, CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable, long_name AS data_type,
+    column_default, CASE WHEN nullable THEN 'YES' ELSE 'NO' END AS is_nullable, CASE WHEN category = 'A' THEN 'ARRAY' ELSE long_name END AS data_type,
     nullif(longest, 0) AS character_maximum_length,
     CASE WHEN kind = 'decimal' THEN nullif(digits, 0) ELSE bits END AS numeric_precision,
     CASE WHEN kind = 'decimal' THEN 10 WHEN category = 'N' THEN 2 END AS numeric_precision_radix,
-    CASE WHEN digits > 0 OR kind IN ('smallint', 'integer', 'bigint') THEN decimals END AS numeric_scale,
-    CASE WHEN kind = 'date' THEN 0 WHEN kind IN ('timestamp', 'timestamptz', 'interval') THEN 6 END AS datetime_precision,
+    CASE WHEN digits > 0 AND kind = 'decimal' OR kind IN ('smallint', 'integer', 'bigint') THEN decimals END AS numeric_scale,
+    CASE WHEN kind = 'date' THEN 0 WHEN kind IN ('time', 'timestamp', 'timestamptz', 'interval') THEN 6 END AS datetime_precision,
     NULL::text AS collation_name, NULL::text AS domain_name,
     current_database() AS udt_catalog, 'pg_catalog' AS udt_schema, short_name AS udt_name,
     'NO' AS is_identity, 'NEVER' AS is_generated
@@ -82,12 +89,14 @@ CREATE VIEW pg_catalog.pg_attribute AS
 SELECT relation_id AS attrelid, column_name AS attname, oid AS atttypid, bytes AS attlen, ordinal_position AS attnum,
     CASE WHEN digits > 0 THEN digits * 65536 + decimals + 4 WHEN kind = 'varchar' THEN longest + 4 ELSE -1 END AS atttypmod,
     NOT nullable AS attnotnull, column_default IS NOT NULL AS atthasdef, '' AS attidentity, '' AS attgenerated, false AS attisdropped,
-    long_name || CASE WHEN digits > 0 THEN concat('(', digits, ',', decimals, ')') WHEN kind = 'varchar' THEN concat('(', longest, ')') ELSE '' END AS atttypname
+    CASE WHEN digits > 0 THEN replace(long_name, 'numeric', concat('numeric(', digits, ',', decimals, ')'))
+        WHEN kind = 'varchar' THEN concat(long_name, '(', longest, ')') ELSE long_name END AS atttypname
 FROM system.attributes JOIN system.types USING (kind);
 
 CREATE VIEW pg_catalog.pg_type AS
 SELECT oid, short_name AS typname, 11 AS typnamespace, bytes AS typlen, 'b' AS typtype, category AS typcategory, ',' AS typdelim,
-    0 AS typrelid, 0 AS typelem, 0 AS typarray, short_name || 'in' AS typinput, false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod
+    0 AS typrelid, element_oid AS typelem, array_oid AS typarray,
+    CASE WHEN category = 'A' THEN 'array_in' ELSE short_name || 'in' END AS typinput, false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod
 FROM system.types;
 
 CREATE VIEW pg_catalog.pg_tables AS

@@ -11,6 +11,7 @@ import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Message.Returned.Reason;
@@ -227,7 +228,7 @@ final class Driver {
         if (first != null && (next == null || isDue(first))) {
             taskQueue.deliver(first);
             first = null;
-            earlyInterval = Math.clamp(3 * earlyInterval, 4 * MILLISECOND, MOST_EARLY_INTERVAL);
+            earlyInterval = Math.clamp(3 * earlyInterval, Tempo.of(host).earlyNanos(), MOST_EARLY_INTERVAL);
         }
     }
 
