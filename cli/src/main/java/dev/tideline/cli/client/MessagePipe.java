@@ -5,7 +5,7 @@ import java.sql.SQLException;
 
 /** Messages to and from a session, on one node or on several in turn. It throws once the session is lost. */
 interface MessagePipe {
-    /** @param flush false if more follows at once */
+    /** It need not be flushed if more follows at once. */
     void send(WireMessage message, boolean flush) throws SQLException;
 
     WireMessage next() throws SQLException;

@@ -110,7 +110,7 @@ final class NodeDialer {
         CompletableFuture<WireConnection> winner = new CompletableFuture<>();
         Semaphore ended = new Semaphore(0);
         AtomicInteger failures = new AtomicInteger();
-        AtomicReference<SQLException> firstFailure = new AtomicReference<>();
+        CompletableFuture<SQLException> firstFailure = new CompletableFuture<>();
         List<String> passedOver = new ArrayList<>();
         for (String url : candidates) {
             Thread.ofPlatform().daemon().start(() -> {
@@ -120,9 +120,9 @@ final class NodeDialer {
                         connection.close();
                     }
                 } catch (SQLException e) {
-                    firstFailure.compareAndSet(null, e);
+                    firstFailure.complete(e);
                     if (isWrongLogin(e) || failures.incrementAndGet() == candidates.size()) {
-                        winner.completeExceptionally(isWrongLogin(e) ? e : Objects.requireNonNull(firstFailure.get()));
+                        winner.completeExceptionally(isWrongLogin(e) ? e : firstFailure.join());
                     }
                 } catch (RuntimeException mistake) {
                     winner.completeExceptionally(mistake);

@@ -59,7 +59,8 @@ final class ReplySoFar implements AutoCloseable {
     /** A row that was held back and may now go, or null. Take them all before the next message. */
     @Nullable
     WireMessage release() {
-        return rows != null && rows.release() instanceof byte[] row ? new WireMessage(rowType, row) : null;
+        byte[] row = rows == null ? null : rows.release();
+return row == null ? null : new WireMessage(rowType, row);
     }
 
     /** @param isComplete whether nothing more can be added to the request */

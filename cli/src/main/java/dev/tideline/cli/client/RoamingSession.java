@@ -57,7 +57,7 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
     private long settledNanos = System.nanoTime();
     private long nextSearchNanos = System.nanoTime();
 
-    /** @param inOrder whether the first URL is preferred even if it is slow to answer */
+    /** If the URLs are in order, the first is preferred even if it is slow to answer. */
     public RoamingSession(
             List<String> urls, Map<String, String> startup, boolean inOrder, NodePulses pulses, Duration longestSilence)
             throws SQLException {
@@ -93,18 +93,20 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
         return next(() -> {});
     }
 
-    /** @param beforeWaiting runs whenever the next message may not have come yet */
+    /** Likewise, and tells the caller whenever the next message may not have come yet. */
     public WireMessage next(Runnable beforeWaiting) throws SQLException {
         try {
             while (true) {
-                if (reply.release() instanceof WireMessage row) {
+                WireMessage row = reply.release();
+                if (row != null) {
                     return row;
                 }
                 WireConnection from = node;
                 if (!from.hasWholeMessage()) {
                     beforeWaiting.run();
                 }
-                if (receive(from) instanceof WireMessage message && isForClient(message)) {
+                WireMessage message = receive(from);
+                if (message != null && isForClient(message)) {
                     return message;
                 }
             }
@@ -117,8 +119,10 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
     void steer() throws SQLException {
         if (node.isClosed()) {
             replaceLostNode(WireConnection.lost(null));
-        } else if (pulses.of(node.url()) instanceof NodePulse pulse
-                && (pulse.isDown() || isBetterElsewhere(pulse.silentForNanos()))) {
+        return;
+}
+NodePulse pulse = pulses.of(node.url());
+if (pulse.isDown() || isBetterElsewhere(pulse.silentForNanos())) {
             moveIfPossible();
         }
     }
@@ -252,7 +256,8 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
         }
         boolean moved = false;
         try {
-            if (ifResumable().orElse(null) instanceof Memento.NodeNews news) {
+            Memento.NodeNews news = ifResumable().orElse(null);
+            if (news != null) {
                 moveTo(dialer.better(node.url(), news));
                 moved = true;
             }
@@ -274,7 +279,8 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
         try {
             boolean isSettled = oldestRequest().isEmpty() && System.nanoTime() - settledNanos > SETTLED.toNanos();
             losses = isSettled ? 1 : losses + 1;
-            if (losses <= MovePolicy.MOST_LOSSES && ifResumable().orElse(null) instanceof Memento.NodeNews news) {
+            Memento.NodeNews news = ifResumable().orElse(null);
+if (losses <= MovePolicy.MOST_LOSSES && news != null) {
                 moveTo(dialer.any(node.url(), news));
                 moved = true;
                 return;

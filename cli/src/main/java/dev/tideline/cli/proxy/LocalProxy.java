@@ -42,7 +42,7 @@ public final class LocalProxy implements AutoCloseable {
     private final SecureRandom random = new SecureRandom();
     private final AtomicInteger turn = new AtomicInteger();
 
-    /** @param port zero for any that is free */
+    /** Port zero is any that is free. */
     public LocalProxy(List<String> urls, int port) throws IOException {
         this.urls = urls;
         this.listener = new ServerSocket(port, BACKLOG, InetAddress.getLoopbackAddress());

@@ -77,7 +77,8 @@ final class GuestRun implements Client {
     /** It ends without a word. A gateway that still wants it finds it lost, and does not take that for a cancel. */
     void stop() {
         stopped = true;
-        if (interruption instanceof Interruption known) {
+        Interruption known = interruption;
+        if (known != null) {
             known.cancel();
         }
     }

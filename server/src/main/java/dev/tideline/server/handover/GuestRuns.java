@@ -58,7 +58,8 @@ final class GuestRuns {
 
     /** A gateway that has had a run's last event ignores that it is lost. */
     void allow(int gateway, AllowBytes allow) {
-        if (running.get(allow.run()) instanceof GuestRun run) {
+        GuestRun run = running.get(allow.run());
+        if (run != null) {
             run.allow(allow.bytes());
         } else {
             node.post().send(gateway, new RunNews(allow.run(), -1, new RunLost()));
@@ -66,7 +67,8 @@ final class GuestRuns {
     }
 
     void stop(long id) {
-        if (running.get(id) instanceof GuestRun run) {
+        GuestRun run = running.get(id);
+        if (run != null) {
             run.stop();
         }
     }

@@ -47,7 +47,7 @@ public final class Handover {
     private final AtomicBoolean roundPending = new AtomicBoolean();
     private volatile List<String> others = List.of();
 
-    /** @param folder for temporary files */
+    /** The folder is for temporary files. */
     public Handover(ReplicatedCatalog catalog, Storage storage, Path folder) {
         long heapBytes = Runtime.getRuntime().maxMemory();
         int self = catalog.self();
@@ -68,7 +68,7 @@ public final class Handover {
         this.guests = new GuestRuns(node);
     }
 
-    /** @param isServing whether this node takes clients, and so other nodes' reads */
+    /** It takes other nodes' reads only while it serves clients. */
     public void start(OwnRun.OnBasis runs, BooleanSupplier isServing) {
         transport.listen(CHANNEL, (from, bytes) -> receive(from, HandoverMessage.CODEC.decode(bytes), runs, isServing));
         transport.onPeerLost(CHANNEL, lost -> {

@@ -12,6 +12,8 @@ sealed interface HandoverMessage {
     Codec<HandoverMessage> CODEC = Codec.of(HandoverMessage.class);
 
     /**
+     * Asks for a read to be run.
+     *
      * @param run new for each run of a read, so that a gateway takes the rows of only one
      * @param sign whether the client wants a ticket
      * @param windowBytes how much may be sent at once, since a round trip costs a slow gateway a whole pause
@@ -24,7 +26,7 @@ sealed interface HandoverMessage {
 
     record StopRun(long run) implements HandoverMessage {}
 
-    /** @param number counts a run's events from zero, since messages can be lost */
+    /** A run's events are numbered from zero, since messages can be lost. */
     record RunNews(long run, long number, RunEvent event) implements HandoverMessage {}
 
     record AskPace() implements HandoverMessage {}
@@ -57,7 +59,7 @@ sealed interface HandoverMessage {
 
     record RunFailed(SqlState state, String message, int position) implements RunEvent {}
 
-    /** @param byAll no other node would take it either, so it is for its own gateway */
+    /** If no other node would take it either, it is for its own gateway. */
     record RunDeclined(boolean byAll) implements RunEvent {}
 
     /** The coordinator has died or forgotten the run, or some of its messages are gone. */

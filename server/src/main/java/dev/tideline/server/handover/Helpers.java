@@ -96,7 +96,8 @@ final class Helpers {
     }
 
     synchronized void heard(int node, TellPace pace) {
-        if (peers.get(node) instanceof Peer peer) {
+        Peer peer = peers.get(node);
+        if (peer != null) {
             peer.pace = pace;
             peer.owesAnswer = false;
             peer.roundsUnanswered = 0;
@@ -104,7 +105,8 @@ final class Helpers {
     }
 
     synchronized void lost(int node) {
-        if (peers.get(node) instanceof Peer peer) {
+        Peer peer = peers.get(node);
+        if (peer != null) {
             peer.pace = new TellPace(0, false, false);
         }
     }
@@ -128,13 +130,11 @@ final class Helpers {
     }
 
     synchronized long slowForNanos(int node) {
-        return node == self
-                ? own.slowForNanos()
-                : peers.get(node) instanceof Peer peer ? peer.roundsSlow * ROUND_NANOS : 0;
+        return node == self ? own.slowForNanos() : known(node).roundsSlow * ROUND_NANOS;
     }
 
     synchronized long silentForNanos(int node) {
-        return peers.get(node) instanceof Peer peer ? peer.roundsUnanswered * ROUND_NANOS : 0;
+        return known(node).roundsUnanswered * ROUND_NANOS;
     }
 
     private List<Integer> fit(Set<Integer> except) {
@@ -147,9 +147,13 @@ final class Helpers {
         return fit;
     }
 
-    private boolean isFit(int node) {
-        return peers.get(node) instanceof Peer peer
-                && peer.pace.serving()
+    private Peer known(int node) {
+return peers.getOrDefault(node, new Peer());
+}
+
+private boolean isFit(int node) {
+        Peer peer = known(node);
+ return peer.pace.serving()
                 && !peer.pace.slow()
                 && peer.roundsUnanswered <= MOST_ROUNDS_UNANSWERED
                 && peer.pace.lateNanos() * BETTER_BY <= own.lateNanos();

@@ -71,9 +71,10 @@ final class KeptSnapshots {
 
     /** Whether {@link #at} would find it, once this node has caught up. */
     boolean has(long version) {
-        return version >= copy.version()
+        Long floor = kept.floorKey(version);
+return version >= copy.version()
                 || kept.containsKey(version)
-                || (kept.floorKey(version) instanceof Long floor
+                || (floor != null
                         && copy.tip(floor + 1).isPresent());
     }
 
@@ -97,16 +98,19 @@ final class KeptSnapshots {
         Set<Long> wanted = new HashSet<>();
         wishes.values().forEach(wish -> wanted.addAll(wish.versions()));
         for (long version : wanted) {
-            if (!unpins.containsKey(version) && at(version).orElse(null) instanceof History history) {
-                kept.put(version, history);
-                unpins.put(version, pin.apply(version));
-            }
+            if (!unpins.containsKey(version) ) {
+at(version).ifPresent(history -> {
+kept.put(version, history);
+unpins.put(version, pin.apply(version));
+});
+}
         }
-        for (long version : Set.copyOf(unpins.keySet())) {
-            if (!wanted.contains(version)) {
-                unpins.remove(version).run();
-            }
-        }
+        unpins.forEach((version, unpin) -> {
+if (!wanted.contains(version)) {
+unpin.run();
+}
+});
+unpins.keySet().retainAll(wanted);
         kept.keySet().removeIf(version -> !wanted.contains(version) && !checkpoints.containsKey(version));
         keepWithinBudget(latest);
     }
@@ -119,8 +123,8 @@ final class KeptSnapshots {
         for (History history :
                 kept.headMap(latest.version(), false).descendingMap().values()) {
             List<Long> pair = List.of(history.version(), later.version());
-            long weight =
-                    weights.get(pair) instanceof Long known ? known : Footprint.dropped(history.state(), later.state());
+            Long known = weights.get(pair);
+long weight = known != null ? known : Footprint.dropped(history.state(), later.state());
             if (bytes + weight > mostBytes) {
                 kept.headMap(history.version(), true).clear();
                 break;

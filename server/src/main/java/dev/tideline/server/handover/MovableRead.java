@@ -53,7 +53,8 @@ final class MovableRead {
 
     Rows open(OwnRun.ForClient here) {
         try {
-            if (caller.client().takeTicket().orElse(null) instanceof QueryTicket brought) {
+            QueryTicket brought = caller.client().takeTicket().orElse(null);
+            if (brought != null) {
                 ticket = brought;
                 return rowsOf(relay().resume(), true);
             }
@@ -64,7 +65,8 @@ final class MovableRead {
                     // It was in the queue.
                 }
             }
-            if (relay().openElsewhere().orElse(null) instanceof RunOpened opened) {
+            RunOpened opened = relay().openElsewhere().orElse(null);
+            if (opened != null) {
                 return rowsOf(opened, false);
             }
             relayed = null;
@@ -115,7 +117,8 @@ final class MovableRead {
     }
 
     private @Nullable Batch next(long maxRows) {
-        if (own instanceof OwnRun run) {
+        OwnRun run = own;
+        if (run != null) {
             try {
                 return keep(run.next(maxRows));
             } catch (OwnRun.LeftException _) {

@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 public interface OwnRun {
     /** Starts one for a client of this node. */
     interface ForClient {
-        /** @param leaves is asked whenever the run would wait. If it says so, the run ends with {@link LeftException}. */
+        /** Whenever the run would wait, it asks whether it leaves. If so, it ends with {@link LeftException}. */
         OwnRun start(BooleanSupplier leaves);
     }
 
     /** Starts one outside any transaction. */
     interface OnBasis {
-        /** @param snapshot that of the basis, if it names one. The caller keeps its files. */
+        /** The snapshot is that of the basis, if it names one. The caller keeps its files. */
         OwnRun start(Request request, Caller caller, ReadBasis basis, Optional<CatalogState> snapshot);
     }
 

@@ -122,7 +122,8 @@ final class RemoteRuns {
     }
 
     void receive(int from, RunNews news) {
-        if (runs.get(news.run()) instanceof RemoteRun run && run.coordinator == from) {
+        RemoteRun run = runs.get(news.run());
+        if (run != null && run.coordinator == from) {
             run.add(news.number() == run.expectedNumber++ ? news.event() : new RunLost());
         }
     }

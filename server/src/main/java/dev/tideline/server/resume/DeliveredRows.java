@@ -30,7 +30,7 @@ public final class DeliveredRows implements AutoCloseable {
 
     private @Nullable Rerun rerun;
 
-    /** @param folder for what does not fit in a little memory */
+    /** What does not fit in a little memory goes to files in the folder. */
     public DeliveredRows(Recurrence recurrence, Path folder) {
         this.recurrence = recurrence;
         this.folder = folder;

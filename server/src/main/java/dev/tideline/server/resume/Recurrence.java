@@ -19,7 +19,7 @@ public enum Recurrence {
         return this == SAME_ROWS || this == SAME_COUNT;
     }
 
-    /** @param plan not yet rewritten, so that each LIMIT in it is the user's */
+    /** Of a plan that is not yet rewritten, so that each LIMIT in it is the user's */
     public static Recurrence of(Plan plan, boolean readsSystemTables) {
         if (!readsSystemTables && Plans.hasOneAnswer(plan)) {
             return SAME_ROWS;

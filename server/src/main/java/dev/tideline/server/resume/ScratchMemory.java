@@ -24,7 +24,8 @@ final class ScratchMemory implements AutoCloseable {
         this.folder = folder;
     }
 
-    MemorySegment allocate(long bytes) throws IOException {
+    @SuppressWarnings("MustBeClosedChecker") // The arena is closed with this.
+MemorySegment allocate(long bytes) throws IOException {
         if (heapBytes + bytes <= MOST_HEAP_BYTES) {
             heapBytes += bytes;
             return MemorySegment.ofArray(new long[(int) Math.ceilDiv(bytes, Long.BYTES)]);

@@ -44,6 +44,8 @@ public interface Database {
     Transaction begin(Instant now);
 
     /**
+     * How a node stands among the others.
+     *
      * @param cluster the same on all of one cluster's nodes
      * @param others where some other nodes take clients, as host:port
      * @param slow whether clients would do better on one of those

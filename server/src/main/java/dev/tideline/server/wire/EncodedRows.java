@@ -81,8 +81,8 @@ public final class EncodedRows {
                     new WireMessage('D', Arrays.copyOfRange(page.bytes(), body, page.offsets()[code + 1]));
             List<@Nullable Object> values = new ArrayList<>();
             for (Column column : columns) {
-                values.add(
-                        message.textValue() instanceof String text ? ValueText.parse(column.type(), text, zone) : null);
+                String text = message.textValue();
+values.add(text == null ? null : ValueText.parse(column.type(), text, zone));
             }
             decoded.add(values);
         }

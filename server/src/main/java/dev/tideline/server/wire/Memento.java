@@ -63,7 +63,8 @@ public sealed interface Memento {
 
     static Memento read(WireMessage message) {
         try {
-            if (CODEC.decode(message.body()) instanceof Memento memento) {
+            Memento memento = CODEC.decode(message.body());
+            if (memento != null) {
                 return memento;
             }
         } catch (MalformedException _) {

@@ -18,7 +18,7 @@ public final class RowPages {
     private final MessageWriter out;
     private final Consumer<Batch> encoder;
 
-    /** @param statement the client's. If it is a COPY, rows are its lines. */
+    /** If the client's statement is a COPY, rows are its lines. */
     public RowPages(List<Column> columns, RowEncoding encoding, Statement statement, Consumer<byte[]> pages) {
         this.page = new Page(pages);
         this.out = new MessageWriter(page);

@@ -65,7 +65,7 @@ class SlowNodeVerdictTest {
     /** @param slow a bit for each node */
     private static Helpers helpersOf(int node, int nodes, int slow) {
         OwnPace pace = calm();
-        sleeps(pace, 10, (slow >> node & 1) * 80, 0);
+        sleeps(pace, 10, (slow >> node & 1) * 80L, 0);
         Helpers helpers = new Helpers(node, pace);
         List<Integer> ring = IntStream.range(1, nodes)
                 .mapToObj(step -> (node + step) % nodes)

@@ -112,7 +112,7 @@ class DeliveredRowsTest {
                     if (delivered.admit(bytes, 0, bytes.length)) {
                         client.add(row);
                     }
-                    while (delivered.release() instanceof byte[] held) {
+                    for (byte[] held = delivered.release(); held != null; held = delivered.release()) {
                         client.add(new String(held, UTF_8));
                     }
                 }
