@@ -23,6 +23,7 @@ import dev.tideline.server.access.Protection;
 import dev.tideline.server.console.ClusterOverview;
 import dev.tideline.server.console.Console;
 import dev.tideline.server.gateway.Gateway;
+import dev.tideline.server.gateway.RetentionEnforcer;
 import dev.tideline.server.gateway.WarmUp;
 import dev.tideline.server.handover.Handover;
 import dev.tideline.server.http.HttpPort;
@@ -31,6 +32,7 @@ import dev.tideline.server.spill.ClusterDisks;
 import dev.tideline.server.system.Activity;
 import dev.tideline.server.system.Metrics;
 import dev.tideline.server.system.QueryLog;
+import dev.tideline.server.system.SetAsideFiles;
 import dev.tideline.server.system.StoredViews;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.server.wire.SqlListener;
@@ -124,6 +126,7 @@ public final class Node {
         MemoryBudget budget = new MemoryBudget(options.queryBytes(), cache::fitInto);
         Heap.whenCrowded(bytes -> {
             cache.shrink(bytes);
+            storage.states().releaseMemory();
             budget.easeOff();
         });
         Activity activity = new Activity(catalog, transport, budget);
@@ -136,6 +139,7 @@ public final class Node {
                 options.directory().resolve("spill"));
         QueryQueue queue = new QueryQueue(catalog, transport, budget.limitBytes());
         QueryLog log = new QueryLog(catalog, transport);
+        SetAsideFiles setAside = new SetAsideFiles(catalog, transport, options.directory());
         Metrics metrics = new Metrics(catalog, transport, storage, budget, log, options.directory());
         http.serve("/metrics", Role.READER, (exchange, _) -> metrics.serve(exchange));
         Thread.ofPlatform().name("warm-up").daemon().start(() -> WarmUp.run(engine));
@@ -160,7 +164,7 @@ public final class Node {
                 catalog,
                 storage,
                 engine,
-                new SystemTables(catalog, storage, log, activity),
+                new SystemTables(catalog, storage, log, activity, setAside),
                 log,
                 queue,
                 budget,
@@ -170,6 +174,7 @@ public final class Node {
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
         readiness.watch(catalog, database);
         listener.serve(database);
+        new RetentionEnforcer(catalog, database).start();
         Thread.ofPlatform().name("old-views").daemon().start(() -> StoredViews.logThoseNotKept(catalog.local()));
         shutdownHooks.accept(new Thread(() -> stop(listener, catalog), "stop"));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());

@@ -1,6 +1,8 @@
 package dev.tideline.server.system;
 
+import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.sql.Statements;
 import java.util.Locale;
 
 /**
@@ -39,6 +41,27 @@ public record QuerySummary(
                         counts.retries(),
                         counts.hedges(),
                         counts.duplicatesDropped());
+    }
+
+    /** Without its text's constants, or any message that may quote a value. */
+    QuerySummary withoutValues() {
+        return new QuerySummary(
+                id,
+                node,
+                user,
+                userId,
+                Statements.withoutConstants(text),
+                state,
+                snapshot,
+                startedMicros,
+                planningMillis,
+                queuedMillis,
+                firstRowMillis,
+                elapsedMillis,
+                rows,
+                counts,
+                tactics,
+                error == null || SqlState.isTrouble(sqlState()) ? error : sqlState() + ":");
     }
 
     /** Empty unless the client got an error. */

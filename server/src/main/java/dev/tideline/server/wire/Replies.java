@@ -32,6 +32,7 @@ final class Replies implements Client {
     private final boolean wantsTickets;
     private Optional<QueryTicket> brought = Optional.empty();
     private boolean rowsAreWaiting;
+    private Optional<Rows> returned = Optional.empty();
     private volatile Rows sending;
     private final AtomicLong batchesSent = new AtomicLong();
 
@@ -215,5 +216,17 @@ final class Replies implements Client {
             out.int16(format);
         }
         out.end();
+    }
+
+    @Override
+    public void returned(Rows changed) {
+        returned = Optional.of(changed);
+    }
+
+    /** Those of the statement that has just run, if it has a RETURNING. */
+    Optional<Rows> takeReturned() {
+        Optional<Rows> taken = returned;
+        returned = Optional.empty();
+        return taken;
     }
 }

@@ -6,6 +6,7 @@ import dev.tideline.catalog.copy.LocalCatalog;
 import dev.tideline.catalog.fence.VoterReport;
 import dev.tideline.catalog.liveness.Liveness;
 import dev.tideline.catalog.raft.RaftMessage.Reply;
+import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.columns.Heap;
 import dev.tideline.transport.Address;
 import dev.tideline.transport.Calls;
@@ -253,7 +254,7 @@ public final class Voter implements AutoCloseable {
     private void discardRetiredLog() throws IOException {
         if (retired != null
                 && copy.fork() == null
-                && retired.isOlderThan(settings.cutLogEvery())
+                && retired.isOlderThan(ErasureBound.of(copy.state()).betweenCutsOfTheLog(settings.cutLogEvery()))
                 && retired.isReplacedBy(
                         new BookmarkFile(settings.directory()).load(), copy.history(), transport.self())) {
             disk.discard();

@@ -2,6 +2,7 @@ package dev.tideline.catalog.state;
 
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import java.util.Collections;
 import java.util.HashMap;
@@ -138,6 +139,12 @@ public final class CatalogState {
 
     public boolean lists(long table, long segment) {
         return tables.byId().get(table) instanceof StoredTable stored && stored.has(segment);
+    }
+
+    public Optional<Details.Retention> retention(Table table) {
+        return directory()
+                .relation(table.name())
+                .flatMap(relation -> directory().details(relation).retention());
     }
 
     /** What CREATE AGGREGATE has saved, by name. */

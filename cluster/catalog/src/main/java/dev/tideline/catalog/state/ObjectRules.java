@@ -16,12 +16,14 @@ final class ObjectRules {
     private final long user;
     private final Permissions permissions;
     private final long version;
+    private final long clockMillis;
 
-    ObjectRules(Directory directory, long user, long version) {
+    ObjectRules(Directory directory, long user, long version, long clockMillis) {
         this.directory = directory;
         this.user = user;
         this.permissions = directory.permissionsOf(user);
         this.version = version;
+        this.clockMillis = clockMillis;
     }
 
     Directory apply(ObjectChange change, long newId) {
@@ -35,8 +37,11 @@ final class ObjectRules {
             case ObjectChange.SetFutureGrants grants -> setFutureGrants(grants);
             case ObjectChange.Comment(long object, int column, Optional<String> text) ->
                 comment(owned(object), column, text);
+            case ObjectChange.CreateIndex create ->
+                new IndexRules(directory, owned(create.table())).create(create.index());
+            case ObjectChange.DropIndex(long table, String name) -> new IndexRules(directory, owned(table)).drop(name);
             case ObjectChange.ColumnChange column ->
-                new ColumnRules(directory, owned(column.relation()), version).apply(column);
+                new ColumnRules(directory, owned(column.relation()), version, clockMillis).apply(column);
         };
     }
 

@@ -2,11 +2,14 @@ package dev.tideline.columns.segment;
 
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.chunk.Parts;
+import dev.tideline.columns.table.Table;
 import java.lang.ref.SoftReference;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +39,12 @@ public final class ChunkCache {
     /** For a chunk's or a section's place, statistics and slot. */
     private static final int RECORD_BYTES = 192;
 
+    /** Dropped tables' columns must not pile up for ever. */
+    private static final int MOST_COLUMNS_IN_USE = 1 << 14;
+
+    private record TableColumn(long table, int column) {}
+
+    private final Set<TableColumn> columnsInUse = ConcurrentHashMap.newKeySet();
     private final long mostBytes;
     private final Map<Key, Shelf> shelves = new ConcurrentHashMap<>();
     private final List<Entry> entries = new ArrayList<>();
@@ -82,6 +91,10 @@ public final class ChunkCache {
             this.shelf = shelf;
         }
 
+        boolean isEmpty() {
+            return content == null;
+        }
+
         /** Null if it is not cached. */
         T get() {
             SoftReference<T> held = content;
@@ -104,12 +117,17 @@ public final class ChunkCache {
 
     /** One segment's directory, and the columns that have been asked for. It goes on working for its readers if evicted. */
     final class Shelf extends Entry {
-        final Directory directory;
+        final SegmentDirectory directory;
         final AtomicReferenceArray<CachedColumn> columns;
         final List<Slot<Parts>> sections;
+
+        /** For the columns that the file lacks, as {@link #derivedFor} reads them, by column and stripe. Guarded by the cache. */
+        private final Map<List<Integer>, Slot<Chunk>> derived = new HashMap<>();
+
+        private Table derivedFor;
         private final Key key;
 
-        private Shelf(Key key, Directory directory) {
+        private Shelf(Key key, SegmentDirectory directory) {
             this.key = key;
             this.directory = directory;
             columns = new AtomicReferenceArray<>(directory.columns());
@@ -146,6 +164,35 @@ public final class ChunkCache {
         return usedBytes < roomBytes() * 3 / 4;
     }
 
+    /** Whether so much would leave room to spare, were nothing else cached. */
+    public synchronized boolean couldHold(long bytes) {
+        return bytes < roomBytes() * 3 / 4;
+    }
+
+    /** Whether a query has ever had to read this column of a table here. */
+    public boolean isInUse(long table, int column) {
+        return columnsInUse.contains(new TableColumn(table, column));
+    }
+
+    public int columnsInUse() {
+        return columnsInUse.size();
+    }
+
+    void noteUse(long table, int column) {
+        if (columnsInUse.size() >= MOST_COLUMNS_IN_USE) {
+            columnsInUse.clear();
+        }
+        columnsInUse.add(new TableColumn(table, column));
+    }
+
+    /** For what nobody has asked for. It displaces nothing, and the first request for anything else displaces it. */
+    synchronized <T> void offerUnasked(Slot<T> slot, T content, long bytes) {
+        if (slot.content == null && usedBytes + bytes <= roomBytes()) {
+            offer(slot, content, bytes);
+            slot.lastUsed = -1;
+        }
+    }
+
     /** Gives up so many bytes if it can, and does not grow again for a few seconds. */
     public synchronized void shrink(long bytes) {
         crowdedLimitBytes = Math.max(0, usedBytes - bytes);
@@ -162,6 +209,7 @@ public final class ChunkCache {
                 }
             }
             shelf.sections.forEach(this::remove);
+            shelf.derived.values().forEach(this::remove);
             remove(shelf);
         }
     }
@@ -176,7 +224,7 @@ public final class ChunkCache {
     }
 
     /** Directories need no second request: they are small, and their slots remember what was asked for. */
-    synchronized Shelf add(Key key, Directory directory) {
+    synchronized Shelf add(Key key, SegmentDirectory directory) {
         Shelf shelf = new Shelf(key, directory);
         Shelf earlier = shelves.putIfAbsent(key, shelf);
         if (earlier != null) {
@@ -201,6 +249,16 @@ public final class ChunkCache {
         return shelf.columns.get(column);
     }
 
+    /** The place for a chunk that the file lacks. Two definitions of a table may read it differently, so only the latest's are kept. */
+    synchronized Slot<Chunk> derived(Shelf shelf, Table table, int stripe, int column) {
+        if (!table.equals(shelf.derivedFor)) {
+            shelf.derived.values().forEach(this::remove);
+            shelf.derived.clear();
+        }
+        shelf.derivedFor = table;
+        return shelf.derived.computeIfAbsent(List.of(column, stripe), _ -> new Slot<>(shelf));
+    }
+
     /** Notes that only a part of a slot's content is wanted. True if that is so often that it should be read whole, and offered. */
     synchronized boolean isWorthKeeping(Slot<?> slot, long bytes) {
         boolean fits = usedBytes + bytes < roomBytes() * 3 / 4;
@@ -216,7 +274,7 @@ public final class ChunkCache {
 
     synchronized <T> void offer(Slot<T> slot, T content, long bytes) {
         if (slot.content == null) {
-            long previousUse = slot.lastUsed;
+            long previousUse = Math.max(0, slot.lastUsed);
             slot.lastUsed = ++clock;
             slot.content = new SoftReference<>(content);
             slot.shelf.dependents++;

@@ -221,6 +221,9 @@ public final class Scheduler implements StageScheduler {
         sender.rivals = progress.rivals();
         sender.queries = Math.max(1, load.queries());
         health.loads().note(sender.node, load);
+        if (progress.reusing() && backlog.noteReuse()) {
+            attempts.assignees().forEach(node -> feed(node, false));
+        }
         if (progress.sequence() == sender.sequence) {
             notePace(sender, progress.remainingWeight());
             feed(sender, true);

@@ -9,13 +9,16 @@ import dev.tideline.dataflow.host.Sizes;
 import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.reuse.Reuse;
 import dev.tideline.dataflow.shuffle.Run;
 import dev.tideline.dataflow.shuffle.ShuffleStore;
 import dev.tideline.operators.group.GroupingInput;
 import dev.tideline.plan.physical.OutputForm;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * One attempt's rows, kept apart until it has succeeded. A join can make a great many of them from one morsel. So
@@ -48,6 +51,7 @@ final class AttemptOutput implements AutoCloseable {
     private final RevocableMemory looseMemory;
     private MemoryBudget combinedMemory;
     private Collector combined;
+    private List<Batch> finished = List.of();
     private long rowsAdded;
 
     AttemptOutput(Job job, ShuffleStore store, MemoryBudget budget, Gauges gauges, Sizes sizes) {
@@ -130,6 +134,28 @@ final class AttemptOutput implements AutoCloseable {
         }
     }
 
+    /** Finishes the attempt's rows by themselves, as a piece merges them. Empty if some have gone to the store. */
+    Optional<Reuse.State> state() {
+        if (!parts.isEmpty()) {
+            return Optional.empty();
+        }
+        if (combined == null && shrinks) {
+            startCombining();
+            takeLoose().forEach(combined::add);
+        }
+        if (combined != null) {
+            finished = combined.drain();
+            combined = null;
+        }
+        return Optional.of(
+                new Reuse.State(Stream.concat(loose.stream(), finished.stream()).toList()));
+    }
+
+    /** Takes what an earlier attempt's {@link #state} was, in place of any rows. */
+    void restore(Reuse.State state) {
+        finished = state.batches();
+    }
+
     Gauges gauges() {
         return gauges;
     }
@@ -144,6 +170,7 @@ final class AttemptOutput implements AutoCloseable {
     /** Gives the rest of the rows. */
     void pourInto(Collector collector) {
         takeLoose().forEach(collector::add);
+        finished.forEach(collector::merge);
         if (combined != null) {
             combined.drain().forEach(collector::merge);
         }
@@ -154,6 +181,7 @@ final class AttemptOutput implements AutoCloseable {
     public void close() {
         store.discard(takeParts());
         loose.clear();
+        finished = List.of();
         combined = null;
     }
 
