@@ -219,11 +219,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
         }
     }
 
-<<<<<<< HEAD
     /** Keeps the files of a snapshot that is pinned already, here or on another node. Returns what lets them go. */
     public Runnable pinVersion(long version) {
         return pins.pin(version)::release;
-=======
+    }
+
     /** Fails with 72000 if a snapshot of this version may no longer be read, pinned or not. */
     public void requireRecent(long version) {
         if (version < pins.oldestAllowed()) {
@@ -234,7 +234,6 @@ public final class Storage implements SegmentSource, AutoCloseable {
                                     .ofSnapshots()
                                     .toSeconds()));
         }
->>>>>>> main
     }
 
     /** Begins a transaction's changes. That costs nothing until it makes one. */

@@ -37,12 +37,9 @@ final class Browser implements Client {
     private long rows;
     private long reportedAt = System.nanoTime() - REPORT_NANOS;
     private boolean gone;
-<<<<<<< HEAD
     private boolean wantsTickets;
     private Optional<QueryTicket> brought;
-=======
     private Optional<Rows> returned = Optional.empty();
->>>>>>> main
 
     /** @param ticket as it was sent to the page, if that has lost its node in the middle of this script */
     Browser(OutputStream out, Optional<String> ticket) {

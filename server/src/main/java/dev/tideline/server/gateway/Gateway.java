@@ -89,6 +89,7 @@ public final class Gateway implements Database {
 
     /** As {@link OwnRun.OnBasis}. */
     public OwnRun startOn(Request request, Caller caller, ReadBasis basis, Optional<CatalogState> snapshot) {
+        snapshot.ifPresent(old -> storage.requireRecent(old.version()));
         Rights rights = AccessControl.toRead(caller);
         StatementSnapshot view = new StatementSnapshot(
                 catalog,

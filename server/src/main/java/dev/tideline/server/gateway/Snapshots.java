@@ -53,18 +53,15 @@ final class Snapshots implements AutoCloseable {
             }
             repeated = first;
         }
-<<<<<<< HEAD
+        if (repeated != null) {
+            storage.requireRecent(repeated.state().version());
+        }
         ReadBasis basis = ReadBasis.fresh(now, caller.interruption().statementStart());
         return repeated == null ? basis : basis.at(repeated.state().version());
     }
 
     /** @param basis from {@link #nextBasis} */
     StatementSnapshot on(ReadBasis basis, Caller caller, Rights rights) {
-=======
-        if (repeated != null) {
-            storage.requireRecent(repeated.state().version());
-        }
->>>>>>> main
         return new StatementSnapshot(
                 catalog,
                 storage,

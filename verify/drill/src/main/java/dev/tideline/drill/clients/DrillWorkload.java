@@ -37,12 +37,9 @@ public final class DrillWorkload {
     private final SplittableRandom seeds;
     private final SplittableRandom blockSeeds;
     private final SplittableRandom selectSeeds;
-<<<<<<< HEAD
     private final SplittableRandom roamingSeeds;
-=======
     private final SplittableRandom claimSeeds;
     private final List<ClaimCorrector> correctors = new ArrayList<>();
->>>>>>> main
     private final AtomicInteger nextWrite = new AtomicInteger(Load.BASE.size());
     private final Queue<String> dropped = new ConcurrentLinkedQueue<>();
     private final List<CompletableFuture<Void>> running = new ArrayList<>();
@@ -62,11 +59,8 @@ public final class DrillWorkload {
         this.seeds = new SplittableRandom(seed);
         this.blockSeeds = new SplittableRandom(~seed);
         this.selectSeeds = new SplittableRandom(Long.reverse(seed));
-<<<<<<< HEAD
         this.roamingSeeds = new SplittableRandom(Long.reverseBytes(seed));
-=======
         this.claimSeeds = new SplittableRandom(Long.reverseBytes(~seed));
->>>>>>> main
     }
 
     /** Creates and fills the tables, which must not exist, and starts the clients. */
