@@ -126,7 +126,7 @@ final class GuestRun implements Client {
             return new RunDeclined(false);
         }
         if (start.ticket().isSigned()) {
-            new TicketSeal(latest.identity(), history.tip()).check(start.ticket(), start.read(), Instant.now());
+            new TicketSeal(latest.identity(), history.tip()).check(start.ticket(), start.read(), caller.interruption().statementStart());
         }
         Runnable unpin = node.pin().apply(basis.version());
         try {
