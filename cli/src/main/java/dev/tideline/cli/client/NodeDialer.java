@@ -11,14 +11,12 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -64,7 +62,10 @@ final class NodeDialer {
                 .filter(url -> !pulses.isTroubled(url))
                 .toList();
         return race(
-                candidates, HEAD_START, LOOKING_FOR_BETTER, found -> found.cluster() == news.cluster() && !found.slow());
+                candidates,
+                HEAD_START,
+                LOOKING_FOR_BETTER,
+                found -> found.cluster() == news.cluster() && !found.slow());
     }
 
     private List<String> soundFirst(List<String> candidates) {

@@ -68,7 +68,8 @@ public final class NodePulses implements AutoCloseable {
 
         private void listen() throws InterruptedException {
             askedNanos = askedNanos == NEVER ? System.nanoTime() : askedNanos;
-            try (WireConnection node = new WireConnection(url, StreamingClient.BRIEFLY, Map.of(Memento.EXTENSION, "on"))) {
+            try (WireConnection node =
+                    new WireConnection(url, StreamingClient.BRIEFLY, Map.of(Memento.EXTENSION, "on"))) {
                 connection = node;
                 node.whenQuiet(StreamingClient.BRIEFLY, () -> {
                     throw new SocketTimeoutException();
@@ -127,7 +128,9 @@ public final class NodePulses implements AutoCloseable {
 
     /** By what is known already. */
     boolean isTroubled(String url) {
-        return Optional.ofNullable(pulses.get(url)).filter(NodePulse::isTroubled).isPresent();
+        return Optional.ofNullable(pulses.get(url))
+                .filter(NodePulse::isTroubled)
+                .isPresent();
     }
 
     @Override

@@ -100,7 +100,8 @@ final class OpenRequest {
         return switch (statement) {
             case Statement.Query _, Statement.CopyTo _, Statement.ShowSetting _, Statement.Empty _ -> Effect.READS;
             case Statement.Deallocate _, Statement.ResetSetting _ -> Effect.READS;
-            case Statement.SetSetting set -> set.name().equalsIgnoreCase("tideline.load_id") ? Effect.TIES : Effect.READS;
+            case Statement.SetSetting set ->
+                set.name().equalsIgnoreCase("tideline.load_id") ? Effect.TIES : Effect.READS;
             case Statement.Explain explain -> effectOf(explain.subject());
             case Statement.WritesRows _ when !(statement instanceof Statement.CreateTableAs) -> Effect.WRITES;
             case Statement.Administers _ -> Effect.WRITES;

@@ -60,7 +60,7 @@ final class ReplySoFar implements AutoCloseable {
     @Nullable
     WireMessage release() {
         byte[] row = rows == null ? null : rows.release();
-return row == null ? null : new WireMessage(rowType, row);
+        return row == null ? null : new WireMessage(rowType, row);
     }
 
     /** @param isComplete whether nothing more can be added to the request */
@@ -110,7 +110,8 @@ return row == null ? null : new WireMessage(rowType, row);
         if (++framesSeen <= framesPassed) {
             if (framesSeen == framesPassed && digestSeen != digestPassed) {
                 throw new SqlException(
-                        SqlState.UNREACHABLE, "The statement lost its node, and its columns have changed since. Run it again.");
+                        SqlState.UNREACHABLE,
+                        "The statement lost its node, and its columns have changed since. Run it again.");
             }
             return false;
         }

@@ -111,7 +111,8 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
                 }
             }
         } catch (SqlException cannotJoin) {
-            throw giveUp(new SQLException(cannotJoin.getMessage(), cannotJoin.state().code(), cannotJoin));
+            throw giveUp(
+                    new SQLException(cannotJoin.getMessage(), cannotJoin.state().code(), cannotJoin));
         }
     }
 
@@ -119,10 +120,10 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
     void steer() throws SQLException {
         if (node.isClosed()) {
             replaceLostNode(WireConnection.lost(null));
-        return;
-}
-NodePulse pulse = pulses.of(node.url());
-if (pulse.isDown() || isBetterElsewhere(pulse.silentForNanos())) {
+            return;
+        }
+        NodePulse pulse = pulses.of(node.url());
+        if (pulse.isDown() || isBetterElsewhere(pulse.silentForNanos())) {
             moveIfPossible();
         }
     }
@@ -234,7 +235,8 @@ if (pulse.isDown() || isBetterElsewhere(pulse.silentForNanos())) {
         if (isBetterElsewhere(silentNanos)) {
             moveIfPossible();
         }
-        if (node != watched || (silentNanos > longestSilence.toNanos() && oldestRequest().isPresent())) {
+        if (node != watched
+                || (silentNanos > longestSilence.toNanos() && oldestRequest().isPresent())) {
             throw new SocketTimeoutException("The node is silent");
         }
     }
@@ -280,7 +282,7 @@ if (pulse.isDown() || isBetterElsewhere(pulse.silentForNanos())) {
             boolean isSettled = oldestRequest().isEmpty() && System.nanoTime() - settledNanos > SETTLED.toNanos();
             losses = isSettled ? 1 : losses + 1;
             Memento.NodeNews news = ifResumable().orElse(null);
-if (losses <= MovePolicy.MOST_LOSSES && news != null) {
+            if (losses <= MovePolicy.MOST_LOSSES && news != null) {
                 moveTo(dialer.any(node.url(), news));
                 moved = true;
                 return;

@@ -2,31 +2,21 @@ package dev.tideline.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.ongres.scram.client.ScramClient;
-import com.ongres.scram.common.exception.ScramException;
-import com.ongres.scram.common.util.TlsServerEndpoint;
 import dev.tideline.columns.Column;
 import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.Client;
-import dev.tideline.server.wire.ClientTls;
 import dev.tideline.server.wire.Founder;
-import dev.tideline.server.wire.MessageReader;
-import dev.tideline.server.wire.MessageWriter;
 import dev.tideline.server.wire.WireMessage;
 import dev.tideline.server.wire.WireType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.net.SocketTimeoutException;
-import java.security.cert.X509Certificate;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import javax.net.ssl.SSLSocket;
 
 /**
  * A small client that hands over each row as it arrives. The JDBC driver cannot: it either holds all

@@ -1,39 +1,33 @@
 package dev.tideline.cli.client;
 
-import org.jspecify.annotations.Nullable;
-import dev.tideline.server.wire.Memento;
-import java.util.Optional;
-import java.util.LinkedHashMap;
-import java.net.SocketTimeoutException;
-import java.io.InputStream;
-import java.io.FilterInputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.client.ScramClient;
 import com.ongres.scram.common.exception.ScramException;
 import com.ongres.scram.common.util.TlsServerEndpoint;
-import dev.tideline.columns.Column;
-import dev.tideline.server.session.BoundsReport;
-import dev.tideline.server.session.Client;
 import dev.tideline.server.wire.ClientTls;
-import dev.tideline.server.wire.Founder;
+import dev.tideline.server.wire.Memento;
 import dev.tideline.server.wire.MessageReader;
 import dev.tideline.server.wire.MessageWriter;
 import dev.tideline.server.wire.WireMessage;
-import dev.tideline.server.wire.WireType;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.security.cert.X509Certificate;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
 
 /** One logged-in connection to a node. One thread may read while another writes. */
 final class WireConnection implements MessagePipe, AutoCloseable {

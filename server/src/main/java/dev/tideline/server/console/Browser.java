@@ -1,22 +1,21 @@
 package dev.tideline.server.console;
 
-import dev.tideline.server.wire.WireMessage;
-import dev.tideline.server.wire.Memento;
-import dev.tideline.server.resume.Recurrence;
-import dev.tideline.server.resume.QueryTicket;
-import java.util.Base64;
-import java.util.Optional;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.gateway.Progress;
+import dev.tideline.server.resume.QueryTicket;
+import dev.tideline.server.resume.Recurrence;
 import dev.tideline.server.session.BoundsReport;
 import dev.tideline.server.session.Client;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Rows;
+import dev.tideline.server.wire.Memento;
+import dev.tideline.server.wire.WireMessage;
 import dev.tideline.sql.Statement.CopyFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +66,12 @@ final class Browser implements Client {
     @Override
     public void ticket(QueryTicket ticket, Recurrence recurrence) {
         if (ticket.isSigned() && recurrence == Recurrence.SAME_ROWS) {
-            send("ticket", Base64.getEncoder().encodeToString(new Memento.ReadBegun(ticket, recurrence).message().body()));
+            send(
+                    "ticket",
+                    Base64.getEncoder()
+                            .encodeToString(new Memento.ReadBegun(ticket, recurrence)
+                                    .message()
+                                    .body()));
         }
     }
 
@@ -79,7 +83,8 @@ final class Browser implements Client {
     }
 
     private static QueryTicket readTicket(String text) {
-        if (Memento.read(new WireMessage(Memento.TYPE, Base64.getDecoder().decode(text))) instanceof Memento.ReadBegun read
+        if (Memento.read(new WireMessage(Memento.TYPE, Base64.getDecoder().decode(text)))
+                        instanceof Memento.ReadBegun read
                 && read.ticket() != null) {
             return read.ticket().fromOutside();
         }

@@ -1,6 +1,5 @@
 package dev.tideline.server.console;
 
-import java.util.Optional;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import dev.tideline.catalog.state.User.Role;
@@ -15,6 +14,7 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -84,8 +84,7 @@ public final class Console {
                 case "analyze" -> Script.Mode.ANALYZE;
                 case null, default -> Script.Mode.RUN;
             };
-            new Script(browser, mode, shares)
-                    .run(new String(sql, StandardCharsets.UTF_8), database, account);
+            new Script(browser, mode, shares).run(new String(sql, StandardCharsets.UTF_8), database, account);
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.tideline.server.console;
 
-import dev.tideline.server.wire.EncodedRows;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
@@ -20,6 +19,7 @@ import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
 import dev.tideline.server.wire.ConnectionMemory;
+import dev.tideline.server.wire.EncodedRows;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import java.io.IOException;
@@ -76,7 +76,10 @@ final class Script {
         List<Statements.Part> parts = Statements.locate(sql);
         List<Request> requests = parts.stream().map(this::parse).toList();
         browser.send("reads", requests.stream().allMatch(Script::onlyReads));
-        browser.giveTickets(requests.stream().filter(request -> request.statement() instanceof Statement.Query).count() == 1);
+        browser.giveTickets(requests.stream()
+                        .filter(request -> request.statement() instanceof Statement.Query)
+                        .count()
+                == 1);
         String tag = "";
         for (int index = 0; index < parts.size(); index++) {
             offset = parts.get(index).offset();

@@ -32,7 +32,6 @@ import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import java.io.IOException;
 import java.io.InputStream;
-import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -126,7 +125,8 @@ final class GuestRun implements Client {
             return new RunDeclined(false);
         }
         if (start.ticket().isSigned()) {
-            new TicketSeal(latest.identity(), history.tip()).check(start.ticket(), start.read(), caller.interruption().statementStart());
+            new TicketSeal(latest.identity(), history.tip())
+                    .check(start.ticket(), start.read(), caller.interruption().statementStart());
         }
         Runnable unpin = node.pin().apply(basis.version());
         try {

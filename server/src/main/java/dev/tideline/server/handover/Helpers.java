@@ -148,12 +148,12 @@ final class Helpers {
     }
 
     private Peer known(int node) {
-return peers.getOrDefault(node, new Peer());
-}
+        return peers.getOrDefault(node, new Peer());
+    }
 
-private boolean isFit(int node) {
+    private boolean isFit(int node) {
         Peer peer = known(node);
- return peer.pace.serving()
+        return peer.pace.serving()
                 && !peer.pace.slow()
                 && peer.roundsUnanswered <= MOST_ROUNDS_UNANSWERED
                 && peer.pace.lateNanos() * BETTER_BY <= own.lateNanos();

@@ -72,10 +72,9 @@ final class KeptSnapshots {
     /** Whether {@link #at} would find it, once this node has caught up. */
     boolean has(long version) {
         Long floor = kept.floorKey(version);
-return version >= copy.version()
+        return version >= copy.version()
                 || kept.containsKey(version)
-                || (floor != null
-                        && copy.tip(floor + 1).isPresent());
+                || (floor != null && copy.tip(floor + 1).isPresent());
     }
 
     Optional<Tip> tip(long version) {
@@ -98,19 +97,19 @@ return version >= copy.version()
         Set<Long> wanted = new HashSet<>();
         wishes.values().forEach(wish -> wanted.addAll(wish.versions()));
         for (long version : wanted) {
-            if (!unpins.containsKey(version) ) {
-at(version).ifPresent(history -> {
-kept.put(version, history);
-unpins.put(version, pin.apply(version));
-});
-}
+            if (!unpins.containsKey(version)) {
+                at(version).ifPresent(history -> {
+                    kept.put(version, history);
+                    unpins.put(version, pin.apply(version));
+                });
+            }
         }
         unpins.forEach((version, unpin) -> {
-if (!wanted.contains(version)) {
-unpin.run();
-}
-});
-unpins.keySet().retainAll(wanted);
+            if (!wanted.contains(version)) {
+                unpin.run();
+            }
+        });
+        unpins.keySet().retainAll(wanted);
         kept.keySet().removeIf(version -> !wanted.contains(version) && !checkpoints.containsKey(version));
         keepWithinBudget(latest);
     }
@@ -124,7 +123,7 @@ unpins.keySet().retainAll(wanted);
                 kept.headMap(latest.version(), false).descendingMap().values()) {
             List<Long> pair = List.of(history.version(), later.version());
             Long known = weights.get(pair);
-long weight = known != null ? known : Footprint.dropped(history.state(), later.state());
+            long weight = known != null ? known : Footprint.dropped(history.state(), later.state());
             if (bytes + weight > mostBytes) {
                 kept.headMap(history.version(), true).clear();
                 break;

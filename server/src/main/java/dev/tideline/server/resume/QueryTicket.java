@@ -1,9 +1,9 @@
 package dev.tideline.server.resume;
 
-import dev.tideline.columns.SqlState;
 import dev.tideline.columns.SqlException;
-import java.util.Objects;
+import dev.tideline.columns.SqlState;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * With this and a read's statement, any node can give the same answer.
@@ -18,7 +18,10 @@ public record QueryTicket(ReadBasis basis, List<Integer> standbys, String signat
 
     /** For one that a client has brought. Only the lack of a signature tells one that has never left, and is trusted. */
     public QueryTicket fromOutside() {
-        if (basis == null || signature == null || !isSigned() || standbys.stream().anyMatch(Objects::isNull)) {
+        if (basis == null
+                || signature == null
+                || !isSigned()
+                || standbys.stream().anyMatch(Objects::isNull)) {
             throw new SqlException(SqlState.NO_PRIVILEGE, "This is no ticket that a node has signed.");
         }
         return this;

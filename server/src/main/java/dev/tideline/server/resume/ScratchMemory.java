@@ -25,7 +25,7 @@ final class ScratchMemory implements AutoCloseable {
     }
 
     @SuppressWarnings("MustBeClosedChecker") // The arena is closed with this.
-MemorySegment allocate(long bytes) throws IOException {
+    MemorySegment allocate(long bytes) throws IOException {
         if (heapBytes + bytes <= MOST_HEAP_BYTES) {
             heapBytes += bytes;
             return MemorySegment.ofArray(new long[(int) Math.ceilDiv(bytes, Long.BYTES)]);

@@ -82,7 +82,7 @@ public final class EncodedRows {
             List<@Nullable Object> values = new ArrayList<>();
             for (Column column : columns) {
                 String text = message.textValue();
-values.add(text == null ? null : ValueText.parse(column.type(), text, zone));
+                values.add(text == null ? null : ValueText.parse(column.type(), text, zone));
             }
             decoded.add(values);
         }

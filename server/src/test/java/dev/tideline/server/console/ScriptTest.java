@@ -1,6 +1,5 @@
 package dev.tideline.server.console;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.server.access.Account;
@@ -8,6 +7,7 @@ import dev.tideline.server.access.FairShares;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** The console's syntax trees come out of their user's share. The scripts end in a syntax error, so they need no database. */

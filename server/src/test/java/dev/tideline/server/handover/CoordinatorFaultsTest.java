@@ -95,7 +95,8 @@ class CoordinatorFaultsTest {
                 var rows = assertThat(world.read()).as("%s, %s at %d and %d", recurrence, mishap, first, second);
                 switch (recurrence) {
                     case SAME_ROWS, MAYBE_SAME_ROWS -> rows.containsExactlyInAnyOrderElementsOf(TABLE);
-                    case SAME_COUNT -> rows.hasSize(LIMIT).doesNotHaveDuplicates().isSubsetOf(TABLE);
+                    case SAME_COUNT ->
+                        rows.hasSize(LIMIT).doesNotHaveDuplicates().isSubsetOf(TABLE);
                     case MAYBE_SAME_START -> rows.isEqualTo(TABLE);
                 }
                 assertThat(world.started).isEqualTo(3);
@@ -191,10 +192,14 @@ class CoordinatorFaultsTest {
             }
             List<RunEvent> events = new ArrayList<>(List.of(new RunOpened(COLUMNS, start.ticket(), recurrence)));
             RowPages pages = new RowPages(COLUMNS, TEXT, new Statement.Empty(), page -> events.add(new RunRows(page)));
-            for (int from = 0; from < (recurrence == Recurrence.SAME_COUNT ? LIMIT : keys.size()); from += ROWS_PER_BATCH) {
+            for (int from = 0;
+                    from < (recurrence == Recurrence.SAME_COUNT ? LIMIT : keys.size());
+                    from += ROWS_PER_BATCH) {
                 pages.write(Batch.ofRows(
                         List.of(Type.BIGINT),
-                        keys.subList(from, from + ROWS_PER_BATCH).stream().map(List::of).toList()));
+                        keys.subList(from, from + ROWS_PER_BATCH).stream()
+                                .map(List::of)
+                                .toList()));
                 pages.flush();
             }
             events.add(new RunFinal());

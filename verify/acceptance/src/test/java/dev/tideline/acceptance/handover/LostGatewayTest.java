@@ -77,7 +77,8 @@ class LostGatewayTest {
         try (RoamingClient client = new RoamingClient(relayUrls())) {
             for (Read read : ResumedReads.of("few", FEW).subList(3, 6)) {
                 cutEverywhere(read, () -> {
-                    List<String> lines = ask(client, "COPY (" + read.sql() + ") TO STDOUT (DELIMITER '|', FORMAT csv, HEADER)");
+                    List<String> lines =
+                            ask(client, "COPY (" + read.sql() + ") TO STDOUT (DELIMITER '|', FORMAT csv, HEADER)");
                     assertThat(lines.getFirst()).startsWith("k|");
                     return lines.subList(1, lines.size());
                 });
@@ -113,7 +114,8 @@ class LostGatewayTest {
         try (Connection connection = throughProxy()) {
             execute(connection, "SET TIME ZONE 'Asia/Tokyo'");
             CUT.after(10, () -> run("INSERT INTO changing VALUES (0, 0, '')", "DROP TABLE changing"));
-            assertThat(TestCluster.query(connection, "SELECT k, (TIMESTAMPTZ '2027-01-01 00:00+00')::text FROM changing"))
+            assertThat(TestCluster.query(
+                            connection, "SELECT k, (TIMESTAMPTZ '2027-01-01 00:00+00')::text FROM changing"))
                     .hasSize(FEW)
                     .allMatch(row -> row.endsWith("09:00:00+09"));
             assertThat(CUT.cancel()).isTrue();
@@ -139,7 +141,9 @@ class LostGatewayTest {
             for (int run = 0; run < 10; run++) {
                 assertThat(TestCluster.rows(statement.executeQuery())).containsExactly("1");
             }
-            CUT.after(0, () -> run("DROP TABLE remade", "CREATE TABLE remade (x REAL)", "INSERT INTO remade VALUES (2.5)"));
+            CUT.after(
+                    0,
+                    () -> run("DROP TABLE remade", "CREATE TABLE remade (x REAL)", "INSERT INTO remade VALUES (2.5)"));
             assertThat(TestCluster.query(connection, "SELECT 1")).containsExactly("1");
             assertThat(TestCluster.rows(statement.executeQuery())).containsExactly("2.5");
         }
@@ -154,7 +158,8 @@ class LostGatewayTest {
             assertThat(connection.isValid(1)).isFalse();
         }
         assertThat(CLUSTER.query(2, "SELECT x FROM written")).containsExactly("1");
-        for (String tie : List.of("BEGIN", "SET tideline.load_id = 'once'", "CREATE TEMPORARY TABLE few AS SELECT * FROM few")) {
+        for (String tie :
+                List.of("BEGIN", "SET tideline.load_id = 'once'", "CREATE TEMPORARY TABLE few AS SELECT * FROM few")) {
             try (Connection connection = throughProxy()) {
                 execute(connection, tie);
                 CUT.after(3, () -> {});
@@ -183,7 +188,9 @@ class LostGatewayTest {
         try (Connection connection = throughProxy();
                 Statement statement = connection.createStatement()) {
             statement.setQueryTimeout(1);
-            assertFails("57014", () -> statement.execute("SELECT count(*) FROM many a, many b WHERE a.k + b.k <> a.k - b.k"));
+            assertFails(
+                    "57014",
+                    () -> statement.execute("SELECT count(*) FROM many a, many b WHERE a.k + b.k <> a.k - b.k"));
         }
     }
 

@@ -25,7 +25,8 @@ final class ResumedReads {
 
     static List<Read> of(String table, int rows) {
         List<Integer> all = IntStream.rangeClosed(1, rows).boxed().toList();
-        Consumer<List<String>> eachOnce = result -> assertSame(column(result, 0).stream().sorted().toList(), all);
+        Consumer<List<String>> eachOnce =
+                result -> assertSame(column(result, 0).stream().sorted().toList(), all);
         int limit = rows * 2 / 3;
         return List.of(
                 new Read("SELECT k, note FROM " + table, eachOnce),
@@ -34,7 +35,9 @@ final class ResumedReads {
                         result -> assertSame(
                                 column(result, 0).stream().sorted().toList(),
                                 all.stream().map(k -> k % 7).sorted().toList())),
-                new Read("SELECT k, g, note FROM " + table + " ORDER BY g", eachOnce.andThen(ResumedReads::assertSorted)),
+                new Read(
+                        "SELECT k, g, note FROM " + table + " ORDER BY g",
+                        eachOnce.andThen(ResumedReads::assertSorted)),
                 new Read("SELECT k, g, note FROM " + table + " ORDER BY g LIMIT " + limit, result -> {
                     assertSome(result, limit);
                     assertSorted(result);
@@ -54,7 +57,9 @@ final class ResumedReads {
     }
 
     private static void assertSome(List<String> result, int count) {
-        assertThat(column(result, 0).stream().distinct().count()).isEqualTo(count).isEqualTo(result.size());
+        assertThat(column(result, 0).stream().distinct().count())
+                .isEqualTo(count)
+                .isEqualTo(result.size());
     }
 
     private static void assertSorted(List<String> result) {

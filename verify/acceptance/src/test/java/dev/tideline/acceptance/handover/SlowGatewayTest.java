@@ -59,7 +59,9 @@ class SlowGatewayTest {
             assertThat(everyKindOfRead(SLOW, "relayed")).isEqualTo(healthy);
             assertThat(status(0)).isEqualTo(200);
         }
-        assertThat(CLUSTER.query(0, "SELECT node FROM system.queries WHERE text LIKE '%AS relayed%' AND text NOT LIKE '%system%'"))
+        assertThat(CLUSTER.query(
+                        0,
+                        "SELECT node FROM system.queries WHERE text LIKE '%AS relayed%' AND text NOT LIKE '%system%'"))
                 .hasSizeGreaterThan(10)
                 .doesNotContain(String.valueOf(SLOW));
         awaitStatus(200);
@@ -74,13 +76,15 @@ class SlowGatewayTest {
             statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
             List<String> first = TestCluster.query(connection, "SELECT sum(x), now() FROM own");
             CLUSTER.execute(0, "INSERT INTO own VALUES (10)");
-            assertThat(TestCluster.query(connection, "SELECT sum(x), now() FROM own")).isEqualTo(first);
+            assertThat(TestCluster.query(connection, "SELECT sum(x), now() FROM own"))
+                    .isEqualTo(first);
             statement.execute("INSERT INTO own VALUES (100)");
             assertThat(TestCluster.query(connection, "SELECT sum(x) FROM own")).containsExactly("101");
             statement.execute("COMMIT");
             assertThat(TestCluster.query(connection, "SELECT sum(x) FROM own")).containsExactly("111");
             statement.execute("CREATE TEMPORARY TABLE own (x INTEGER)");
-            assertThat(TestCluster.query(connection, "SELECT count(*) FROM own")).containsExactly("0");
+            assertThat(TestCluster.query(connection, "SELECT count(*) FROM own"))
+                    .containsExactly("0");
         }
     }
 
@@ -119,13 +123,16 @@ class SlowGatewayTest {
             statement.execute("BEGIN");
             try (var _ = slowGateway()) {
                 for (int at = 0; at < reads.size(); at++) {
-                    statement.execute("DECLARE c" + at + " CURSOR FOR " + reads.get(at).sql());
+                    statement.execute(
+                            "DECLARE c" + at + " CURSOR FOR " + reads.get(at).sql());
                     results.add(TestCluster.query(connection, "FETCH 1000 c" + at));
                 }
             }
             CLUSTER.execute(0, "INSERT INTO t VALUES (0, 0, 'later')");
             List<Integer> coordinators = CLUSTER
-                    .query(0, "SELECT node FROM system.queries WHERE text LIKE 'DECLARE%' AND state = 'running' GROUP BY 1 ORDER BY count(*) DESC LIMIT 2")
+                    .query(
+                            0,
+                            "SELECT node FROM system.queries WHERE text LIKE 'DECLARE%' AND state = 'running' GROUP BY 1 ORDER BY count(*) DESC LIMIT 2")
                     .stream()
                     .map(Integer::valueOf)
                     .toList();
@@ -144,7 +151,8 @@ class SlowGatewayTest {
     }
 
     private static List<String> everyKindOfRead(int node, String mark) throws SQLException, IOException {
-        String values = "SELECT k AS " + mark + ", k / 3.0, k * 0.1::float8, nullif(g, 2), note || 'é\t', DATE '2027-01-01' + k,"
+        String values = "SELECT k AS " + mark
+                + ", k / 3.0, k * 0.1::float8, nullif(g, 2), note || 'é\t', DATE '2027-01-01' + k,"
                 + " TIMESTAMPTZ '2027-06-01 00:00+00' + k * INTERVAL '1 hour', g > 3 FROM t WHERE k <= ";
         String first = values + "20 ORDER BY 1";
         List<String> seen = new ArrayList<>();
@@ -159,7 +167,10 @@ class SlowGatewayTest {
                 seen.addAll(TestCluster.rows(prepared.executeQuery()));
             }
             StringWriter copy = new StringWriter();
-            connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + first + ") TO STDOUT (FORMAT csv)", copy);
+            connection
+                    .unwrap(PGConnection.class)
+                    .getCopyAPI()
+                    .copyOut("COPY (" + first + ") TO STDOUT (FORMAT csv)", copy);
             seen.add(copy.toString());
             seen.add(assertFails("22012", () -> statement.execute("SELECT 1 / (k - 5) AS " + mark + " FROM t")));
             seen.add(assertFails("42703", () -> statement.execute("SELECT nothing AS " + mark + " FROM t")));
@@ -168,7 +179,8 @@ class SlowGatewayTest {
             connection.setAutoCommit(false);
             statement.setFetchSize(3);
             seen.addAll(TestCluster.rows(statement.executeQuery(first)));
-            simple.run("BEGIN; DECLARE c CURSOR FOR " + first + "; FETCH 2 c; SET TIME ZONE 'America/Lima'; FETCH ALL c",
+            simple.run(
+                    "BEGIN; DECLARE c CURSOR FOR " + first + "; FETCH 2 c; SET TIME ZONE 'America/Lima'; FETCH ALL c",
                     row -> seen.add(Arrays.toString(row)));
         }
         return seen;
@@ -176,7 +188,8 @@ class SlowGatewayTest {
 
     /** Returns once it says that it is slow. */
     private static Slowdown slowGateway() throws IOException, InterruptedException {
-        Slowdown slowdown = new Slowdown(() -> CLUSTER.local().process(SLOW).stream().toList());
+        Slowdown slowdown =
+                new Slowdown(() -> CLUSTER.local().process(SLOW).stream().toList());
         Thread.sleep(1000);
         awaitStatus(503);
         return slowdown;
@@ -189,7 +202,8 @@ class SlowGatewayTest {
     }
 
     private static void awaitRunning(String node, int count) throws SQLException, InterruptedException {
-        String running = "SELECT 1 FROM system.queries WHERE state = 'running' AND text = '" + ENDLESS + "' AND node " + node;
+        String running =
+                "SELECT 1 FROM system.queries WHERE state = 'running' AND text = '" + ENDLESS + "' AND node " + node;
         while (CLUSTER.query(0, running).size() != count) {
             Thread.sleep(100);
         }

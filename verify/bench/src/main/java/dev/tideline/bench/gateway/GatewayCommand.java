@@ -32,7 +32,8 @@ import picocli.CommandLine.Option;
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         sortOptions = false,
-        description = "Sends ten queries a second through psql to one of five nodes, while it is well, stopped in bursts and starved.")
+        description =
+                "Sends ten queries a second through psql to one of five nodes, while it is well, stopped in bursts and starved.")
 public final class GatewayCommand implements Callable<Integer> {
     private static final int NODES = 5;
     private static final int GATEWAY = NODES - 1;
@@ -61,7 +62,10 @@ public final class GatewayCommand implements Callable<Integer> {
     @Option(names = "--proxy", description = "Measures each again through the proxy.")
     private boolean alsoThroughProxy;
 
-    @Option(names = "--build", paramLabel = "CHECKOUT", description = "Start the nodes with this checkout's ./tideline.")
+    @Option(
+            names = "--build",
+            paramLabel = "CHECKOUT",
+            description = "Start the nodes with this checkout's ./tideline.")
     private @Nullable Path build;
 
     @Option(names = "--pin", paramLabel = "FIRST_CPU", description = "Each node gets one core, from this one up.")
@@ -141,7 +145,9 @@ public final class GatewayCommand implements Callable<Integer> {
         List<Future<Timed>> sent = new ArrayList<>();
         try (var threads = Executors.newCachedThreadPool()) {
             long end = System.nanoTime() + length.toNanos();
-            for (long next = System.nanoTime(); next < end; next += (long) (random.nextExponential() * 1e9 / PER_SECOND)) {
+            for (long next = System.nanoTime();
+                    next < end;
+                    next += (long) (random.nextExponential() * 1e9 / PER_SECOND)) {
                 long planned = next;
                 boolean isLarge = random.nextBoolean();
                 int from = random.nextInt(TABLE_ROWS - RESULT_ROWS);
@@ -168,7 +174,8 @@ public final class GatewayCommand implements Callable<Integer> {
         if (isLarge) {
             psql.ask("SELECT * FROM t WHERE k > %d AND k <= %d".formatted(from, from + RESULT_ROWS), RESULT_ROWS);
         } else {
-            psql.ask("SELECT k %% %d, sum(v), count(*) FROM t WHERE k <> %d GROUP BY 1".formatted(GROUPS, from), GROUPS);
+            psql.ask(
+                    "SELECT k %% %d, sum(v), count(*) FROM t WHERE k <> %d GROUP BY 1".formatted(GROUPS, from), GROUPS);
         }
     }
 
@@ -176,7 +183,8 @@ public final class GatewayCommand implements Callable<Integer> {
     private AutoCloseable impose(GatewayFault fault, Testbed nodes) throws IOException {
         return switch (fault) {
             case NONE -> () -> {};
-            case STOPPED -> new Slowdown(() -> nodes.cluster().process(GATEWAY).stream().toList());
+            case STOPPED ->
+                new Slowdown(() -> nodes.cluster().process(GATEWAY).stream().toList());
             case STARVED -> {
                 List<Process> rivals = new ArrayList<>();
                 String core = String.valueOf(firstCpu + GATEWAY);

@@ -1,7 +1,7 @@
 package dev.tideline.drill.clients;
 
-import dev.tideline.cli.client.RoamingClient;
 import dev.tideline.cli.client.Connections;
+import dev.tideline.cli.client.RoamingClient;
 import dev.tideline.cli.client.StreamingClient;
 import dev.tideline.drill.history.Call;
 import dev.tideline.drill.history.Recorder;

@@ -1,7 +1,5 @@
 package dev.tideline.drill.clients;
 
-import java.util.function.Consumer;
-import java.util.function.Function;
 import static java.util.stream.Collectors.joining;
 
 import dev.tideline.drill.history.Answer;
@@ -14,6 +12,8 @@ import dev.tideline.drill.model.Row;
 import dev.tideline.drill.model.Shape;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The operations that go into the history. */
 record RecordingClient(Gateways gateways, Recorder recorder) {
