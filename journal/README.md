@@ -73,6 +73,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [A result that loses both copies](a-result-that-loses-both-copies.md): instalments by hash, which mean the same in any order.
 - [One-core nodes](one-core-nodes.md): keeping scans, the network thread and the collector out of each other's way.
 - [Waiting for the compiler](waiting-for-the-compiler.md): one method took it eight seconds, while the hot loops queued behind.
+- [A query outlives its gateway](a-query-outlives-its-gateway.md): a ticket, a second run, and fingerprints of the rows that were delivered.
 
 ### Work on rows
 - [The storage format](storage-format.md): our own bit-packed segments, with every type stored as ordered integers.

@@ -25,9 +25,9 @@ import dev.tideline.server.console.Console;
 import dev.tideline.server.gateway.Gateway;
 import dev.tideline.server.gateway.RetentionEnforcer;
 import dev.tideline.server.gateway.WarmUp;
+import dev.tideline.server.handover.Handover;
 import dev.tideline.server.http.HttpPort;
 import dev.tideline.server.queue.QueryQueue;
-import dev.tideline.server.session.Database;
 import dev.tideline.server.spill.ClusterDisks;
 import dev.tideline.server.system.Activity;
 import dev.tideline.server.system.Metrics;
@@ -159,7 +159,8 @@ public final class Node {
         });
         tellTheCatalog(storage::reconcile);
         logins.findUsersIn(catalog);
-        Database database = new Gateway(
+        Handover handover = new Handover(catalog, storage, options.directory().resolve("spill"));
+        Gateway database = new Gateway(
                 catalog,
                 storage,
                 engine,
@@ -167,9 +168,11 @@ public final class Node {
                 log,
                 queue,
                 budget,
-                ClusterDisks.own(options.directory().resolve("spill")));
+                ClusterDisks.own(options.directory().resolve("spill")),
+                handover);
+        handover.start(database::startOn, listener::isServing);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
-        readiness.watch(catalog);
+        readiness.watch(catalog, database);
         listener.serve(database);
         new RetentionEnforcer(catalog, database).start();
         Thread.ofPlatform().name("old-views").daemon().start(() -> StoredViews.logThoseNotKept(catalog.local()));

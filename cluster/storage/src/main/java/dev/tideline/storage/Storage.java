@@ -219,6 +219,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
         }
     }
 
+    /** Keeps the files of a snapshot that is pinned already, here or on another node. Returns what lets them go. */
+    public Runnable pinVersion(long version) {
+        return pins.pin(version)::release;
+    }
+
     /** Fails with 72000 if a snapshot of this version may no longer be read, pinned or not. */
     public void requireRecent(long version) {
         if (version < pins.oldestAllowed()) {

@@ -3,6 +3,8 @@ package dev.tideline.server.wire;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Which values are binary. No code means all text, and one code speaks for all. */
 record FormatCodes(boolean[] binary) {
@@ -18,6 +20,18 @@ record FormatCodes(boolean[] binary) {
             binary[i] = code == 1;
         }
         return new FormatCodes(binary);
+    }
+
+    static FormatCodes of(List<Boolean> listed) {
+        boolean[] binary = new boolean[listed.size()];
+        for (int i = 0; i < binary.length; i++) {
+            binary[i] = listed.get(i);
+        }
+        return new FormatCodes(binary);
+    }
+
+    List<Boolean> toList() {
+        return IntStream.range(0, binary.length).mapToObj(i -> binary[i]).toList();
     }
 
     boolean[] forEach(int count) {

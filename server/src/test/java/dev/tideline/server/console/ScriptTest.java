@@ -7,6 +7,7 @@ import dev.tideline.server.access.FairShares;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** The console's syntax trees come out of their user's share. The scripts end in a syntax error, so they need no database. */
@@ -32,7 +33,7 @@ class ScriptTest {
 
     private String run(int values) throws IOException {
         var out = new ByteArrayOutputStream();
-        new Script(new Browser(out), Script.Mode.RUN, syntaxTrees)
+        new Script(new Browser(out, Optional.empty()), Script.Mode.RUN, syntaxTrees)
                 .run("SELECT 1 IN (" + "1,".repeat(values) + ")", null, Account.BUILT_IN);
         return out.toString(StandardCharsets.UTF_8);
     }

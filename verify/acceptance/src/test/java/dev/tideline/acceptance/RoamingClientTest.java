@@ -59,7 +59,8 @@ class RoamingClientTest {
             ask(loading, "SET tideline.load_id = 'once'");
             ask(fetching, "BEGIN; DECLARE one CURSOR FOR SELECT 1");
             CLUSTER.kill(4);
-            for (RoamingClient client : List.of(free, loading, fetching)) {
+            assertThat(ask(free, "SELECT 1")).containsExactly("1");
+            for (RoamingClient client : List.of(loading, fetching)) {
                 assertFails("08006", () -> ask(client, "SELECT 1"));
             }
             assertThat(ask(free, "SELECT 2")).containsExactly("2");
@@ -113,7 +114,7 @@ class RoamingClientTest {
                 var status = threads.submit(() ->
                         Finished.tideline("status", "--dir", CLUSTER.directory().toString()));
                 var stayed = threads.submit(() -> {
-                    assertFails("08006", () -> ask(early, "SELECT 1"));
+                    assertThat(ask(early, "SELECT 1")).containsExactly("1");
                     return ask(early, "SELECT 2");
                 });
                 var came = threads.submit(() -> {

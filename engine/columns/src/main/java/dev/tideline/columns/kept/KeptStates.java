@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeptStates {
     public static final KeptStates NONE = new KeptStates(new Limits(0, 0, Integer.MAX_VALUE), null);
 
-    /** @param leastRows fewer are as quickly read again */
+    /** Fewer rows than {@code leastRows} are as quickly read again. */
     public record Limits(long memoryBytes, long diskBytes, int leastRows) {
         public static Limits forHeap(long heapBytes) {
             return new Limits(heapBytes / 32, 2 * heapBytes, 4096);
@@ -90,7 +90,7 @@ public final class KeptStates {
     private long unwrittenBytes;
     private long lastFile;
 
-    /** @param files null if states stay in memory */
+    /** Without files, states stay in memory. */
     public KeptStates(Limits limits, @Nullable StateFiles files) {
         this.limits = limits;
         this.files = files;
@@ -153,7 +153,8 @@ public final class KeptStates {
 
     /** For a segment whose file has been deleted. Its rows must not live on in states. */
     public synchronized void forget(long segment) {
-        if (shelves.get(segment) instanceof Shelf shelf) {
+        Shelf shelf = shelves.get(segment);
+ if (shelf != null) {
             deleteFile(shelf);
             List.copyOf(shelf.entries.values()).forEach(this::remove);
         }
@@ -179,7 +180,8 @@ public final class KeptStates {
     }
 
     private @Nullable Entry entry(long segment, Fingerprint key) {
-        return shelves.get(segment) instanceof Shelf shelf ? shelf.entries.get(key) : null;
+        Shelf shelf = shelves.get(segment);
+ return shelf == null ? null : shelf.entries.get(key);
     }
 
     private boolean isListed(Entry entry) {

@@ -80,6 +80,8 @@ public final class Reuse {
         }
 
         /**
+         * Keeps the result, if that is worthwhile.
+         *
          * @param rows how many rows or groups the attempt has in hand
          * @param state makes the split's result of those; empty if that is too large to have in memory
          */

@@ -37,6 +37,7 @@ public final class DrillWorkload {
     private final SplittableRandom seeds;
     private final SplittableRandom blockSeeds;
     private final SplittableRandom selectSeeds;
+    private final SplittableRandom roamingSeeds;
     private final SplittableRandom claimSeeds;
     private final List<ClaimCorrector> correctors = new ArrayList<>();
     private final AtomicInteger nextWrite = new AtomicInteger(Load.BASE.size());
@@ -58,6 +59,7 @@ public final class DrillWorkload {
         this.seeds = new SplittableRandom(seed);
         this.blockSeeds = new SplittableRandom(~seed);
         this.selectSeeds = new SplittableRandom(Long.reverse(seed));
+        this.roamingSeeds = new SplittableRandom(Long.reverseBytes(seed));
         this.claimSeeds = new SplittableRandom(Long.reverseBytes(~seed));
     }
 
@@ -80,6 +82,11 @@ public final class DrillWorkload {
             repeat(Duration.ofMillis(700), random -> read(team, anyCensus(random), random));
         }
         repeat(Duration.ofSeconds(2), this::useScratchTable);
+        repeat(
+                Duration.ofMillis(200),
+                () -> stopping,
+                roamingSeeds.split(),
+                random -> client.readAndResume(random.nextInt(nodes), anyQuery(random), anySettings(random)));
         SelectWriter selects = new SelectWriter(client, nextWrite, dropped);
         for (int each = 0; each < SELECT_WRITERS; each++) {
             repeat(Duration.ofSeconds(1), () -> stopping, selectSeeds.split(), selects::write);
