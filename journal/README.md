@@ -101,6 +101,8 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Races inside Ratis](races-inside-ratis.md): a vote in the middle of an append, and snapshots that overtake writes.
 - [A cut log meets a longer one, and a repeat finds no rows](a-cut-log-meets-a-longer-one.md): a review under faults, with a false fork and a lost table.
 - [Erasing the catalog's past](erasing-the-catalogs-past.md): cutting the log by the clock, so that dropped tables' values leave it.
+- [Deleting rows by masks](deleting-by-masks.md): positions in the catalog, and moved rows that are found again by their content.
+- [Erased means erased](erased-means-erased.md): one bound, shared out between purges, snapshots and the log.
 - [Salvaging rows by hand](salvaging-rows-by-hand.md): what an operator can do where no node can prove a repair.
 - [Founding by command](founding-by-command.md): why only `init` founds a cluster, and why it can always be repeated.
 - [Formats that can grow](formats-that-can-grow.md): tags as bits and names as hashes, old folders read in place, and what an earlier build refuses.

@@ -1,6 +1,6 @@
 # Erasing the catalog's past
 
-2027-01-08.
+2027-01-08. The period is now shorter where [the bound on erasure](erased-means-erased.md) needs that.
 
 ## The problem
 Three e-mail addresses were loaded, and their table dropped. After two restarts, `grep` still found the first and the last in `catalog/raft` on all five voters. They are a segment's least and greatest value.

@@ -1,6 +1,6 @@
 # One segment format for blocks, indexes, fresh segments, masks and lists
 
-2027-01-08
+2027-01-08. As built, a segment has [one mask, of positions](deleting-by-masks.md), which is in the catalog.
 
 ## The problem
 Five features each want to change a segment: compressed blocks, indexes, one file for a small commit, deletes, and arrays. Every stored format must be read for ever,

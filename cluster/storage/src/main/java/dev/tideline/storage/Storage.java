@@ -1,5 +1,6 @@
 package dev.tideline.storage;
 
+import dev.tideline.storage.upkeep.EarlyPurges;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.ErasureBound;
@@ -88,6 +89,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final Replicas replicas;
     private final Replicator replicator;
     private final FingerprintCalls fingerprints;
+private final EarlyPurges earlyPurges;
     private final BorrowedSegments borrowed;
     private final WorkerUploads workerUploads;
     private final TilingPolicy tiling;
@@ -160,6 +162,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat(
                 "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory, scratch)::search));
         SegmentCopier copier = new SegmentCopier(catalog, store, replicator, memory, scratch);
+earlyPurges = new EarlyPurges(transport, peers, copier, background.pool("copy", EarlyPurges.COPIES_AT_ONCE));
         Purger purger = new Purger(catalog, peers, pins, uploads, copier, rewrites);
         background.everyBeat("purge", whenServing(purger::tend));
         background.everyBeat("clock", whenServing(purger::windClock));
@@ -246,7 +249,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 stagedFiles,
                 memory,
                 scratch,
-                new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict));
+                new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict), earlyPurges);
     }
 
     /** For the segments that this node makes as a worker of any node's statement. */

@@ -1,5 +1,7 @@
 package dev.tideline.storage;
 
+import dev.tideline.columns.wire.Codec;
+import java.util.concurrent.atomic.AtomicLong;
 import static dev.tideline.storage.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -102,8 +104,40 @@ class DeletesTest {
         assertWhole();
     }
 
-    @Test
-    void aPurgeThatCrashesOrComesLateBringsNothingBack() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void masksThatTheCatalogCouldNotTakeArePurgedBeforeTheCommit(boolean amidTrouble) {
+        start(3);
+        insert(0, 600_000);
+        cluster.awaitSettled();
+        delete(id -> id % 1000 == 1);
+        cluster.catalog.apply(new Command.SetHeap(0, 1 << 19)).orThrow();
+        AtomicLong largestCommit = new AtomicLong();
+        cluster.catalog.interceptor = (_, command) -> {
+            if (command instanceof Command.CommitTransaction) {
+                largestCommit.accumulateAndGet(Codec.of(Command.class).encode(command).length, Math::max);
+            }
+            return null;
+        };
+        if (amidTrouble) {
+            cluster.stop(3);
+        }
+        try (WriteSet open = cluster.node(0).begin()) {
+            stage(open, id -> id % 10 == 0);
+            if (amidTrouble) {
+                cluster.start(3);
+                cluster.stop(4);
+                insert(600_000, 630_000);
+            }
+            assertWhole();
+            open.commit().orThrow();
+        }
+        IntStream.range(0, 60_000).forEach(tenth -> expected.clear(10 * tenth));
+        assertThat(largestCommit).hasValueLessThan(1 << 15);
+        assertWhole();
+    }
+
+    @Test void aPurgeThatCrashesOrComesLateBringsNothingBack() {
         start(2);
         insert(0, 10_000);
         AtomicReference<Command> delayed = new AtomicReference<>();

@@ -109,8 +109,7 @@ record RowCorrections(Planner planner, Queries queries, MemoryBudget memory) {
 
     /** Deletes whole segments, unread. Returns how many rows they had. */
     private static long strikeOff(Table table, Stream<Segment> segments, StatementSnapshot view) {
-        List<DeletedRows> rows = segments.map(segment -> new DeletedRows(
-                        segment.id(), RowSet.first(segment.rows()).minus(segment.deleted())))
+        List<DeletedRows> rows = segments.map(DeletedRows::allOf)
                 .toList();
         view.changes().delete(table, rows, view.committed());
         return rows.stream().mapToLong(some -> some.rows().count()).sum();

@@ -1,5 +1,7 @@
 package dev.tideline.fuzz;
 
+import dev.tideline.columns.table.RowSet;
+import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.Entry;
@@ -80,7 +82,8 @@ final class CatalogCommands implements Target {
                                 null,
                                 0,
                                 Optional.of(new Load("rows", ada, Map.of("t", new RowChecksum(1, 2, 3))))),
-                        new Command.Join("new", 1),
+                        new Command.CommitTransaction(open, List.of(new TransactionStep.Delete(table, List.of(new DeletedRows(saved.id(), RowSet.of(IntStream.of(0, 2, 3)))))), null),
+new Command.Join("new", 1),
                         new Command.SetHeap(1, 1 << 20),
                         new Command.OnBehalf(new Rights("ada", ada, Optional.of(User.Role.READER)), other),
                         new Command.NameRack(1, "rack"),

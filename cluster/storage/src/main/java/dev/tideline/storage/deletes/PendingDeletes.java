@@ -67,7 +67,11 @@ public final class PendingDeletes implements AutoCloseable {
         return new Delete(table.id(), rows);
     }
 
-    /** For a load id. Rows are deleted only once, so only statements that found none have the same. */
+    public static long bytes(List<DeletedRows> rows) {
+return rows.stream().mapToLong(some -> some.rows().encoded().length).sum();
+}
+
+/** For a load id. Rows are deleted only once, so only statements that found none have the same. */
     public static RowChecksum checksum(List<DeletedRows> rows) {
         RowChecksum sum = RowChecksum.EMPTY;
         for (DeletedRows some : rows) {

@@ -96,7 +96,10 @@ public final class Staging implements AutoCloseable {
         };
     }
 
-    /** For a new table or user. */
+    /** For a segment that another node will make and ship. */
+public long nextSegmentId() { return ticket().nextSegmentId(); }
+
+/** For a new table or user. */
     public long nextObjectId() {
         return ticket().nextObjectId();
     }

@@ -28,6 +28,7 @@ public final class RowChanges {
     /** Positions wait in an array until they outweigh their set, so that each is packed again only a few times. */
     private static final class Gathered {
         private static final int LEAST_PACKED = 8192;
+private static final int SHARE_WORTH_A_COPY = 1024;
 
         RowSet packed = RowSet.EMPTY;
         int[] waiting = new int[4];
@@ -114,7 +115,9 @@ public final class RowChanges {
         inserted += more.inserted();
         for (DeletedRows some : more.deleted()) {
             Gathered gathered = bySegment.computeIfAbsent(some.segment(), _ -> new Gathered());
-            some.rows().stream().forEach(gathered::add);
+            if (some.rows().encoded().length > gathered.packed.encoded().length / Gathered.SHARE_WORTH_A_COPY) {
+gathered.packed = gathered.packed.plus(some.rows());
+} else { some.rows().stream().forEach(gathered::add); }
         }
     }
 

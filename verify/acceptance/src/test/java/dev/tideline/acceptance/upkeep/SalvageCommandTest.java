@@ -82,7 +82,7 @@ class SalvageCommandTest {
                             copies.get(2).getFirst()),
                     cluster,
                     0);
-            assertThat(salvage(cluster, "--into", "saved").output()).contains("9 are deleted", "Saved 891 rows");
+            assertThat(salvage(cluster, "--into", "saved").output()).contains("8 are deleted", "Saved 892 rows");
             assertThat(cluster.query(0, "SELECT * FROM saved EXCEPT ALL SELECT * FROM t"))
                     .isEmpty();
         }

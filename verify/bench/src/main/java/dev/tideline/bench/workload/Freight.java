@@ -46,7 +46,13 @@ public final class Freight {
         return new Freight(events, readings, seed).workload();
     }
 
-    /** The rows of shipment_events, which go on past the last that {@link #workload} has, into the next day. */
+    /** Statements that delete about this share of both event tables, evenly from every segment. */
+public static List<String> scatteredDeletes(int percent) {
+return List.of("DELETE FROM shipment_events WHERE (shipment_id + depot_id) % 100 < " + percent,
+"DELETE FROM sensor_events WHERE (shipment_id + sensor_id) % 100 < " + percent);
+}
+
+/** The rows of shipment_events, which go on past the last that {@link #workload} has, into the next day. */
     public static NumberedRows endlessEvents(long rows, long seed) {
         return (NumberedRows) workload(rows, seed).table("shipment_events").slices();
     }

@@ -1,0 +1,141 @@
+package dev.tideline.storage.upkeep;
+
+import java.util.concurrent.Future;
+import dev.tideline.storage.cluster.PeerHealth;
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.columns.Cancellation;
+import dev.tideline.catalog.state.Budget;
+import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.Table;
+import dev.tideline.storage.ingest.Staging;
+import dev.tideline.transport.Calls;
+import dev.tideline.transport.Channel;
+import dev.tideline.transport.Transport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * For a delete whose masks the catalog could not take. The holders copy its segments without the rows, under its own upload,
+ * and it commits those copies in place of the old segments. Both ends.
+ */
+public final class EarlyPurges {
+    /** On each holder. */
+ public static final int COPIES_AT_ONCE = 2;
+
+/** A commit may take twice this share of the smallest heap. */
+    private static final int HEAP_SHARE = 32;
+
+    private static final Channel CHANNEL = Channel.bulk(26);
+    private static final Duration TIMEOUT = Duration.ofMinutes(10);
+    private static final long POLL_NANOS = 5_000_000;
+    
+    private static final Codec<Request> REQUESTS = Codec.of(Request.class);
+    private static final Codec<Segment> REPLIES = Codec.of(Segment.class);
+
+    /** Asks for a copy of a segment without its masked rows. */
+    record Request(Table table, Segment masked, long upload, long id) {}
+
+    private record Job(Segment masked, List<Integer> untried) {}
+
+    private record Attempt(Job job, int node, CompletableFuture<byte[]> reply) {}
+
+    private final PeerHealth peers;
+    private final Calls calls;
+
+    public EarlyPurges(Transport transport, PeerHealth peers, SegmentCopier copier, Executor threads) {
+        this.peers = peers;
+        this.calls = new Calls(
+                transport,
+                CHANNEL,
+                (_, bytes) -> CompletableFuture.supplyAsync(() -> copy(REQUESTS.decode(bytes), copier), threads));
+    }
+
+    /** What one transaction's masks may take. */
+    public static long mostMaskBytes(CatalogState state) {
+        return Budget.seenFromHere(state).heapBytes() / HEAP_SHARE;
+    }
+
+    /**
+     * Has the segments with the largest sets copied, until about so many bytes of masks are saved. Blocks.
+     *
+     * @param listed the sets' segments, by id
+     * @return the copies by their old segments' ids. There is none for a segment that no holder could copy.
+     */
+    public Map<Long, Segment> purge(
+            Table table, List<DeletedRows> rows, Map<Long, Segment> listed, long bytes, Staging staging) {
+        List<Job> waiting = new LinkedList<>();
+        List<DeletedRows> largest = new ArrayList<>(rows);
+        largest.sort(Comparator.comparingInt(some -> -some.rows().encoded().length));
+        long saved = 0;
+        for (DeletedRows some : largest) {
+            // To strike the old segment off takes a set that is as large as its mask.
+            if (saved < bytes
+                    && listed.get(some.segment()) instanceof Segment old
+                    && !old.isFresh()
+                    && some.rows().count() < old.liveRows()
+                    && some.rows().encoded().length > old.deleted().encoded().length) {
+                saved += some.rows().encoded().length - old.deleted().encoded().length;
+                waiting.add(new Job(old.without(some.rows(), 0), new ArrayList<>(old.replicas())));
+            }
+        }
+        return copies(table, waiting, staging);
+    }
+
+    private Map<Long, Segment> copies(Table table, List<Job> waiting, Staging staging) {
+        Map<Long, Segment> copies = new HashMap<>();
+        List<Attempt> running = new ArrayList<>();
+        while (!waiting.isEmpty() || !running.isEmpty()) {
+            waiting.removeIf(job -> job.untried().stream().noneMatch(peers::isUp) || start(job, table, staging, running));
+            Cancellation.checkBeforeWaiting();
+            LockSupport.parkNanos(POLL_NANOS);
+            for (Attempt attempt : List.copyOf(running)) {
+                if (attempt.reply().isDone() || !peers.isUp(attempt.node())) {
+                    running.remove(attempt);
+                    if (attempt.reply().state() == Future.State.SUCCESS) {
+                        copies.put(attempt.job().masked().id(), REPLIES.decode(attempt.reply().resultNow()));
+                    } else {
+                        waiting.add(attempt.job());
+                    }
+                }
+            }
+        }
+        return copies;
+    }
+
+    /** Each attempt has an id of its own, since one that was given up may still make its file. */
+    private boolean start(Job job, Table table, Staging staging, List<Attempt> running) {
+        for (Integer node : job.untried()) {
+            if (peers.isUp(node) && running.stream().filter(attempt -> attempt.node() == node).count() < COPIES_AT_ONCE) {
+                var request = new Request(table, job.masked(), staging.openUpload(), staging.nextSegmentId());
+                running.add(new Attempt(job, node, calls.call(node, REQUESTS.encode(request), TIMEOUT)));
+                return job.untried().remove(node);
+            }
+        }
+        return false;
+    }
+
+    private static byte[] copy(Request request, SegmentCopier copier) {
+        Segment masked = request.masked();
+        try {
+            return REPLIES.encode(copier.copy(request.table(), masked, masked.deleted(), request.upload(), request.id(), 0)
+                    .orElseThrow(() -> new IOException("too few disks have room")));
+        } catch (IOException failure) {
+            throw new CompletionException(failure);
+        } catch (InterruptedException closing) {
+            Thread.currentThread().interrupt();
+            throw new CompletionException(closing);
+        }
+    }
+}
