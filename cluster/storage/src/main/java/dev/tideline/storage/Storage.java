@@ -1,6 +1,5 @@
 package dev.tideline.storage;
 
-import dev.tideline.storage.upkeep.EarlyPurges;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.ErasureBound;
@@ -37,6 +36,7 @@ import dev.tideline.storage.shipping.Replicator;
 import dev.tideline.storage.upkeep.CompactionPolicy;
 import dev.tideline.storage.upkeep.Compactor;
 import dev.tideline.storage.upkeep.Drains;
+import dev.tideline.storage.upkeep.EarlyPurges;
 import dev.tideline.storage.upkeep.FreshRewrites;
 import dev.tideline.storage.upkeep.FreshUpkeep;
 import dev.tideline.storage.upkeep.Maintenance;
@@ -89,7 +89,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final Replicas replicas;
     private final Replicator replicator;
     private final FingerprintCalls fingerprints;
-private final EarlyPurges earlyPurges;
+    private final EarlyPurges earlyPurges;
     private final BorrowedSegments borrowed;
     private final WorkerUploads workerUploads;
     private final TilingPolicy tiling;
@@ -162,7 +162,7 @@ private final EarlyPurges earlyPurges;
         background.everyBeat(
                 "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory, scratch)::search));
         SegmentCopier copier = new SegmentCopier(catalog, store, replicator, memory, scratch);
-earlyPurges = new EarlyPurges(transport, peers, copier, background.pool("copy", EarlyPurges.COPIES_AT_ONCE));
+        earlyPurges = new EarlyPurges(transport, peers, copier, background.pool("copy", EarlyPurges.COPIES_AT_ONCE));
         Purger purger = new Purger(catalog, peers, pins, uploads, copier, rewrites);
         background.everyBeat("purge", whenServing(purger::tend));
         background.everyBeat("clock", whenServing(purger::windClock));
@@ -249,7 +249,8 @@ earlyPurges = new EarlyPurges(transport, peers, copier, background.pool("copy", 
                 stagedFiles,
                 memory,
                 scratch,
-                new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict), earlyPurges);
+                new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict),
+                earlyPurges);
     }
 
     /** For the segments that this node makes as a worker of any node's statement. */

@@ -1,6 +1,5 @@
 package dev.tideline.storage;
 
-import dev.tideline.storage.upkeep.EarlyPurges;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
@@ -31,6 +30,7 @@ import dev.tideline.storage.ingest.FreshPolicy;
 import dev.tideline.storage.ingest.LoadMemory;
 import dev.tideline.storage.ingest.StagedFiles;
 import dev.tideline.storage.ingest.Staging;
+import dev.tideline.storage.upkeep.EarlyPurges;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -79,7 +79,7 @@ public final class WriteSet implements AutoCloseable {
     private final LoadMemory memory;
     private final Path scratch;
     private final PendingDeletes deletes;
-private final EarlyPurges purges;
+    private final EarlyPurges purges;
     private final List<TransactionStep> steps = new ArrayList<>();
     private final Map<Long, Write> open = new LinkedHashMap<>();
 
@@ -94,8 +94,8 @@ private final EarlyPurges purges;
     private int definitions;
     private long definitionBytes;
 
-/** Of the rows that it has deleted, even if it has rolled some back. */
-private long maskBytes;
+    /** Of the rows that it has deleted, even if it has rolled some back. */
+    private long maskBytes;
 
     /** It can be worked out again, so an idle transaction keeps no old catalog in the heap. */
     private WeakReference<Preview> preview = new WeakReference<>(null);
@@ -110,8 +110,9 @@ private long maskBytes;
             StagedFiles stagedFiles,
             LoadMemory memory,
             Path scratch,
-            PendingDeletes deletes, EarlyPurges purges) {
-this.purges = purges;
+            PendingDeletes deletes,
+            EarlyPurges purges) {
+        this.purges = purges;
         this.leases = leases;
         this.stagedFiles = stagedFiles;
         this.catalog = catalog;
@@ -244,19 +245,23 @@ this.purges = purges;
     /** Takes rows that a statement found {@link #over} this state. Even with none, a load id counts the table as changed. */
     public void delete(Table table, List<DeletedRows> rows, CatalogState committed) {
         Map<Long, Segment> copies = Map.of();
-List<DeletedRows> named = rows;
-long excess = maskBytes + PendingDeletes.bytes(rows) - EarlyPurges.mostMaskBytes(committed);
-if (excess > 0) {
- Map<Long, Segment> listed = over(committed).segments(table.id(), rows.stream().map(DeletedRows::segment).toList());
- copies = purges.purge(table, rows, listed, excess, staging);
- named = new ArrayList<>();
- for (DeletedRows some : rows) {
-   named.add(copies.containsKey(some.segment()) ? DeletedRows.allOf(listed.get(some.segment())) : some);
- }
-}
-steps.add(deletes.add(table, named, committed));
-maskBytes += PendingDeletes.bytes(named);
-if (!copies.isEmpty()) { append(table, List.copyOf(copies.values()), RowChecksum.EMPTY); }
+        List<DeletedRows> named = rows;
+        long excess = maskBytes + PendingDeletes.bytes(rows) - EarlyPurges.mostMaskBytes(committed);
+        if (excess > 0) {
+            Map<Long, Segment> listed = over(committed)
+                    .segments(
+                            table.id(), rows.stream().map(DeletedRows::segment).toList());
+            copies = purges.purge(table, rows, listed, excess, staging);
+            named = new ArrayList<>();
+            for (DeletedRows some : rows) {
+                named.add(copies.containsKey(some.segment()) ? DeletedRows.allOf(listed.get(some.segment())) : some);
+            }
+        }
+        steps.add(deletes.add(table, named, committed));
+        maskBytes += PendingDeletes.bytes(named);
+        if (!copies.isEmpty()) {
+            append(table, List.copyOf(copies.values()), RowChecksum.EMPTY);
+        }
         staged = staged.plus(
                 table.name(),
                 staged.getOrDefault(table.name(), RowChecksum.EMPTY).plus(PendingDeletes.checksum(rows)));
@@ -372,7 +377,7 @@ if (!copies.isEmpty()) { append(table, List.copyOf(copies.values()), RowChecksum
     public void close() {
         rollBackTo(new Mark(0, HashTreePMap.empty()));
         written.clear();
-maskBytes = 0;
+        maskBytes = 0;
         if (watch != null) {
             watch.close();
             watch = null;

@@ -1,7 +1,5 @@
 package dev.tideline.storage;
 
-import dev.tideline.columns.wire.Codec;
-import java.util.concurrent.atomic.AtomicLong;
 import static dev.tideline.storage.StorageCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +17,7 @@ import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.wire.Codec;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,6 +25,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -137,7 +137,8 @@ class DeletesTest {
         assertWhole();
     }
 
-    @Test void aPurgeThatCrashesOrComesLateBringsNothingBack() {
+    @Test
+    void aPurgeThatCrashesOrComesLateBringsNothingBack() {
         start(2);
         insert(0, 10_000);
         AtomicReference<Command> delayed = new AtomicReference<>();

@@ -8,7 +8,6 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RowChanges;
-import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
@@ -109,8 +108,7 @@ record RowCorrections(Planner planner, Queries queries, MemoryBudget memory) {
 
     /** Deletes whole segments, unread. Returns how many rows they had. */
     private static long strikeOff(Table table, Stream<Segment> segments, StatementSnapshot view) {
-        List<DeletedRows> rows = segments.map(DeletedRows::allOf)
-                .toList();
+        List<DeletedRows> rows = segments.map(DeletedRows::allOf).toList();
         view.changes().delete(table, rows, view.committed());
         return rows.stream().mapToLong(some -> some.rows().count()).sum();
     }

@@ -95,10 +95,13 @@ final class BenchCommand implements Callable<Integer> {
     @Option(names = "--failure-rate", description = "The share of tasks that fail under `failing`.")
     private double failureRate = 0.01;
 
-    @Option(names = "--delete-percent", description = "For freight: first deletes this share of the events and readings, scattered. The data cannot be used again.")
-private int deletePercent;
+    @Option(
+            names = "--delete-percent",
+            description =
+                    "For freight: first deletes this share of the events and readings, scattered. The data cannot be used again.")
+    private int deletePercent;
 
-@Option(names = "--clients")
+    @Option(names = "--clients")
     private int clientCount = 1;
 
     @Option(names = "--per-kind", description = "Queries of each kind in each run.")
@@ -181,9 +184,9 @@ private int deletePercent;
                 Random random = new Random(querySeed);
                 Runner runner = new Runner(venue, reference, new Runner.Severity(victims, failureRate), random);
                 runner.prepare(workload);
-if (deletePercent > 0) {
-runner.change(Freight.scatteredDeletes(deletePercent));
-}
+                if (deletePercent > 0) {
+                    runner.change(Freight.scatteredDeletes(deletePercent));
+                }
                 int secondary = secondaryPerKind == null ? Math.max(1, perKind / 5) : secondaryPerKind;
                 Study.Effort effort = new Study.Effort(warmUp, perKind, secondary, Duration.ofSeconds(peerSeconds));
                 Study study = new Study(workload, seed, effort, venue, runner, reference, random, new Scorecard(out));

@@ -1,7 +1,5 @@
 package dev.tideline.fuzz;
 
-import dev.tideline.columns.table.RowSet;
-import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.catalog.state.Command;
 import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.Entry;
@@ -20,8 +18,10 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RowChecksum;
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.wire.Dialects;
@@ -82,8 +82,12 @@ final class CatalogCommands implements Target {
                                 null,
                                 0,
                                 Optional.of(new Load("rows", ada, Map.of("t", new RowChecksum(1, 2, 3))))),
-                        new Command.CommitTransaction(open, List.of(new TransactionStep.Delete(table, List.of(new DeletedRows(saved.id(), RowSet.of(IntStream.of(0, 2, 3)))))), null),
-new Command.Join("new", 1),
+                        new Command.CommitTransaction(
+                                open,
+                                List.of(new TransactionStep.Delete(
+                                        table, List.of(new DeletedRows(saved.id(), RowSet.of(IntStream.of(0, 2, 3)))))),
+                                null),
+                        new Command.Join("new", 1),
                         new Command.SetHeap(1, 1 << 20),
                         new Command.OnBehalf(new Rights("ada", ada, Optional.of(User.Role.READER)), other),
                         new Command.NameRack(1, "rack"),

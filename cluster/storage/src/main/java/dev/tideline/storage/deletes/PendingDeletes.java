@@ -68,10 +68,10 @@ public final class PendingDeletes implements AutoCloseable {
     }
 
     public static long bytes(List<DeletedRows> rows) {
-return rows.stream().mapToLong(some -> some.rows().encoded().length).sum();
-}
+        return rows.stream().mapToLong(some -> some.rows().encoded().length).sum();
+    }
 
-/** For a load id. Rows are deleted only once, so only statements that found none have the same. */
+    /** For a load id. Rows are deleted only once, so only statements that found none have the same. */
     public static RowChecksum checksum(List<DeletedRows> rows) {
         RowChecksum sum = RowChecksum.EMPTY;
         for (DeletedRows some : rows) {

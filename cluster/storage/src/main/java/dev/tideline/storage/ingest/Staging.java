@@ -97,9 +97,11 @@ public final class Staging implements AutoCloseable {
     }
 
     /** For a segment that another node will make and ship. */
-public long nextSegmentId() { return ticket().nextSegmentId(); }
+    public long nextSegmentId() {
+        return ticket().nextSegmentId();
+    }
 
-/** For a new table or user. */
+    /** For a new table or user. */
     public long nextObjectId() {
         return ticket().nextObjectId();
     }

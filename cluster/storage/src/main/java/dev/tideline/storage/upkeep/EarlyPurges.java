@@ -1,14 +1,13 @@
 package dev.tideline.storage.upkeep;
 
-import java.util.concurrent.Future;
-import dev.tideline.storage.cluster.PeerHealth;
-import dev.tideline.columns.wire.Codec;
-import dev.tideline.columns.Cancellation;
 import dev.tideline.catalog.state.Budget;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.table.DeletedRows;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.ingest.Staging;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -32,15 +32,15 @@ import java.util.concurrent.locks.LockSupport;
  */
 public final class EarlyPurges {
     /** On each holder. */
- public static final int COPIES_AT_ONCE = 2;
+    public static final int COPIES_AT_ONCE = 2;
 
-/** A commit may take twice this share of the smallest heap. */
+    /** A commit may take twice this share of the smallest heap. */
     private static final int HEAP_SHARE = 32;
 
     private static final Channel CHANNEL = Channel.bulk(26);
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
     private static final long POLL_NANOS = 5_000_000;
-    
+
     private static final Codec<Request> REQUESTS = Codec.of(Request.class);
     private static final Codec<Segment> REPLIES = Codec.of(Segment.class);
 
@@ -97,14 +97,17 @@ public final class EarlyPurges {
         Map<Long, Segment> copies = new HashMap<>();
         List<Attempt> running = new ArrayList<>();
         while (!waiting.isEmpty() || !running.isEmpty()) {
-            waiting.removeIf(job -> job.untried().stream().noneMatch(peers::isUp) || start(job, table, staging, running));
+            waiting.removeIf(
+                    job -> job.untried().stream().noneMatch(peers::isUp) || start(job, table, staging, running));
             Cancellation.checkBeforeWaiting();
             LockSupport.parkNanos(POLL_NANOS);
             for (Attempt attempt : List.copyOf(running)) {
                 if (attempt.reply().isDone() || !peers.isUp(attempt.node())) {
                     running.remove(attempt);
                     if (attempt.reply().state() == Future.State.SUCCESS) {
-                        copies.put(attempt.job().masked().id(), REPLIES.decode(attempt.reply().resultNow()));
+                        copies.put(
+                                attempt.job().masked().id(),
+                                REPLIES.decode(attempt.reply().resultNow()));
                     } else {
                         waiting.add(attempt.job());
                     }
@@ -117,7 +120,11 @@ public final class EarlyPurges {
     /** Each attempt has an id of its own, since one that was given up may still make its file. */
     private boolean start(Job job, Table table, Staging staging, List<Attempt> running) {
         for (Integer node : job.untried()) {
-            if (peers.isUp(node) && running.stream().filter(attempt -> attempt.node() == node).count() < COPIES_AT_ONCE) {
+            if (peers.isUp(node)
+                    && running.stream()
+                                    .filter(attempt -> attempt.node() == node)
+                                    .count()
+                            < COPIES_AT_ONCE) {
                 var request = new Request(table, job.masked(), staging.openUpload(), staging.nextSegmentId());
                 running.add(new Attempt(job, node, calls.call(node, REQUESTS.encode(request), TIMEOUT)));
                 return job.untried().remove(node);
@@ -129,8 +136,9 @@ public final class EarlyPurges {
     private static byte[] copy(Request request, SegmentCopier copier) {
         Segment masked = request.masked();
         try {
-            return REPLIES.encode(copier.copy(request.table(), masked, masked.deleted(), request.upload(), request.id(), 0)
-                    .orElseThrow(() -> new IOException("too few disks have room")));
+            return REPLIES.encode(
+                    copier.copy(request.table(), masked, masked.deleted(), request.upload(), request.id(), 0)
+                            .orElseThrow(() -> new IOException("too few disks have room")));
         } catch (IOException failure) {
             throw new CompletionException(failure);
         } catch (InterruptedException closing) {

@@ -28,7 +28,7 @@ public final class RowChanges {
     /** Positions wait in an array until they outweigh their set, so that each is packed again only a few times. */
     private static final class Gathered {
         private static final int LEAST_PACKED = 8192;
-private static final int SHARE_WORTH_A_COPY = 1024;
+        private static final int SHARE_WORTH_A_COPY = 1024;
 
         RowSet packed = RowSet.EMPTY;
         int[] waiting = new int[4];
@@ -116,8 +116,10 @@ private static final int SHARE_WORTH_A_COPY = 1024;
         for (DeletedRows some : more.deleted()) {
             Gathered gathered = bySegment.computeIfAbsent(some.segment(), _ -> new Gathered());
             if (some.rows().encoded().length > gathered.packed.encoded().length / Gathered.SHARE_WORTH_A_COPY) {
-gathered.packed = gathered.packed.plus(some.rows());
-} else { some.rows().stream().forEach(gathered::add); }
+                gathered.packed = gathered.packed.plus(some.rows());
+            } else {
+                some.rows().stream().forEach(gathered::add);
+            }
         }
     }
 

@@ -69,18 +69,19 @@ public final class Runner {
     }
 
     /** Runs statements on the cluster and on the reference, before any answer has been worked out. */
-public void change(List<String> statements) throws SQLException {
-try (StreamingClient client = new StreamingClient(venue.urls().getFirst())) {
-for (String sql : statements) {
-long start = System.nanoTime();
-client.run(sql);
-System.out.printf("%.2f s: %s%n", secondsSince(start), sql);
-reference.execute(sql);
-}
-}
-}
+    public void change(List<String> statements) throws SQLException {
+        try (StreamingClient client = new StreamingClient(venue.urls().getFirst())) {
+            for (String sql : statements) {
+                long start = System.nanoTime();
+                client.run(sql);
+                System.out.printf("%.2f s: %s%n", secondsSince(start), sql);
+                reference.execute(sql);
+            }
+        }
+    }
 
-public TimedRun run(String name, Condition condition, int clients, List<Template.Instance> queries) throws Exception {
+    public TimedRun run(String name, Condition condition, int clients, List<Template.Instance> queries)
+            throws Exception {
         return run(name, condition, clients, queries, () -> () -> {});
     }
 

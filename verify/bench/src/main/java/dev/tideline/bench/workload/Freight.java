@@ -47,12 +47,13 @@ public final class Freight {
     }
 
     /** Statements that delete about this share of both event tables, evenly from every segment. */
-public static List<String> scatteredDeletes(int percent) {
-return List.of("DELETE FROM shipment_events WHERE (shipment_id + depot_id) % 100 < " + percent,
-"DELETE FROM sensor_events WHERE (shipment_id + sensor_id) % 100 < " + percent);
-}
+    public static List<String> scatteredDeletes(int percent) {
+        return List.of(
+                "DELETE FROM shipment_events WHERE (shipment_id + depot_id) % 100 < " + percent,
+                "DELETE FROM sensor_events WHERE (shipment_id + sensor_id) % 100 < " + percent);
+    }
 
-/** The rows of shipment_events, which go on past the last that {@link #workload} has, into the next day. */
+    /** The rows of shipment_events, which go on past the last that {@link #workload} has, into the next day. */
     public static NumberedRows endlessEvents(long rows, long seed) {
         return (NumberedRows) workload(rows, seed).table("shipment_events").slices();
     }
