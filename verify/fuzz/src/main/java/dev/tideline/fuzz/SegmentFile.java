@@ -84,10 +84,8 @@ final class SegmentFile implements Target {
                 Slice slice = new Slice(last);
                 slice.next();
                 Chunk[] chunks = new Chunk[1];
- reader.fetch(0, new int[1], new Table(1, "t", Sample.COLUMNS, List.of(), 1), last, chunks);
- chunks[0]
-                        .read(slice)
-                        .get(0);
+                reader.fetch(0, new int[1], new Table(1, "t", Sample.COLUMNS, List.of(), 1), last, chunks);
+                chunks[0].read(slice).get(0);
             }
         } catch (SegmentUnavailableException _) {
             // Refusing is right.

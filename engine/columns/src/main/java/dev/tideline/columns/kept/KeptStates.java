@@ -154,7 +154,7 @@ public final class KeptStates {
     /** For a segment whose file has been deleted. Its rows must not live on in states. */
     public synchronized void forget(long segment) {
         Shelf shelf = shelves.get(segment);
- if (shelf != null) {
+        if (shelf != null) {
             deleteFile(shelf);
             List.copyOf(shelf.entries.values()).forEach(this::remove);
         }
@@ -181,7 +181,7 @@ public final class KeptStates {
 
     private @Nullable Entry entry(long segment, Fingerprint key) {
         Shelf shelf = shelves.get(segment);
- return shelf == null ? null : shelf.entries.get(key);
+        return shelf == null ? null : shelf.entries.get(key);
     }
 
     private boolean isListed(Entry entry) {

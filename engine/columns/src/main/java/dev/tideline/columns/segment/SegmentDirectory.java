@@ -35,7 +35,8 @@ record SegmentDirectory(
     static final long MAGIC = 0x47_45_53_45_44_49_54L;
     static final int PREFIX_BYTES = 2 * Long.BYTES;
     /** Their places here are stored. */
-    private static final List<Type.Layout> LAYOUTS = List.of(Type.Layout.LONG, Type.Layout.DOUBLE, Type.Layout.WIDE, Type.Layout.TEXT);
+    private static final List<Type.Layout> LAYOUTS =
+            List.of(Type.Layout.LONG, Type.Layout.DOUBLE, Type.Layout.WIDE, Type.Layout.TEXT);
 
     private static final long VERSION = 2;
     private static final int IDENTITY_AT = PREFIX_BYTES + Long.BYTES;

@@ -1,8 +1,8 @@
 package dev.tideline.columns.segment;
 
-import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.Headroom;
 import dev.tideline.columns.LongVector;
@@ -179,7 +179,8 @@ public final class SegmentReader {
                 chunks[column] = chunk(stripe, column, table);
             } else {
                 ColumnPage page = column(column).page();
-                sparse.add(new SparseRead.Wanted(column, layout(column), page.chunks().get(stripe)));
+                sparse.add(new SparseRead.Wanted(
+                        column, layout(column), page.chunks().get(stripe)));
                 sparseBytes += page.chunks().get(stripe).length() + page.decodedBytes(stripe);
             }
         }

@@ -38,7 +38,8 @@ final class SparseRead {
     }
 
     /** By column. Each chunk gives only the selected rows rightly. */
-    static Map<Integer, Chunk> read(Content content, List<Wanted> chunks, int rows, RowMask selection) throws IOException {
+    static Map<Integer, Chunk> read(Content content, List<Wanted> chunks, int rows, RowMask selection)
+            throws IOException {
         return new SparseRead(content).read(chunks, rows, selection);
     }
 
@@ -69,7 +70,8 @@ final class SparseRead {
         List<byte[]> heads = content.read(
                 0,
                 chunks.stream()
-                        .map(chunk -> new Parts.Run(chunk.extent().offset(), chunk.extent().headLength()))
+                        .map(chunk -> new Parts.Run(
+                                chunk.extent().offset(), chunk.extent().headLength()))
                         .toList());
         Map<Wanted, Parts> all = new LinkedHashMap<>();
         for (int index = 0; index < chunks.size(); index++) {

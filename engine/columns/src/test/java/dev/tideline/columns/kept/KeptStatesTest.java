@@ -1,8 +1,8 @@
 package dev.tideline.columns.kept;
 
-import dev.tideline.columns.kept.KeptStates.Tier;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tideline.columns.kept.KeptStates.Tier;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,7 +60,9 @@ class KeptStatesTest {
     @Test
     void joinedAndUnusedStatesNeverReachTheDisk() {
         KeptStates states = filled(0);
-        IntStream.range(0, 40).forEach(number -> states.keep(0, key(number), state(number), number % 2 == 0 ? Tier.MEMORY : Tier.DISK_ONCE_USED));
+        IntStream.range(0, 40)
+                .forEach(number -> states.keep(
+                        0, key(number), state(number), number % 2 == 0 ? Tier.MEMORY : Tier.DISK_ONCE_USED));
         finishWrites();
         assertThat(files()).isEmpty();
     }

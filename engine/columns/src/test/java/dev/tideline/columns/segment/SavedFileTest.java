@@ -35,7 +35,8 @@ class SavedFileTest {
     @Test
     void aFileOfFormatTwoStillGivesItsRowsAndItsChecksumCanBeMadeAgain() throws IOException {
         byte[] bytes = Files.readAllBytes(FILE);
-        long checksum = SegmentWriter.encode(TYPES, List.of(Batch.ofRows(TYPES, ROWS))).checksum();
+        long checksum =
+                SegmentWriter.encode(TYPES, List.of(Batch.ofRows(TYPES, ROWS))).checksum();
         assertThat(SegmentReader.verify(bytes, checksum)).isTrue();
         SegmentReader reader = SegmentReader.of(bytes, checksum);
         assertThat(rows(reader.readAll()).equals(ROWS)).isTrue();

@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.reuse;
 
-import dev.tideline.columns.kept.KeptStates.Tier;
-import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.columns.kept.Fingerprint;
 import dev.tideline.columns.kept.KeptStates;
+import dev.tideline.columns.kept.KeptStates.Tier;
 import dev.tideline.columns.segment.SegmentSource;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.dataflow.protocol.Job;
@@ -129,7 +129,11 @@ public final class Reuse {
                     .map(STATES::encode)
                     .filter(bytes -> bytes.length <= most);
             if (encoded.isPresent()) {
-                states.keep(morsel.segment(), key, encoded.get(), joins ? Tier.MEMORY : isRepeat ? Tier.DISK : Tier.DISK_ONCE_USED);
+                states.keep(
+                        morsel.segment(),
+                        key,
+                        encoded.get(),
+                        joins ? Tier.MEMORY : isRepeat ? Tier.DISK : Tier.DISK_ONCE_USED);
                 history.tooLargeInARow.set(0);
                 history.hasKeptAny = true;
             } else {

@@ -106,8 +106,8 @@ public final class Scanner {
             }
             apply(sieves.subList(infallibleSieves, sieves.size()));
             if (stripe.selection.count() > 0) {
- stripe.fetch(outputOrdinals);
- }
+                stripe.fetch(outputOrdinals);
+            }
             for (stripe.slice.rewind(); stripe.slice.next(); ) {
                 Cancellation.checkBetweenBatches();
                 sink.accept(stripe.read(outputColumns, stripe.slice));

@@ -1,7 +1,6 @@
 package dev.tideline.operators.scan;
 
 import dev.tideline.columns.Batch;
-import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.KeyRange;
 import dev.tideline.columns.LongVector;
@@ -110,7 +109,11 @@ final class Stripe {
 
     /** Those of the table's columns that the scan's stand for. */
     int[] ordinalsOf(int[] columns) {
-        return Arrays.stream(columns).map(ordinals::get).filter(ordinal -> ordinal < chunks.length).distinct().toArray();
+        return Arrays.stream(columns)
+                .map(ordinals::get)
+                .filter(ordinal -> ordinal < chunks.length)
+                .distinct()
+                .toArray();
     }
 
     private Chunk chunkAt(int ordinal) {

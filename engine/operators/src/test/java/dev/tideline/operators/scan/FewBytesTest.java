@@ -31,7 +31,11 @@ class FewBytesTest {
     private static final List<Type> TYPES = List.of(Type.BIGINT, Type.TEXT, Type.TEXT, Type.DOUBLE);
     private static final List<Integer> ALL = List.of(0, 1, 2, 3);
     private static final Table TABLE = new Table(
-                    1, "t", TYPES.stream().map(type -> new Column("c", type, true)).toList(), List.of(), 1)
+                    1,
+                    "t",
+                    TYPES.stream().map(type -> new Column("c", type, true)).toList(),
+                    List.of(),
+                    1)
             .withIndexes(List.of(new Index("i", List.of(1))));
 
     private static final List<List<Object>> DATA = data();
@@ -40,12 +44,14 @@ class FewBytesTest {
     @Test
     void aSearchByIndexReadsNextToNothing() {
         List<Object> row = DATA.get(100_000);
-        assertThat(shareRead(compare(Function.EQUAL, 1, row.get(1)), ALL, List.of(row))).isLessThan(0.025);
+        assertThat(shareRead(compare(Function.EQUAL, 1, row.get(1)), ALL, List.of(row)))
+                .isLessThan(0.025);
     }
 
     @Test
     void aRangeReadsOnlyItsStripesAndBlocks() {
-        assertThat(shareRead(compare(Function.LESS, 0, 2000L), ALL, DATA.subList(0, 2000))).isLessThan(0.1);
+        assertThat(shareRead(compare(Function.LESS, 0, 2000L), ALL, DATA.subList(0, 2000)))
+                .isLessThan(0.1);
     }
 
     @Test
@@ -83,7 +89,8 @@ class FewBytesTest {
 
     private static List<List<Object>> scan(byte[] bytes, Expression condition, List<Integer> columns) {
         List<List<Object>> rows = new ArrayList<>();
-        Sink sink = Sink.of(batch -> IntStream.range(0, batch.size()).forEach(row -> rows.add(batch.row(row))), () -> {});
+        Sink sink =
+                Sink.of(batch -> IntStream.range(0, batch.size()).forEach(row -> rows.add(batch.row(row))), () -> {});
         new Scanner(new Plan.Scan(TABLE, ALL), condition, columns, List.of())
                 .scan(1, SegmentReader.of(bytes, FILE.checksum()), 0, ROWS, sink);
         return rows;
