@@ -73,6 +73,7 @@ public enum SqlState {
     SHUTTING_DOWN("57P01"),
     STARTING_UP("57P03"),
     UNREACHABLE("58000"),
+    @Since(6)
     SNAPSHOT_TOO_OLD("72000"),
     INTERNAL("XX000"),
     ACTIVE_TRANSACTION("25001"),

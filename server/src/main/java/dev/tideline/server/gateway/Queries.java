@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Takes plans through the rewriter and the certifier to the engine. */
@@ -54,9 +55,11 @@ final class Queries {
         Set<String> scanned = tablesOf(plan);
         view.stageRowsOf(scanned);
         // Only a plan that reads one is walked here, since filling in takes locks and must not run out of stack midway.
-        return scanned.stream().anyMatch(name -> SystemTables.find(name).isPresent())
-                ? system.fillIn(plan, view.names().viewer())
-                : plan;
+        return hasSystemTable(scanned) ? system.fillIn(plan, view.names().viewer()) : plan;
+    }
+
+    private static boolean hasSystemTable(Set<String> names) {
+        return names.stream().anyMatch(name -> SystemTables.find(name).isPresent());
     }
 
     private static Set<String> tablesOf(Plan plan) {
@@ -93,19 +96,26 @@ final class Queries {
     }
 
     /** The execution takes over the view, and closes it however the query ends. */
+    Execution start(
+            String text, Supplier<Plan> planning, StatementSnapshot view, Caller caller, BooleanSupplier leaves) {
+        return start(text, planning, view, caller, false, Optional.empty(), leaves);
+    }
+
+    /** For a part of a write, which never moves. */
     Execution start(String text, Supplier<Plan> planning, StatementSnapshot view, Caller caller) {
-        return start(text, planning, view, caller, false, Optional.empty());
+        return start(text, planning, view, caller, () -> false);
     }
 
     /** Like {@link #start}, but workers may store the rows themselves, and then give none. */
     Execution startInto(Table table, String text, Plan plan, StatementSnapshot view, Caller caller) {
         boolean values = DeepStack.call(() -> isValues(plan));
-        return start(text, () -> plan, view, caller, false, values ? Optional.empty() : Optional.of(table));
+        return start(
+                text, () -> plan, view, caller, false, values ? Optional.empty() : Optional.of(table), () -> false);
     }
 
     /** Like {@link #start}, with figures for each step. */
     Execution measure(String text, Plan plan, StatementSnapshot view, Caller caller) {
-        return start(text, () -> plan, view, caller, true, Optional.empty());
+        return start(text, () -> plan, view, caller, true, Optional.empty(), () -> false);
     }
 
     /** These need no upload until their rows leave memory, which in a block may be long after. */
@@ -148,8 +158,9 @@ final class Queries {
             StatementSnapshot view,
             Caller caller,
             boolean measured,
-            Optional<Table> into) {
-        Execution execution = new Execution(text, caller, view, log, queue);
+            Optional<Table> into,
+            BooleanSupplier leaves) {
+        Execution execution = new Execution(text, caller, view, log, queue, leaves);
         try {
             Plan plan = planning.get();
             QueryPlans whole = certify(plan, view, caller, measured);
@@ -175,7 +186,8 @@ final class Queries {
                                     table, view.changes().openUpload())))
                     .plannedBy(samplesFor(certificate.plan(), view));
             execution.follow(
-                    plan.columns(),
+                    plan,
+                    hasSystemTable(tablesOf(plan)),
                     certificate,
                     old.watch(
                             idle.watch(engine.start(

@@ -1,10 +1,12 @@
 package dev.tideline.fuzz;
 
 import dev.tideline.catalog.state.Command;
+import dev.tideline.catalog.state.Details;
 import dev.tideline.catalog.state.Entry;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.Load;
 import dev.tideline.catalog.state.Member;
+import dev.tideline.catalog.state.ObjectChange;
 import dev.tideline.catalog.state.Premise;
 import dev.tideline.catalog.state.Rights;
 import dev.tideline.catalog.state.StoredView;
@@ -13,9 +15,13 @@ import dev.tideline.catalog.state.Upload;
 import dev.tideline.catalog.state.User;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.Column;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.DeletedRows;
+import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RowChecksum;
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.columns.wire.Dialects;
@@ -76,6 +82,11 @@ final class CatalogCommands implements Target {
                                 null,
                                 0,
                                 Optional.of(new Load("rows", ada, Map.of("t", new RowChecksum(1, 2, 3))))),
+                        new Command.CommitTransaction(
+                                open,
+                                List.of(new TransactionStep.Delete(
+                                        table, List.of(new DeletedRows(saved.id(), RowSet.of(IntStream.of(0, 2, 3)))))),
+                                null),
                         new Command.Join("new", 1),
                         new Command.SetHeap(1, 1 << 20),
                         new Command.OnBehalf(new Rights("ada", ada, Optional.of(User.Role.READER)), other),
@@ -94,6 +105,16 @@ final class CatalogCommands implements Target {
                                 false,
                                 open),
                         new Command.ChangeUsers(new Users.Grant(List.of("ada"), List.of(User.Role.ADMIN), true)),
+                        new Command.ChangeObjects(new ObjectChange.CreateSchema("s", ada)),
+                        new Command.ChangeObjects(new ObjectChange.Rename(table, "u")),
+                        new Command.ChangeObjects(new ObjectChange.AddColumn(
+                                table,
+                                Sample.COLUMNS.size(),
+                                new Column("added", Type.BIGINT, false),
+                                Optional.of(1L))),
+                        new Command.ChangeObjects(new ObjectChange.DropColumn(table, 1, true)),
+                        new Command.ChangeObjects(new ObjectChange.SetGrants(
+                                List.of(table), List.of(new Details.Grant(ada, Privilege.INSERT)), true)),
                         new Command.DropTable("t"))
                 .forEach(command -> seeds.add(Entry.of(command, 0).getFirst().bytes()));
     }

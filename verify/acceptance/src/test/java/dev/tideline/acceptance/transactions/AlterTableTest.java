@@ -69,6 +69,16 @@ class AlterTableTest {
     }
 
     @Test
+    void aViewsTextSaysWhatItsNamesHaveBecome() throws SQLException {
+        CLUSTER.execute(
+                0,
+                "CREATE TABLE legs (km int, n int); CREATE VIEW far AS SELECT km FROM legs",
+                "ALTER TABLE legs RENAME km TO length; ALTER TABLE legs RENAME TO hops");
+        assertThat(CLUSTER.query(1, "SELECT definition FROM system.views WHERE view_name = 'far'"))
+                .containsExactly("-- legs is public.hops\n-- legs.km is now named length\nSELECT km FROM legs");
+    }
+
+    @Test
     void aLoadIdFollowsItsTableThroughARename() throws SQLException {
         CLUSTER.execute(0, "CREATE TABLE model AS SELECT 0 AS x");
         String swap = """
@@ -145,10 +155,8 @@ class AlterTableTest {
     private static void assertConsistent(String table, int step) throws SQLException {
         String counts = """
                 SELECT (SELECT count(*) FROM %1$s), (SELECT count(*) FROM %1$s WHERE c%2$d = %2$d AND c1 = 1 AND spare IS NULL),
-                    (SELECT count(*) FROM %1$s WHERE amount = id), (SELECT count(*) FROM %1$s WHERE amount >= 300) + (SELECT count(*) FROM %1$s WHERE id < 300)""";
-        assertThat(Set.copyOf(List.of(CLUSTER.query(0, counts.formatted(table, step))
-                        .getFirst()
-                        .split("\\|", -1))))
+                    (SELECT count(*) FROM %1$s WHERE amount = id), (SELECT count(*) FROM %1$s WHERE amount >= 300) + (SELECT count(*) FROM %1$s WHERE id < 300)""".formatted(table, step);
+        assertThat(Set.copyOf(List.of(CLUSTER.query(0, counts).getFirst().split("\\|", -1))))
                 .hasSize(1);
     }
 }
