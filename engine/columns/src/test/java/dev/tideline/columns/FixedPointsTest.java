@@ -1,11 +1,11 @@
 package dev.tideline.columns;
 
-import java.math.MathContext;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Random;
@@ -85,7 +85,9 @@ class FixedPointsTest {
                 case 0 -> Math.pow(10, random.nextDouble(-7.9, 14.9));
                 case 1 -> Math.pow(10, random.nextInt(-7, 15)) * (1 + random.nextInt(-40, 40) * 0x1p-53);
                 case 2 -> -(random.nextLong(1L << 40, 1L << 49) + random.nextInt(8) / 8.0);
-                default -> Double.parseDouble(random.nextLong(100_000_000_000_000L, 999_999_999_999_999L) + "5e-" + random.nextInt(2, 22));
+                default ->
+                    Double.parseDouble(random.nextLong(100_000_000_000_000L, 999_999_999_999_999L) + "5e-"
+                            + random.nextInt(2, 22));
             };
             check(
                     FixedPointDoubles.of(new DoubleVector(new double[] {value}, null, 1)),

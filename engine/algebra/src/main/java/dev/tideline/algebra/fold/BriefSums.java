@@ -40,7 +40,12 @@ public final class BriefSums {
         Shortcut plain = longs();
         Term total = WORDS.get(0);
         Term rows = WORDS.get(1);
-        Fold brief = new Fold("brief avg(long)", List.of(0L, 0L), wordByWord(2), List.of(total, ONE), plain.brief().escapes());
+        Fold brief = new Fold(
+                "brief avg(long)",
+                List.of(0L, 0L),
+                wordByWord(2),
+                List.of(total, ONE),
+                plain.brief().escapes());
         return new Shortcut(brief, plain.mostRows(), List.of(total, ZERO.ifLess(rows, ONE, ZERO), rows), false);
     }
 
@@ -62,9 +67,13 @@ public final class BriefSums {
                 inside.shiftLeft(shift).and((1L << HALF_BITS) - 1),
                 inside.shiftRight(Term.of(HALF_BITS).minus(shift)),
                 ONE);
-        
+
         Fold brief = new Fold(
-                "brief sum(double)", Collections.nCopies(3, 0L), wordByWord(3), lift, shift.ifBelow(shifts, ZERO, magnitude));
+                "brief sum(double)",
+                Collections.nCopies(3, 0L),
+                wordByWord(3),
+                lift,
+                shift.ifBelow(shifts, ZERO, magnitude));
         return new Shortcut(brief, 1 << (63 - HALF_BITS), joinHalves(counted), true);
     }
 

@@ -1,8 +1,7 @@
 package dev.tideline.algebra.state;
 
-import dev.tideline.columns.FixedPointQuotients;
 import dev.tideline.algebra.term.Fold;
-import dev.tideline.columns.FixedPointMath;
+import dev.tideline.columns.FixedPointQuotients;
 import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;

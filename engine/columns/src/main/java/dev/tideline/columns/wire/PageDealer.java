@@ -1,6 +1,5 @@
 package dev.tideline.columns.wire;
 
-import java.util.function.IntFunction;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
@@ -12,6 +11,7 @@ import dev.tideline.columns.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -20,8 +20,6 @@ import java.util.stream.IntStream;
  */
 public final class PageDealer {
     private static final int BLOCK_ROWS = 1 << Character.SIZE;
-
-    
 
     /** Puts a stretch of the block onto a page. */
     private interface PileWriter {
@@ -152,8 +150,11 @@ public final class PageDealer {
     private void dealStrings(List<Vector> vectors) {
         byte[][] bytes = new byte[vectors.size()][];
         int[][] offsets = new int[vectors.size()][];
-        Arrays.setAll(bytes, number -> ((TextVector) vectors.get(number)).dictionary().bytes());
-        Arrays.setAll(offsets, number -> ((TextVector) vectors.get(number)).dictionary().offsets());
+        Arrays.setAll(
+                bytes, number -> ((TextVector) vectors.get(number)).dictionary().bytes());
+        Arrays.setAll(
+                offsets,
+                number -> ((TextVector) vectors.get(number)).dictionary().offsets());
         long[] views = new long[vectors.stream().mapToInt(Vector::size).max().orElse(0)];
         dealByBlocks(
                 vectors,

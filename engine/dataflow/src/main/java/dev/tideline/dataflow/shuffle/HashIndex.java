@@ -1,12 +1,12 @@
 package dev.tideline.dataflow.shuffle;
 
-import dev.tideline.operators.state.Room;
-import java.util.ArrayList;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RadixPartitioner;
 import dev.tideline.dataflow.protocol.Page;
 import dev.tideline.dataflow.protocol.Selection;
 import dev.tideline.dataflow.protocol.SplitData.Buckets;
+import dev.tideline.operators.state.Room;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -47,7 +47,9 @@ record HashIndex(List<Integer> keys, int shift, int first, int[] starts, int pag
         int[] starts = new int[(greatest >> shift) - first + 2];
         char[] buckets = new char[rows];
         int[] room = new int[0];
-        for (int number = 0, at = 0; number < batches.size(); at += batches.get(number++).size()) {
+        for (int number = 0, at = 0;
+                number < batches.size();
+                at += batches.get(number++).size()) {
             Batch batch = batches.get(number);
             if (number < firstPositions.size()) {
                 room = firstPositions.get(number);

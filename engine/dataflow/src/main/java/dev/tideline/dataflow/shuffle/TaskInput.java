@@ -231,7 +231,8 @@ public final class TaskInput implements AutoCloseable {
         long caches = keys.keySet().stream()
                 .map(this::buffered)
                 .mapToLong(pages -> Math.max(
-                        rowBytes(pages) / CACHED_BYTES, pages.stream().mapToLong(Page::size).sum() / CACHED_ROWS))
+                        rowBytes(pages) / CACHED_BYTES,
+                        pages.stream().mapToLong(Page::size).sum() / CACHED_ROWS))
                 .min()
                 .orElse(0);
         int wanted = (int) Math.min(caches, MOST_CACHED_SLICES);

@@ -1,7 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.plan.Plan;
-import dev.tideline.operators.state.Crew;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.dataflow.protocol.Job;
@@ -9,6 +7,8 @@ import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.operators.join.JoinTable;
 import dev.tideline.operators.scan.RuntimeFilter;
 import dev.tideline.operators.scan.Scanner;
+import dev.tideline.operators.state.Crew;
+import dev.tideline.plan.Plan;
 import dev.tideline.plan.physical.Operation;
 import dev.tideline.plan.physical.PlanFragment;
 import java.util.ArrayList;

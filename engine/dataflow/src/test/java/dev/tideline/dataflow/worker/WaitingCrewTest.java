@@ -34,8 +34,8 @@ class WaitingCrewTest {
             assertThat(innerChores).hasValue(100 * THREADS);
         };
 
-        List<CompletableFuture<Void>> drivers = Stream.generate(() ->
-                        CompletableFuture.runAsync(() -> crew.lead(build), work -> new Thread(work).start()))
+        List<CompletableFuture<Void>> drivers = Stream.generate(
+                        () -> CompletableFuture.runAsync(() -> crew.lead(build), work -> new Thread(work).start()))
                 .limit(THREADS)
                 .toList();
 

@@ -1,8 +1,8 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.columns.FixedPointDoubles;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.FixedPointDoubles;
 import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.NumberText;
@@ -21,7 +21,8 @@ import java.util.List;
 /** Checked conversions, rounding as PostgreSQL does: decimals half away from zero, doubles half to even. */
 final class CastEvaluators extends Evaluator {
     /** PostgreSQL keeps this much of a double that becomes a decimal. */
-    private static final MathContext DOUBLE_DIGITS = new MathContext(FixedPointDoubles.KEPT_DIGITS, RoundingMode.HALF_EVEN);
+    private static final MathContext DOUBLE_DIGITS =
+            new MathContext(FixedPointDoubles.KEPT_DIGITS, RoundingMode.HALF_EVEN);
 
     private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
     private static final BigInteger BEYOND_DECIMALS = BigInteger.TEN.pow(Type.MAX_PRECISION);
@@ -109,7 +110,8 @@ final class CastEvaluators extends Evaluator {
         if (from.equals(Type.DOUBLE) && to.isDecimal()) {
             return Exact.vector(FixedPointDoubles.of((DoubleVector) source), source.nulls(), to);
         }
-        FixedPoints numbers = isExact(from) && (isExact(to) || to.equals(Type.DOUBLE)) ? FixedPoints.of(source, from) : null;
+        FixedPoints numbers =
+                isExact(from) && (isExact(to) || to.equals(Type.DOUBLE)) ? FixedPoints.of(source, from) : null;
         return numbers != null && to.equals(Type.DOUBLE)
                 ? new DoubleVector(FixedPointDoubles.toDoubles(numbers), source.nulls(), source.size())
                 : Exact.vector(numbers, source.nulls(), to);

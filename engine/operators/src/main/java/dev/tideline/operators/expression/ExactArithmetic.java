@@ -1,7 +1,7 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.columns.FixedPointQuotients;
 import dev.tideline.columns.FixedPointMath;
+import dev.tideline.columns.FixedPointQuotients;
 import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.Numerics;
 import dev.tideline.columns.Type;

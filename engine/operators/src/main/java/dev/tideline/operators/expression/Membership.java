@@ -1,19 +1,15 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.operators.key.GroupHashTable;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.List;
-import dev.tideline.columns.Type;
 import dev.tideline.columns.LongVector;
-import dev.tideline.columns.TextVector;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
-import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 
 /** IN, with a list of literals. */
 final class Membership extends Evaluator {
@@ -21,7 +17,7 @@ final class Membership extends Evaluator {
     private static final int SHORT_LIST = 16;
 
     private final Evaluator operand;
-    
+
     /** Exactly one of these is null. */
     private final long[] fewLongs;
 
@@ -77,6 +73,4 @@ final class Membership extends Evaluator {
         }
         return new LongVector(found, nulls, size);
     }
-
-
 }

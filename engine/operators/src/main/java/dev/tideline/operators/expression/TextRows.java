@@ -54,7 +54,7 @@ final class TextRows extends Evaluator {
     private final class Rows implements TextCall {
         private final Vector[] vectors;
         private final TextView[] views;
-        
+
         /** The arguments whose texts may differ from row to row. */
         private final int[] varying;
 
@@ -83,7 +83,8 @@ final class TextRows extends Evaluator {
             int count = 0;
             for (int argument = 0; argument < vectors.length; argument++) {
                 nulls = Masks.either(nulls, vectors[argument].nulls(), size);
-                if (vectors[argument] instanceof TextVector text && text.dictionary().size() == 1) {
+                if (vectors[argument] instanceof TextVector text
+                        && text.dictionary().size() == 1) {
                     views[argument].moveTo(text.dictionary(), 0);
                     constantBytes += views[argument].byteLength();
                 } else if (vectors[argument] instanceof TextVector text) {
@@ -98,7 +99,8 @@ final class TextRows extends Evaluator {
 
         void apply(int from, int to) {
             // Texts that lie in order are fetched ahead by the processor itself.
-            if (vectors[0] instanceof TextVector text && text.codes()[to - 1] - text.codes()[from] != to - 1 - from) { touched += text.dictionary().touch(text.codes(), from, to);
+            if (vectors[0] instanceof TextVector text && text.codes()[to - 1] - text.codes()[from] != to - 1 - from) {
+                touched += text.dictionary().touch(text.codes(), from, to);
             }
             for (row = from; row < to; row++) {
                 if (!Masks.isSet(nulls, row)) {

@@ -1,12 +1,12 @@
 package dev.tideline.operators.join;
 
-import dev.tideline.operators.state.Crew;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.Vector;
 import dev.tideline.operators.expression.Evaluator;
 import dev.tideline.operators.key.GroupHashTable;
+import dev.tideline.operators.state.Crew;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.JoinKind;
 import java.util.ArrayList;
@@ -112,7 +112,7 @@ final class BuildSide {
             }
             size = Math.min(1, size + count);
         } else {
-            
+
             if (tracksMatches) {
                 matched = Room.ensure(matched, (long) size + count);
                 if (alreadyMatched != null) {

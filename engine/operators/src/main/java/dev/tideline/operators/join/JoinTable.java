@@ -1,14 +1,14 @@
 package dev.tideline.operators.join;
 
-import dev.tideline.columns.Vector;
-import dev.tideline.columns.Batches;
-import dev.tideline.operators.state.Crew;
 import dev.tideline.columns.Batch;
+import dev.tideline.columns.Batches;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.Sink;
+import dev.tideline.columns.Vector;
 import dev.tideline.operators.key.GroupHashTable;
 import dev.tideline.operators.sort.BestSoFar;
+import dev.tideline.operators.state.Crew;
 import dev.tideline.operators.state.Reservation;
 import dev.tideline.operators.state.Room;
 import dev.tideline.plan.JoinKind;
@@ -64,7 +64,8 @@ public final class JoinTable implements AutoCloseable {
         long count = batches.stream().mapToLong(Batch::size).sum();
         long bulkBytes = count < LEAST_BULK_ROWS
                 ? Long.MAX_VALUE
-                : BULK_BYTES_PER_ROW * count + 3 * batches.stream().mapToLong(Batches::rowBytes).sum();
+                : BULK_BYTES_PER_ROW * count
+                        + 3 * batches.stream().mapToLong(Batches::rowBytes).sum();
         if (!shape.keyTypes().isEmpty()
                 && bulkBytes <= Math.min(budget.limitBytes() / BULK_PARTS_OF_BUDGET, budget.freeOnNode() / 2)
                 && bulkBytes < Integer.MAX_VALUE) {

@@ -1,8 +1,8 @@
 package dev.tideline.operators.key;
 
-import dev.tideline.operators.state.Crew;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
+import dev.tideline.operators.state.Crew;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -40,8 +40,6 @@ public sealed interface GroupHashTable permits NoKeys, TextKeys, WordKeys {
     }
 
     int size();
-
-    
 
     default boolean isBitmap() {
         return false;

@@ -1,6 +1,5 @@
 package dev.tideline.operators.key;
 
-import java.util.Arrays;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.operators.state.Room;
 
@@ -25,7 +24,6 @@ final class TagIndex {
     private static final int ROWS_TOGETHER = 256;
 
     private static final int SLOTS_PER_LINE = 8;
-    
 
     private long[] slots;
     private int sizeLimit;
@@ -46,7 +44,8 @@ final class TagIndex {
         try (Scratchpad scratchpad = Scratchpad.open()) {
             long[] entries = scratchpad.longs(Math.min(count, ROWS_TOGETHER));
             for (int from = 0; from < count; from += ROWS_TOGETHER) {
-                int active = firstStep(scratch.tags, from, Math.min(count - from, ROWS_TOGETHER), groups, scratch.rows, entries);
+                int active = firstStep(
+                        scratch.tags, from, Math.min(count - from, ROWS_TOGETHER), groups, scratch.rows, entries);
                 for (int distance = 1; active > 0; distance++) {
                     active = laterStep(scratch.tags, active, groups, scratch.rows, distance);
                 }
@@ -204,8 +203,6 @@ final class TagIndex {
             slots[slot] = 0;
         }
     }
-
-
 
     int slotCount() {
         return slots.length;

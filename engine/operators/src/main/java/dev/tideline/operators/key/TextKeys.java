@@ -1,11 +1,11 @@
 package dev.tideline.operators.key;
 
-import dev.tideline.operators.state.Crew;
 import dev.tideline.columns.Dictionary;
 import dev.tideline.columns.Scratchpad;
 import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.TextVector;
 import dev.tideline.columns.Vector;
+import dev.tideline.operators.state.Crew;
 import dev.tideline.operators.state.Room;
 import java.util.Arrays;
 import java.util.List;

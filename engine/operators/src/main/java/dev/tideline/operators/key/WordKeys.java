@@ -1,6 +1,5 @@
 package dev.tideline.operators.key;
 
-import dev.tideline.operators.state.Crew;
 import dev.tideline.columns.DoubleVector;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.TextVector;
@@ -8,6 +7,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
+import dev.tideline.operators.state.Crew;
 import dev.tideline.operators.state.Room;
 import java.util.Arrays;
 import java.util.List;
@@ -53,9 +53,11 @@ final class WordKeys implements GroupHashTable {
     @Override
     public void insertAll(List<Vector> keys, int count, int[] groups, Crew crew) {
         Finder[] textInserters = new Finder[texts.length];
-        Arrays.setAll(textInserters, column -> texts[column] == null
-                ? null
-                : (text, rows, numbers) -> texts[column].insertAll(text, rows, numbers, crew));
+        Arrays.setAll(
+                textInserters,
+                column -> texts[column] == null
+                        ? null
+                        : (text, rows, numbers) -> texts[column].insertAll(text, rows, numbers, crew));
         table.insertAll(new Encoder(textInserters).encode(keys, count, groups), count, groups, crew);
     }
 

@@ -1,7 +1,7 @@
 package dev.tideline.operators.key;
 
-import dev.tideline.operators.state.Crew;
 import dev.tideline.columns.LongVector;
+import dev.tideline.operators.state.Crew;
 import java.util.Arrays;
 
 /**
@@ -44,7 +44,6 @@ final class WordTable {
     private KeyBitmap bitmap;
     private TagIndex index;
     private int sizeWhenChosen;
-    
 
     /** Stands in for a long and sparse array while no key is added. Any thread that looks keys up may make it. */
     private volatile RankedBitmap ranked;
@@ -65,8 +64,6 @@ final class WordTable {
     int size() {
         return size;
     }
-
-
 
     boolean isBitmap() {
         return bitmap != null;
@@ -119,7 +116,8 @@ final class WordTable {
             insertDirect(keys, count, groups);
         } else if (bitmap != null) {
             appendListed(keys, bitmap.add(scratch.tags, count, scratch.rows));
-        } else { BulkNumbering numbering = BulkNumbering.of(
+        } else {
+            BulkNumbering numbering = BulkNumbering.of(
                     scratch.tags, count, (row, other) -> packing != null || areEqual(keys, row, other), groups, crew);
             index = numbering.index();
             scratch.rows = numbering.firstRows();

@@ -1,7 +1,7 @@
 package dev.tideline.operators.scan;
 
-import java.util.stream.LongStream;
 import dev.tideline.columns.RowHash;
+import java.util.stream.LongStream;
 
 /**
  * Tells which values of a long column may be among a set of keys, so that a scan can drop rows that a
@@ -44,7 +44,7 @@ public record RuntimeFilter(int column, long minimum, long maximum, boolean exac
                 words[(int) (keys[i] - minimum >>> 6)] |= 1L << keys[i] - minimum;
             } else {
                 long hash = hash(keys[i]);
- words[word(hash, words.length)] |= bloomBits(hash);
+                words[word(hash, words.length)] |= bloomBits(hash);
             }
         }
         return new RuntimeFilter(column, minimum, maximum, exact, words);

@@ -46,8 +46,9 @@ class TextShortcutsTest {
     @Property(tries = 100)
     void substringsCountCharacters(@ForAll long seed) {
         Random random = new Random(seed);
-        List<String> texts =
-                Stream.generate(() -> word(random, seed % 2 == 0 ? "abé語" : "abc", 12)).limit(2000).toList();
+        List<String> texts = Stream.generate(() -> word(random, seed % 2 == 0 ? "abé語" : "abc", 12))
+                .limit(2000)
+                .toList();
         int skipped = random.nextInt(6);
         int kept = random.nextInt(9);
         Vector found = evaluate(

@@ -102,9 +102,11 @@ class JoinTest {
 
         Recording inBulk = new Recording();
         MemoryBudget roomy = new MemoryBudget(1L << 32);
-        try (JoinTable table = new JoinTable(join, right, roomy, (count, chore) -> IntStream.range(0, count)
-                .parallel()
-                .forEach(chore))) {
+        try (JoinTable table = new JoinTable(
+                join,
+                right,
+                roomy,
+                (count, chore) -> IntStream.range(0, count).parallel().forEach(chore))) {
             table.probe(inBulk).accept(left);
         }
 

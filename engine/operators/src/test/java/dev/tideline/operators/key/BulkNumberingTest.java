@@ -70,7 +70,8 @@ class BulkNumberingTest {
         assertThat(groups).isEqualTo(expected).isEqualTo(found);
         Vector stored = table.key(0, groups, ROWS);
         assertThat(IntStream.range(0, ROWS).mapToObj(stored::get).toList())
-                .isEqualTo(IntStream.range(0, ROWS).mapToObj(keys.getFirst()::get).toList());
+                .isEqualTo(
+                        IntStream.range(0, ROWS).mapToObj(keys.getFirst()::get).toList());
     }
 
     private static Vector column(Type type, long[] keys, LongFunction<@Nullable Object> value) {

@@ -1,8 +1,5 @@
 package dev.tideline.bench.kernels;
 
-import dev.tideline.bench.workload.Tpch;
-import dev.tideline.bench.workload.Shop;
-import java.util.Locale;
 import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.peers.Peer;
 import dev.tideline.bench.run.Runner;
@@ -10,13 +7,16 @@ import dev.tideline.bench.run.Timing;
 import dev.tideline.bench.run.Timings;
 import dev.tideline.bench.run.Venue;
 import dev.tideline.bench.workload.Kernels;
+import dev.tideline.bench.workload.Shop;
 import dev.tideline.bench.workload.Template;
+import dev.tideline.bench.workload.Tpch;
 import dev.tideline.bench.workload.Workload;
 import dev.tideline.cli.client.StreamingClient;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -37,7 +37,10 @@ import picocli.CommandLine.Option;
         })
 public final class KernelsCommand implements Callable<Integer> {
     private enum Schema {
- KERNELS, SHOP, TPCH }
+        KERNELS,
+        SHOP,
+        TPCH
+    }
 
     /** In milliseconds. */
     private record Cost(double wall, double processor) {}
@@ -75,11 +78,15 @@ public final class KernelsCommand implements Callable<Integer> {
             case SHOP -> Shop.workload(rows, seed);
             case TPCH -> Tpch.workload(rows);
         };
-        Workload workload = whole.only((Template query) ->
-                        query.name().matches(only) || query.kind().matches(only));
+        Workload workload = whole.only(
+                (Template query) -> query.name().matches(only) || query.kind().matches(only));
         try (var _ = venue.open();
                 Reference reference = new Reference(
-                        workload, venue.directory().resolve("reference-%s-%d-%d.duckdb".formatted(schema, rows, seed).toLowerCase(Locale.ROOT)))) {
+                        workload,
+                        venue.directory()
+                                .resolve("reference-%s-%d-%d.duckdb"
+                                        .formatted(schema, rows, seed)
+                                        .toLowerCase(Locale.ROOT)))) {
             Runner runner = new Runner(venue, reference, new Runner.Severity(0, 0), new Random(seed));
             runner.prepare(workload);
             List<Template.Instance> queries = workload.drawRounds(1, new Random(seed));

@@ -60,7 +60,8 @@ final class ShortcutClaims {
         if (state.size() == 2) {
             return full.all(isWithin(state.get(0), rows, BriefSums.LONG_BITS), z3.mkEq(state.get(1), rows));
         }
-        return full.all(isWithin(state.get(0), rows, BriefSums.HALF_BITS),
+        return full.all(
+                isWithin(state.get(0), rows, BriefSums.HALF_BITS),
                 isWithin(state.get(1), rows, BriefSums.HALF_BITS),
                 z3.mkEq(state.get(2), rows));
     }
