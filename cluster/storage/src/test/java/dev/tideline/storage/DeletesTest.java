@@ -17,6 +17,7 @@ import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.columns.wire.Codec;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +25,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -99,6 +101,39 @@ class DeletesTest {
             open.commit().orThrow();
         }
         IntStream.range(0, 400).forEach(tenth -> expected.clear(10 * tenth));
+        assertWhole();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void masksThatTheCatalogCouldNotTakeArePurgedBeforeTheCommit(boolean amidTrouble) {
+        start(3);
+        insert(0, 600_000);
+        cluster.awaitSettled();
+        delete(id -> id % 1000 == 1);
+        cluster.catalog.apply(new Command.SetHeap(0, 1 << 19)).orThrow();
+        AtomicLong largestCommit = new AtomicLong();
+        cluster.catalog.interceptor = (_, command) -> {
+            if (command instanceof Command.CommitTransaction) {
+                largestCommit.accumulateAndGet(Codec.of(Command.class).encode(command).length, Math::max);
+            }
+            return null;
+        };
+        if (amidTrouble) {
+            cluster.stop(3);
+        }
+        try (WriteSet open = cluster.node(0).begin()) {
+            stage(open, id -> id % 10 == 0);
+            if (amidTrouble) {
+                cluster.start(3);
+                cluster.stop(4);
+                insert(600_000, 630_000);
+            }
+            assertWhole();
+            open.commit().orThrow();
+        }
+        IntStream.range(0, 60_000).forEach(tenth -> expected.clear(10 * tenth));
+        assertThat(largestCommit).hasValueLessThan(1 << 15);
         assertWhole();
     }
 

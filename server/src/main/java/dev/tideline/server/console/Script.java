@@ -19,6 +19,7 @@ import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
 import dev.tideline.server.wire.ConnectionMemory;
+import dev.tideline.server.wire.EncodedRows;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;
 import java.io.IOException;
@@ -75,6 +76,10 @@ final class Script {
         List<Statements.Part> parts = Statements.locate(sql);
         List<Request> requests = parts.stream().map(this::parse).toList();
         browser.send("reads", requests.stream().allMatch(Script::onlyReads));
+        browser.giveTickets(requests.stream()
+                        .filter(request -> request.statement() instanceof Statement.Query)
+                        .count()
+                == 1);
         String tag = "";
         for (int index = 0; index < parts.size(); index++) {
             offset = parts.get(index).offset();
@@ -111,7 +116,7 @@ final class Script {
         String text = part.text();
         Statement statement = part.parse();
         if (mode == Mode.RUN || statement instanceof Statement.SetSetting) {
-            return new Request(text, statement, List.of());
+            return new Request(text, statement, List.of()).inFormats(List.of());
         }
         Statement.Query query = switch (statement) {
             case Statement.Query plain -> plain;
@@ -166,6 +171,9 @@ final class Script {
         rowsLeft = MOST_ROWS;
         charactersLeft = MOST_CHARACTERS;
         for (Batch batch = rows.next(Batch.USUAL_ROWS); batch != null; batch = rows.next(Batch.USUAL_ROWS)) {
+            if (rows.encoding().isPresent() && rowsLeft > 0 && charactersLeft > 0) {
+                batch = EncodedRows.decode(batch, rows.columns(), zone);
+            }
             List<List<String>> texts = new ArrayList<>();
             for (int row = 0; row < batch.size() && rowsLeft > 0 && charactersLeft > 0; row++, rowsLeft--) {
                 texts.add(texts(rows.columns(), batch.row(row), zone));

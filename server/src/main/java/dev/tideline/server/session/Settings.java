@@ -5,8 +5,10 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
 import dev.tideline.server.access.SearchPath;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,6 +32,9 @@ public final class Settings {
     /** It has rules of its own, so its value is not among the others. */
     private final LoadIdSetting loadId = new LoadIdSetting();
 
+    /** Another connection with the same start would have that id again, and might take a write for a repeat. */
+    private final boolean startedWithLoadId;
+
     private final TemporarySchema temporarySchema = new TemporarySchema();
 
     Settings(Map<String, String> startup) {
@@ -49,6 +54,7 @@ public final class Settings {
             }
         });
         initial.putAll(values);
+        startedWithLoadId = !loadId.text().isEmpty();
     }
 
     public Duration partitionDeadline() {
@@ -115,6 +121,40 @@ public final class Settings {
 
     LoadIdSetting loadId() {
         return loadId;
+    }
+
+    /** Whether another node that has {@link #carried} would read as this one does. Any other state must say no here. */
+    public boolean mayLeaveThisNode() {
+        return temporarySchema.name().isEmpty();
+    }
+
+    /** Whether it would also write as this one does, so that the whole session could go on there. */
+    public boolean mayGoOnElsewhere() {
+        return mayLeaveThisNode() && !startedWithLoadId && loadId.text().isEmpty();
+    }
+
+    /** The label of each setting that is not at its default, and then its value. */
+    public List<String> carried() {
+        List<String> carried = new ArrayList<>();
+        values.forEach((setting, value) -> {
+            if (!value.equals(setting.initial)) {
+                carried.add(setting.label);
+                carried.add(value);
+            }
+        });
+        return carried;
+    }
+
+    /** Call outside a transaction, with what another session has {@link #carried}. */
+    public void adopt(List<String> carried) {
+        values.replaceAll((setting, _) -> setting.initial);
+        for (int at = 0; at + 1 < carried.size(); at += 2) {
+            set(carried.get(at), carried.get(at + 1));
+        }
+    }
+
+    public String timeZoneName() {
+        return values.get(Setting.TIME_ZONE);
     }
 
     /** The settings that the protocol announces to clients. */

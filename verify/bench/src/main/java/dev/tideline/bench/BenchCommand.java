@@ -4,6 +4,7 @@ import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.control.MembersCommand;
 import dev.tideline.bench.control.SegmentsCommand;
 import dev.tideline.bench.day.DayCommand;
+import dev.tideline.bench.gateway.GatewayCommand;
 import dev.tideline.bench.kernels.KernelsCommand;
 import dev.tideline.bench.large.LargeCommand;
 import dev.tideline.bench.report.Scorecard;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Option;
         name = "bench",
         subcommands = {
             DayCommand.class,
+            GatewayCommand.class,
             KernelsCommand.class,
             LargeCommand.class,
             MembersCommand.class,
@@ -92,6 +94,12 @@ final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--failure-rate", description = "The share of tasks that fail under `failing`.")
     private double failureRate = 0.01;
+
+    @Option(
+            names = "--delete-percent",
+            description =
+                    "For freight: first deletes this share of the events and readings, scattered. The data cannot be used again.")
+    private int deletePercent;
 
     @Option(names = "--clients")
     private int clientCount = 1;
@@ -176,6 +184,9 @@ final class BenchCommand implements Callable<Integer> {
                 Random random = new Random(querySeed);
                 Runner runner = new Runner(venue, reference, new Runner.Severity(victims, failureRate), random);
                 runner.prepare(workload);
+                if (deletePercent > 0) {
+                    runner.change(Freight.scatteredDeletes(deletePercent));
+                }
                 int secondary = secondaryPerKind == null ? Math.max(1, perKind / 5) : secondaryPerKind;
                 Study.Effort effort = new Study.Effort(warmUp, perKind, secondary, Duration.ofSeconds(peerSeconds));
                 Study study = new Study(workload, seed, effort, venue, runner, reference, random, new Scorecard(out));

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class KeptStates {
     public static final KeptStates NONE = new KeptStates(new Limits(0, 0, Integer.MAX_VALUE), null);
 
-    /** @param leastRows fewer are as quickly read again */
+    /** Fewer rows than {@code leastRows} are as quickly read again. */
     public record Limits(long memoryBytes, long diskBytes, int leastRows) {
         public static Limits forHeap(long heapBytes) {
             return new Limits(heapBytes / 32, 2 * heapBytes, 4096);
@@ -34,6 +34,15 @@ public final class KeptStates {
         public volatile boolean hasKeptAny;
     }
 
+    /** Where a state may go when it leaves memory. */
+    public enum Tier {
+        /** Nowhere. It has values from other segments, whose erasure would not reach its file. */
+        MEMORY,
+        /** Nobody has yet wanted it twice. */
+        DISK_ONCE_USED,
+        DISK
+    }
+
     /** For an entry and its places in the maps. */
     private static final int ENTRY_BYTES = 256;
 
@@ -43,14 +52,14 @@ public final class KeptStates {
     private static final class Entry {
         final Fingerprint key;
         final Shelf shelf;
-        final boolean mayGoToDisk;
+        Tier tier;
         byte @Nullable [] state;
         StateFiles.@Nullable Place place;
 
-        Entry(Fingerprint key, Shelf shelf, boolean mayGoToDisk) {
+        Entry(Fingerprint key, Shelf shelf, Tier tier) {
             this.key = key;
             this.shelf = shelf;
-            this.mayGoToDisk = mayGoToDisk;
+            this.tier = tier;
         }
     }
 
@@ -81,7 +90,7 @@ public final class KeptStates {
     private long unwrittenBytes;
     private long lastFile;
 
-    /** @param files null if states stay in memory */
+    /** Without files, states stay in memory. */
     public KeptStates(Limits limits, @Nullable StateFiles files) {
         this.limits = limits;
         this.files = files;
@@ -113,6 +122,7 @@ public final class KeptStates {
             if (entry == null) {
                 return Optional.empty();
             }
+            entry.tier = entry.tier == Tier.DISK_ONCE_USED ? Tier.DISK : entry.tier;
             if (entry.shelf.fileBytes > 0) {
                 onDisk.addLast(entry.shelf);
             }
@@ -131,11 +141,10 @@ public final class KeptStates {
         return state;
     }
 
-    /** @param mayGoToDisk false if it has values from elsewhere, whose erasure would not reach its file */
-    public synchronized void keep(long segment, Fingerprint key, byte[] state, boolean mayGoToDisk) {
+    public synchronized void keep(long segment, Fingerprint key, byte[] state, Tier tier) {
         if (!has(segment, key)) {
             Shelf shelf = shelves.computeIfAbsent(segment, Shelf::new);
-            Entry entry = new Entry(key, shelf, mayGoToDisk);
+            Entry entry = new Entry(key, shelf, tier);
             shelf.entries.put(key, entry);
             entryBytes += ENTRY_BYTES;
             hold(entry, state);
@@ -144,7 +153,8 @@ public final class KeptStates {
 
     /** For a segment whose file has been deleted. Its rows must not live on in states. */
     public synchronized void forget(long segment) {
-        if (shelves.get(segment) instanceof Shelf shelf) {
+        Shelf shelf = shelves.get(segment);
+        if (shelf != null) {
             deleteFile(shelf);
             List.copyOf(shelf.entries.values()).forEach(this::remove);
         }
@@ -170,7 +180,8 @@ public final class KeptStates {
     }
 
     private @Nullable Entry entry(long segment, Fingerprint key) {
-        return shelves.get(segment) instanceof Shelf shelf ? shelf.entries.get(key) : null;
+        Shelf shelf = shelves.get(segment);
+        return shelf == null ? null : shelf.entries.get(key);
     }
 
     private boolean isListed(Entry entry) {
@@ -194,7 +205,7 @@ public final class KeptStates {
         if (entry.place != null) {
             return;
         }
-        if (files == null || !entry.mayGoToDisk || unwrittenBytes > limits.memoryBytes() / 4) {
+        if (files == null || entry.tier != Tier.DISK || unwrittenBytes > limits.memoryBytes() / 4) {
             remove(entry);
             return;
         }
