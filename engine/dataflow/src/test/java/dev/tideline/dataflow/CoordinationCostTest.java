@@ -30,7 +30,9 @@ class CoordinationCostTest {
             Outcome small = few.get(shape);
             String what = "%s%n%s%n%s".formatted(shape, small, large);
             assertThat(large.hedges()).as(what).isLessThan(large.tasks() / 500);
-            assertThat(large.most(Traffic::messages)).as(what).isLessThan(times(ROOT_GROWTH, small.most(Traffic::messages)));
+            assertThat(large.most(Traffic::messages))
+                    .as(what)
+                    .isLessThan(times(ROOT_GROWTH, small.most(Traffic::messages)));
             assertThat(large.most(Traffic::peers)).as(what).isLessThan(times(ROOT_GROWTH, small.most(Traffic::peers)));
             assertThat(large.mean(Traffic::steps)).as(what).isLessThan(times(2, small.mean(Traffic::steps)));
             // The gateway's ledger has a bit for each split, and a shuffle a line for each holder.
@@ -57,7 +59,7 @@ class CoordinationCostTest {
 
         double roofline = 3600.0 * SECOND / ManyMachines.SCAN_NANOS;
         assertThat(warm.perHour()).isGreaterThan(0.4 * roofline);
-assertThat(warm.mean(Traffic::messages) / warm.millis().size()).isLessThan(35);
+        assertThat(warm.mean(Traffic::messages) / warm.millis().size()).isLessThan(35);
         assertThat(warm.most(Traffic::scanNanos)).isLessThan(times(1.4, warm.mean(Traffic::scanNanos)));
         // Its cell and its column are 22.
         assertThat(cold.mean(Traffic::peers)).isLessThan(36);

@@ -52,7 +52,8 @@ final class ManyMachines {
             List<Long> millis,
             double perHour,
             long tasks,
-long hedges, Map<String, Long> messages,
+            long hedges,
+            Map<String, Long> messages,
             List<Traffic> nodes,
             Traffic gateway) {
         long most(ToLongFunction<Traffic> measure) {
@@ -156,7 +157,7 @@ long hedges, Map<String, Long> messages,
         List<Long> millis = new ArrayList<>();
         long began = cluster.now();
         long tasks = 0;
-long hedges = 0;
+        long hedges = 0;
         for (int started = 0; millis.size() < count; ) {
             for (; running.size() < seats && started < count; started++) {
                 Shape shape = mix.get((started + started / gateways % mix.size()) % mix.size());
@@ -175,7 +176,7 @@ long hedges = 0;
                 assertThat(rows).isNotEmpty().isEqualTo(answers.computeIfAbsent(running.remove(client), _ -> rows));
                 millis.add((cluster.now() - startedAt.remove(client)) / MILLISECOND);
                 tasks += client.counts().tasks();
-hedges += client.counts().hedges();
+                hedges += client.counts().hedges();
             }
         }
         double perHour = 3600.0 * count * SECOND / (cluster.now() - began);
@@ -184,7 +185,10 @@ hedges += client.counts().hedges();
                 cluster.nodes().stream().map(SimulatedNode::takeTraffic).toList();
         return new Outcome(
                 millis.stream().sorted().toList(),
-                perHour, tasks, hedges, new TreeMap<>(messages),
+                perHour,
+                tasks,
+                hedges,
+                new TreeMap<>(messages),
                 traffic,
                 traffic.getLast());
     }

@@ -37,10 +37,10 @@ record Combiners(List<Split> splits, int stripes, IntUnaryOperator lotOfHolder) 
     private static final int FETCH_BYTES_PER_REDUCER_ROW = 6;
 
     static long leastFetchBytes(Query query) {
-return FETCH_BYTES_PER_REDUCER_ROW * query.sizes().leastReducerRows();
-}
+        return FETCH_BYTES_PER_REDUCER_ROW * query.sizes().leastReducerRows();
+    }
 
-/** Into how many stripes these pieces' bytes are worth cutting. Zero if reducers are better off fetching them as they are. */
+    /** Into how many stripes these pieces' bytes are worth cutting. Zero if reducers are better off fetching them as they are. */
     static int stripesFor(Query query, List<MapOutput> holdings, OutputForm form) {
         BitSet nodes = new BitSet();
         long bytes = 0;

@@ -72,8 +72,11 @@ final class Reducers {
             return Optional.empty();
         }
         long worthwhile = bytes / query.grid().districts() / Combiners.leastFetchBytes(query);
-long cores = Math.clamp(worthwhile, stripes, Math.max(stripes, (long) grid.size() * query.host().cores()));
-List<Buckets> work = cut((int) cores, stripes, mostBytesEach(output));
+        long cores = Math.clamp(
+                worthwhile,
+                stripes,
+                Math.max(stripes, (long) grid.size() * query.host().cores()));
+        List<Buckets> work = cut((int) cores, stripes, mostBytesEach(output));
         return work.size() > 1 ? Optional.of(withRows(grid.reducers(work))) : Optional.empty();
     }
 

@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.health;
 
-import dev.tideline.dataflow.host.Tempo;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.NodeLoad;
 import dev.tideline.dataflow.protocol.Outbox;
@@ -51,7 +51,7 @@ public final class NodeHealth {
     private final ThrottledNodes throttled;
     private final UsualPause usualPause = new UsualPause();
     private final Map<Integer, Peer> peers = new HashMap<>();
-private volatile int ownQueries;
+    private volatile int ownQueries;
 
     public NodeHealth(Outbox post) {
         this.host = post.host();
@@ -63,21 +63,22 @@ private volatile int ownQueries;
     }
 
     /** The worker says how many queries have lately had work here, and have not ended. */
-public void noteOwnQueries(int count) {
-ownQueries = count;
-}
+    public void noteOwnQueries(int count) {
+        ownQueries = count;
+    }
 
-/** Any thread may ask. */
-public int ownQueries() {
-return ownQueries;
-}
+    /** Any thread may ask. */
+    public int ownQueries() {
+        return ownQueries;
+    }
 
-/** A gateway may do no work itself, so its peers' word counts too. */
-public Tempo tempo() {
-return Tempo.of(host, NodeLoad.isCrowd(Math.max(ownQueries, loads.ofMost().queries())));
-}
+    /** A gateway may do no work itself, so its peers' word counts too. */
+    public Tempo tempo() {
+        return Tempo.of(
+                host, NodeLoad.isCrowd(Math.max(ownQueries, loads.ofMost().queries())));
+    }
 
-public PeerLoads loads() {
+    public PeerLoads loads() {
         return loads;
     }
 

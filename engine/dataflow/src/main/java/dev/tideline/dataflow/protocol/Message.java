@@ -48,15 +48,16 @@ public sealed interface Message {
             ShuffleInputs shuffled,
             boolean rollCall,
             @Ignorable List<Integer> throttled,
-int[] ranges)
+            int[] ranges)
             implements ToJob {
         public Assign {
-            ClaimedCounts.splits(splits); }
+            ClaimedCounts.splits(splits);
+        }
 
-/** That of each split. */
-public List<SplitData> allWork() {
-return new PackedWork(work, ranges).unpacked(splits.length);
-}
+        /** That of each split. */
+        public List<SplitData> allWork() {
+            return new PackedWork(work, ranges).unpacked(splits.length);
+        }
     }
 
     /** A large definition goes ahead of the first assignment, so that one copy of it serves every worker. */
@@ -145,7 +146,7 @@ return new PackedWork(work, ranges).unpacked(splits.length);
             SplitListing splits,
             ShuffleInputs shuffled,
             boolean isOfColumn,
-boolean isCrowded,
+            boolean isCrowded,
             boolean rollCall,
             long queryAgeNanos,
             long leastPatienceNanos,

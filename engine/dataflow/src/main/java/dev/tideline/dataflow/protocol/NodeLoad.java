@@ -19,10 +19,11 @@ public record NodeLoad(int queries, long lagNanos) {
     private static final int SPARE_QUERIES = 3;
 
     public static boolean isCrowd(int queries) {
-return queries > SPARE_QUERIES;
-}
+        return queries > SPARE_QUERIES;
+    }
 
-public boolean isLight() { return !isCrowd(queries) && lagNanos <= SPARE_LAG;
+    public boolean isLight() {
+        return !isCrowd(queries) && lagNanos <= SPARE_LAG;
     }
 
     public Optional<NodeLoad> unlessLight() {

@@ -29,7 +29,8 @@ public record PackedWork(List<SplitData> spelled, int[] ranges) {
             Integer model = morsel == null ? null : bySegment.putIfAbsent(morsel.segment(), spelled.size());
             if (morsel != null
                     && model != null
-                    && like(spelled.get(model), morsel.fromRow(), morsel.toRow()).equals(split)) {
+                    && like(spelled.get(model), morsel.fromRow(), morsel.toRow())
+                            .equals(split)) {
                 ranges[end++] = place;
                 ranges[end++] = model;
                 ranges[end++] = morsel.fromRow();
@@ -56,7 +57,7 @@ public record PackedWork(List<SplitData> spelled, int[] ranges) {
     }
 
     List<SplitData> unpacked(int splits) {
-requireSize(splits);
+        requireSize(splits);
         List<SplitData> work = new ArrayList<>();
         for (int at = 0, next = 0; at < ranges.length || next < spelled.size(); ) {
             if (at < ranges.length && ranges[at] == work.size()) {

@@ -19,7 +19,6 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The splits that one coordinator answers for. They keep their numbers all the way down the tree and up again. */
@@ -94,10 +93,12 @@ public final class SplitSource {
 
     /** @param spelled for the number of an entry's first split, whether the reader lacks its page */
     public SplitListing listing(IntPredicate spelled) {
-        int[] own = counted.isEmpty() ? new int[0] : bundles.stream()
-                .flatMapToInt(bundle -> counted.get(bundle.first, bundle.first + bundle.size).stream()
-                        .map(offset -> bundle.first + offset))
-                .toArray();
+        int[] own = counted.isEmpty()
+                ? new int[0]
+                : bundles.stream()
+                        .flatMapToInt(bundle -> counted.get(bundle.first, bundle.first + bundle.size).stream()
+                                .map(offset -> bundle.first + offset))
+                        .toArray();
         List<SplitListing.Entry> entries = bundles.stream()
                 .map(bundle -> bundle.listed(spelled.test(bundle.first)))
                 .toList();
@@ -133,11 +134,11 @@ public final class SplitSource {
     }
 
     /** @param more the splits that have been counted, which it keeps */
-public SplitSource without(BitSet more) {
-more.or(counted);
-List<SplitRange> left = new ArrayList<>();
-for (SplitRange bundle : bundles) {
-if (more.nextClearBit(bundle.first) < bundle.first + bundle.size) {
+    public SplitSource without(BitSet more) {
+        more.or(counted);
+        List<SplitRange> left = new ArrayList<>();
+        for (SplitRange bundle : bundles) {
+            if (more.nextClearBit(bundle.first) < bundle.first + bundle.size) {
                 left.add(bundle);
             }
         }

@@ -35,7 +35,7 @@ final class Backlog {
     private final long leastPortion;
     private final long mostPortion;
     private final boolean inOrder;
-private final boolean startsWhole;
+    private final boolean startsWhole;
     private final Map<Integer, Share> shares = new TreeMap<>();
     private int size;
 
@@ -56,7 +56,7 @@ private final boolean startsWhole;
                 .count();
         this.fullWeight = Arrays.stream(weights).sum() / Math.max(1, nodes) * 9 / 8;
         this.leastNanos = tempo.portionNanos();
-this.startsWhole = tempo == Tempo.MANY_CELLS && !affinity.applies();
+        this.startsWhole = tempo == Tempo.MANY_CELLS && !affinity.applies();
         this.leastPortion = host.sizes().leastPortionRows();
         this.mostPortion = host.sizes().mostPortionRows() * host.cores();
     }
@@ -136,11 +136,11 @@ this.startsWhole = tempo == Tempo.MANY_CELLS && !affinity.applies();
             return take(share, Long.MAX_VALUE);
         }
         // Among many cells, a short scan is over sooner without another round trip, and makes fewer pieces. In a
-// crowd it gains more to let the quicker machines take over the second halves.
-if (startsWhole && taker.sequence == 0 && share.weight <= 2 * mostPortion) {
-return take(share, share.weight);
-}
-long least = least(taker);
+        // crowd it gains more to let the quicker machines take over the second halves.
+        if (startsWhole && taker.sequence == 0 && share.weight <= 2 * mostPortion) {
+            return take(share, share.weight);
+        }
+        long least = least(taker);
         return take(
                 share,
                 Math.min(share.weight < least * 3 / 2 ? share.weight : Math.max(share.weight / 2, least), mostPortion));
@@ -216,8 +216,8 @@ long least = least(taker);
 
     /** A portion must outlast the round trip for the next, or the node would run dry and deliver in scraps. */
     private long least(NodeProgress taker) {
-        
-return Math.clamp((long) (leastNanos  / taker.nanosPerWeight()), leastPortion, mostPortion);
+
+        return Math.clamp((long) (leastNanos / taker.nanosPerWeight()), leastPortion, mostPortion);
     }
 
     private List<Integer> take(Share share, long weight) {

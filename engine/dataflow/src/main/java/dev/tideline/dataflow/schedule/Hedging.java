@@ -42,15 +42,15 @@ final class Hedging {
     private Set<Integer> stuttering = Set.of();
     private long mostFinishedAt = NOT_YET;
 
-/** Among many nodes, a reducer is held up by its bursts of fetches, which its weight does not show. */
-private final long burstNanos;
-
+    /** Among many nodes, a reducer is held up by its bursts of fetches, which its weight does not show. */
+    private final long burstNanos;
 
     Hedging(
             JobId id,
             Job job,
             Attempts attempts,
-            NodeHealth health, Tempo tempo,
+            NodeHealth health,
+            Tempo tempo,
             AwakeClock clock,
             StageScheduler.Client client) {
         this.id = id;
@@ -60,7 +60,7 @@ private final long burstNanos;
         this.clock = clock;
         this.tempo = tempo;
         this.client = client;
-this.burstNanos = job.fragment().table().isPresent() ? 0 : tempo.slackNanos();
+        this.burstNanos = job.fragment().table().isPresent() ? 0 : tempo.slackNanos();
     }
 
     /** Call at every tick. While first attempts remain and nodes are busy with them, nobody is free to redo anything. */
@@ -95,8 +95,8 @@ this.burstNanos = job.fragment().table().isPresent() ? 0 : tempo.slackNanos();
         }
         for (NodeProgress node : attempts.assignees()) {
             // In a crowd every node coordinates, and would keep pinging its whole cell.
-boolean isWorthWatching = tempo == Tempo.CROWDED ? node.pingedAt != NOT_YET : node.sequence > 0;
-if (isWorthWatching && node.node != id.coordinator()) {
+            boolean isWorthWatching = tempo == Tempo.CROWDED ? node.pingedAt != NOT_YET : node.sequence > 0;
+            if (isWorthWatching && node.node != id.coordinator()) {
                 health.watch(node.node, age);
             }
         }

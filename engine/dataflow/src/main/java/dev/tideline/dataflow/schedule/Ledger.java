@@ -46,11 +46,11 @@ public final class Ledger {
     }
 
     /** A copy. */
-public BitSet counted() {
-return (BitSet) counted.clone();
-}
+    public BitSet counted() {
+        return (BitSet) counted.clone();
+    }
 
-public int missing() {
+    public int missing() {
         return missing;
     }
 

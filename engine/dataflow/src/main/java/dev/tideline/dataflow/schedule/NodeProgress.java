@@ -65,8 +65,6 @@ final class NodeProgress {
     /** How much other work it last said was waiting for its cores. */
     int rivals;
 
-    
-
     /** When it was given each split, the earliest first. Those that it no longer owes are left out in passing. */
     private final LinkedHashMap<Integer, Long> givenAt = new LinkedHashMap<>();
 

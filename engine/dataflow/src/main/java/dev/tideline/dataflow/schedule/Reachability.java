@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.dataflow.host.Tempo;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
@@ -8,6 +7,7 @@ import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.OutputSpec;
 import dev.tideline.dataflow.protocol.Split;
@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
 final class Reachability {
     private static final long ASK_AGAIN = 500 * MILLISECOND;
     private static final long CROWDED_QUIET = 400 * MILLISECOND;
-private static final int MOST_PARTITIONS_NAMED = 400;
+    private static final int MOST_PARTITIONS_NAMED = 400;
 
     private static final long MOST_COUNTED_PAUSE = 250 * MILLISECOND;
 
@@ -72,10 +72,10 @@ private static final int MOST_PARTITIONS_NAMED = 400;
         }
         heard.putIfAbsent(node, latest);
         long quiet = last == null ? 0 : latest.awakeAt() - last.awakeAt();
-// In a crowd, most nodes soon speak of some other job.
-if (jobRegistry.health().tempo() != Tempo.CROWDED || quiet > Math.min(CROWDED_QUIET, deadline / 8)) {
-jobRegistry.health().pingUnlessWithin(node, checkInterval() * 3 / 4);
-}
+        // In a crowd, most nodes soon speak of some other job.
+        if (jobRegistry.health().tempo() != Tempo.CROWDED || quiet > Math.min(CROWDED_QUIET, deadline / 8)) {
+            jobRegistry.health().pingUnlessWithin(node, checkInterval() * 3 / 4);
+        }
         if (quiet > Math.min(SECOND + 4 * jobRegistry.health().loads().extraPatience(), deadline / 3)) {
             jobRegistry.health().lost(node);
         }

@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.dataflow.host.Tempo;
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
@@ -26,17 +26,18 @@ record Recalls(Outbox post, JobId job, Attempts attempts, RangeAffinity affinity
         if (now < LEAST_JOB_AGE || idle.isEmpty()) {
             return;
         }
-        // In a crowd, a node that has finished this job is not idle, and most of the others are only waiting their turn.
-Lateness lateness = tempo == Tempo.CROWDED ? Lateness.of(attempts.assignees(), now) : null;
-BiPredicate<NodeProgress, Integer> wanted =
+        // In a crowd, a node that has finished this job is not idle, and most of the others are only waiting their
+        // turn.
+        Lateness lateness = tempo == Tempo.CROWDED ? Lateness.of(attempts.assignees(), now) : null;
+        BiPredicate<NodeProgress, Integer> wanted =
                 (owner, split) -> attempts.replicas(split).stream().anyMatch(idle::contains)
                         && affinity.isWorthMoving(split, owner.remainingWeight());
         attempts.assignees().stream()
                 .filter(node -> !node.straggling && node.remainingWeight() > 0 && now >= node.recallableAt)
                 // A node always keeps one.
-.filter(node -> node.owed.cardinality() > 1)
-.filter(node -> lateness == null || lateness.isLate(node, tempo.slackNanos()))
-.filter(node -> node.owed.stream().anyMatch(split -> wanted.test(node, split)))
+                .filter(node -> node.owed.cardinality() > 1)
+                .filter(node -> lateness == null || lateness.isLate(node, tempo.slackNanos()))
+                .filter(node -> node.owed.stream().anyMatch(split -> wanted.test(node, split)))
                 .sorted(Comparator.comparingLong(NodeProgress::remainingWeight).reversed())
                 .limit(idle.size())
                 .forEach(node -> {

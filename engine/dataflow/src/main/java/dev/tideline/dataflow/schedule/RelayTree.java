@@ -35,7 +35,7 @@ public final class RelayTree implements StageScheduler {
     private static final int MOST_RELAYS_TRIED = 3;
     private static final long SLACK = 10 * MILLISECOND;
     private static final long NANOS_PER_BYTE_SENT = 4;
-private static final int MOST_UNHEEDED = 16;
+    private static final int MOST_UNHEEDED = 16;
 
     private static final class Branch {
         final Branching.Limb limb;
@@ -77,7 +77,7 @@ private static final int MOST_UNHEEDED = 16;
     private final Ledger ledger;
     private final AwakeClock clock;
     private final int nodeCount;
-private final Tempo tempo;
+    private final Tempo tempo;
     private final Map<JobId, Branch> branches = new LinkedHashMap<>();
 
     private boolean rollCall;
@@ -101,7 +101,7 @@ private final Tempo tempo;
         this.ledger = new Ledger(splitCount, job.idempotent());
         this.clock = new AwakeClock(jobRegistry.host(), 0);
         this.tempo = jobRegistry.health().tempo();
-this.nodeCount = jobRegistry.host().nodeCount();
+        this.nodeCount = jobRegistry.host().nodeCount();
     }
 
     /** How often a relay of this age speaks, if only to show that it is awake. */
@@ -275,12 +275,13 @@ this.nodeCount = jobRegistry.host().nodeCount();
 
     private long patience(Branch branch, long now) {
         long usual = job.policy().hedging()
-                ? (2 * reportInterval(now - branch.startedAt, tempo) + SLACK)
-                        << Math.min(branch.attempt, 5)
+                ? (2 * reportInterval(now - branch.startedAt, tempo) + SLACK) << Math.min(branch.attempt, 5)
                 : SECOND;
         // A job's broadcast rows go to each relay in turn, and from there to each node, before anyone has more to say.
-long sending = definition.length * NANOS_PER_BYTE_SENT * (limbs.size() + Cells.NODES_PER_CELL);
-return Math.max(usual, client.leastPatienceNanos()) + sending + jobRegistry.health().cells().extraPatience(cellOf(branch));
+        long sending = definition.length * NANOS_PER_BYTE_SENT * (limbs.size() + Cells.NODES_PER_CELL);
+        return Math.max(usual, client.leastPatienceNanos())
+                + sending
+                + jobRegistry.health().cells().extraPatience(cellOf(branch));
     }
 
     private void replace(Branch branch) {
@@ -314,7 +315,7 @@ return Math.max(usual, client.leastPatienceNanos()) + sending + jobRegistry.heal
                         branch.splits.listing(branch.lacking::get),
                         shuffled.neededBy(branch.splits.spelledWork()),
                         branch.limb.isColumn(),
-tempo == Tempo.CROWDED,
+                        tempo == Tempo.CROWDED,
                         rollCall,
                         client.queryAgeNanos(),
                         client.leastPatienceNanos(),

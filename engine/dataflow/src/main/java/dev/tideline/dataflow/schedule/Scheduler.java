@@ -1,10 +1,9 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.dataflow.protocol.PackedWork;
-import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
@@ -12,9 +11,9 @@ import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.NodeLoad;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.protocol.PackedWork;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.Setback;
-import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.roster.SplitQueue;
 import java.util.ArrayList;
@@ -91,7 +90,7 @@ public final class Scheduler implements StageScheduler {
                         .toList(),
                 job.idempotent());
         Tempo tempo = health.tempo();
-this.ledger = attempts.ledger;
+        this.ledger = attempts.ledger;
         this.affinity = new RangeAffinity(job, attempts.splits);
         this.backlog = new Backlog(attempts.splits, affinity, attempts.weights, job.prefersFirstReplica(), host, tempo);
         this.clock = new AwakeClock(host, Reachability.mostCountedPause(job));
@@ -220,9 +219,9 @@ this.ledger = attempts.ledger;
         if (!deadlines.reachability.hasRefusedAny(sender.node) && !sender.crowdedOut) {
             client.progressed();
         }
-        
+
         sender.rivals = progress.rivals();
-        
+
         health.loads().note(sender.node, progress.load().orElse(NodeLoad.NONE));
         if (progress.reusing() && backlog.noteReuse()) {
             attempts.assignees().forEach(node -> feed(node, false));
@@ -527,13 +526,16 @@ this.ledger = attempts.ledger;
                         id,
                         node.sequence,
                         node.knowsJob ? ALREADY_SENT : definition,
-                        portion.stream().mapToInt(Integer::intValue).toArray(), work.spelled(), apart,
+                        portion.stream().mapToInt(Integer::intValue).toArray(),
+                        work.spelled(),
+                        apart,
                         client.shuffled()
                                 .neededBy(node.given.stream()
                                         .mapToObj(split ->
                                                 attempts.splits.get(split).work())),
                         rollCall,
-                        isWriting() ? List.copyOf(hedging.stuttering()) : List.of(), work.ranges()));
+                        isWriting() ? List.copyOf(hedging.stuttering()) : List.of(),
+                        work.ranges()));
         node.knowsJob = true;
     }
 

@@ -5,7 +5,6 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.dataflow.health.HedgeBudget;
 import dev.tideline.dataflow.health.NodeHealth;
-import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.TaskOutput;

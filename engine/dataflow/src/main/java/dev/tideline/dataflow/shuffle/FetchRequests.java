@@ -1,12 +1,12 @@
 package dev.tideline.dataflow.shuffle;
 
-import java.util.function.Supplier;
 import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** This node's requests for held rows that have yet to be answered. Lives on the control thread. */
 public final class FetchRequests {
@@ -14,11 +14,11 @@ public final class FetchRequests {
 
     private final Outbox post;
     private final Supplier<Tempo> tempo;
-private final LinkProbes links;
+    private final LinkProbes links;
     private final Map<Long, Asker> open = new HashMap<>();
 
     public FetchRequests(Outbox post, Supplier<Tempo> tempo) {
-this.tempo = tempo;
+        this.tempo = tempo;
         this.post = post;
         this.links = new LinkProbes(post);
     }
@@ -50,10 +50,10 @@ this.tempo = tempo;
     }
 
     Tempo tempo() {
-return tempo.get();
-}
+        return tempo.get();
+    }
 
-void forget(Message.Fetch request) {
+    void forget(Message.Fetch request) {
         open.remove(request.request());
     }
 }

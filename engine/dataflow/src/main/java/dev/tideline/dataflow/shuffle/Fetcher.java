@@ -5,7 +5,6 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.host.Host;
-import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Message.Fetched.Part;
 import dev.tideline.dataflow.protocol.QueryId;

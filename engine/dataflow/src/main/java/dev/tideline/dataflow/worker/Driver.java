@@ -11,7 +11,6 @@ import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.host.Host;
-import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Message.Returned.Reason;

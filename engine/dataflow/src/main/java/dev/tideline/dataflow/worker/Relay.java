@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.RevocableMemory;
@@ -10,6 +9,7 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Errors;
@@ -48,7 +48,7 @@ final class Relay implements StageScheduler.Client {
     private final NodeHealth health;
     private final Branching branching;
     private final Tempo tempo;
-private final JobId id;
+    private final JobId id;
     private final Job job;
     private final MemoryBudget budget;
     /** For pieces that are gathered or being merged. They cannot spill, but can be passed up at any time. */
@@ -83,7 +83,7 @@ private final JobId id;
         this.leastPatienceNanos = delegate.leastPatienceNanos();
         this.branching = delegate.isOfColumn() ? Branching.NONE : Branching.IF_SEVERAL_CELLS;
         this.tempo = Tempo.of(host, delegate.isCrowded());
-this.id = delegate.job();
+        this.id = delegate.job();
         this.job = job;
         this.budget = budget;
         this.memory = budget.revocable(() -> post.decideSoon(id.query(), this::passUp));

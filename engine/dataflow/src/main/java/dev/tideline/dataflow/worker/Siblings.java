@@ -19,9 +19,9 @@ interface Siblings {
     boolean runAlone();
 
     /** From any thread. */
-Tempo tempo();
+    Tempo tempo();
 
-/** A job has stopped, and must be forgotten so that it can be handed out again. */
+    /** A job has stopped, and must be forgotten so that it can be handed out again. */
     void dropped(boolean ranShort);
 
     /** From any thread: whether a task that was stopped for a full heap, beside other queries, may have another try. */

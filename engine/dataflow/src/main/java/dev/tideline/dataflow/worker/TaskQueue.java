@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.worker;
 
-import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.CrowdedOutException;
 import dev.tideline.columns.FullHeapException;
@@ -16,6 +15,7 @@ import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.ProcessorMeter;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
@@ -131,7 +131,7 @@ final class TaskQueue {
 
     synchronized void add(Message.Assign assign) {
         List<SplitData> work = assign.allWork();
-rollCall |= assign.rollCall();
+        rollCall |= assign.rollCall();
         if (assign.sequence() > sequence) {
             sequence = assign.sequence();
             fetches.relocate(assign.shuffled());
@@ -142,8 +142,7 @@ rollCall |= assign.rollCall();
             switch (work.get(i)) {
                 case SplitData.Scan _, SplitData.Sourced _, SplitData.Inline _ ->
                     enqueue(new Task(split, work.get(i), assign.apart(), null));
-                case SplitData.Buckets _, SplitData.Ranges _ ->
-                    fetches.add(split, work.get(i), assign.apart());
+                case SplitData.Buckets _, SplitData.Ranges _ -> fetches.add(split, work.get(i), assign.apart());
             }
         }
         // Asking early keeps the queue from running dry while the answer travels.
@@ -188,10 +187,10 @@ rollCall |= assign.rollCall();
     }
 
     Tempo tempo() {
-return siblings.tempo();
-}
+        return siblings.tempo();
+    }
 
-long ageNanos() {
+    long ageNanos() {
         return host.nanos() - startedAt;
     }
 

@@ -1,14 +1,12 @@
 package dev.tideline.dataflow.worker;
 
-import java.util.HashSet;
-import java.util.Set;
-import dev.tideline.columns.table.Cells;
-import dev.tideline.dataflow.host.Tempo;
 import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.table.Cells;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.NodeLoad;
@@ -16,9 +14,11 @@ import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.shuffle.ShuffleStore;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -27,10 +27,10 @@ import org.slf4j.LoggerFactory;
 /** The work that this node does for other nodes' queries. All of it can be redone, so any of it may be forgotten. */
 public final class Worker {
     /** How often a gateway says that its query still runs. Each time costs a message to every node. */
-public static final long VOUCH_INTERVAL = SECOND * 3 / 2;
+    public static final long VOUCH_INTERVAL = SECOND * 3 / 2;
 
-private static final long INQUIRY_INTERVAL = SECOND;
-private static final int LOOKS_BEFORE_INQUIRY = 2;
+    private static final long INQUIRY_INTERVAL = SECOND;
+    private static final int LOOKS_BEFORE_INQUIRY = 2;
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
     private static final int MOST_UNANSWERED = 5;
 
@@ -50,7 +50,7 @@ private static final int LOOKS_BEFORE_INQUIRY = 2;
         final AtomicInteger jobsAtWork = new AtomicInteger();
         long vouchedAt = Long.MIN_VALUE;
         long workCameAt;
-int unanswered;
+        int unanswered;
         boolean hasRunShort;
 
         Visit(QueryId query) {
@@ -71,11 +71,12 @@ int unanswered;
         }
 
         @Override
-public Tempo tempo() {
-return Tempo.of(post.host(), NodeLoad.isCrowd(jobRegistry.health().ownQueries()));
-}
+        public Tempo tempo() {
+            return Tempo.of(post.host(), NodeLoad.isCrowd(jobRegistry.health().ownQueries()));
+        }
 
-@Override public boolean runAlone() {
+        @Override
+        public boolean runAlone() {
             return hasRunShort;
         }
 
@@ -116,11 +117,11 @@ return Tempo.of(post.host(), NodeLoad.isCrowd(jobRegistry.health().ownQueries())
     private final MemoryBudget nodeBudget;
     private final Consumer<QueryId> whenAbandoned;
     private final Map<QueryId, Visit> visits = new LinkedHashMap<>();
-    
-/** Those that have had work here within the last second or two. */
-private final Set<QueryId> underWay = new HashSet<>();
 
-private final AtomicInteger queriesAtWork = new AtomicInteger();
+    /** Those that have had work here within the last second or two. */
+    private final Set<QueryId> underWay = new HashSet<>();
+
+    private final AtomicInteger queriesAtWork = new AtomicInteger();
 
     public Worker(
             JobRegistry jobRegistry,
@@ -187,8 +188,10 @@ private final AtomicInteger queriesAtWork = new AtomicInteger();
 
     /** Any thread may ask. */
     public Optional<NodeLoad> load() {
-        int underWay = Cells.count(post.host().nodeCount()) > 1 ? jobRegistry.health().ownQueries() : 0;
-return new NodeLoad(Math.max(queriesAtWork.get(), underWay), post.host().lagNanos()).unlessLight(); }
+        int underWay =
+                Cells.count(post.host().nodeCount()) > 1 ? jobRegistry.health().ownQueries() : 0;
+        return new NodeLoad(Math.max(queriesAtWork.get(), underWay), post.host().lagNanos()).unlessLight();
+    }
 
     public void stillRunning(Message.Running news) {
         Visit visit = visits.get(news.query());
@@ -203,7 +206,7 @@ return new NodeLoad(Math.max(queriesAtWork.get(), underWay), post.host().lagNano
 
     public void close(QueryId query) {
         Visit visit = visits.remove(query);
-noteUnderWay(query, false);
+        noteUnderWay(query, false);
         if (visit != null) {
             visit.assignments.values().forEach(TaskQueue::stop);
             visit.relays.values().forEach(Relay::stop);
@@ -218,7 +221,7 @@ noteUnderWay(query, false);
         // Without the definition it stays undone, until a poll finds this node idle.
         if (assignment != null) {
             noteUnderWay(assign.query(), true);
-assignment.orFail(() -> assignment.add(assign));
+            assignment.orFail(() -> assignment.add(assign));
         }
     }
 
@@ -265,7 +268,7 @@ assignment.orFail(() -> assignment.add(assign));
     private void startRelay(Message.Delegate delegate) {
         Visit visit = visit(delegate.job());
         noteUnderWay(delegate.job().query(), true);
-jobRegistry.open(delegate.job().query());
+        jobRegistry.open(delegate.job().query());
         Relay.of(jobRegistry, delegate, visit.budget).ifPresent(relay -> {
             visit.relays.put(delegate.job(), relay);
             relay.start(delegate.rollCall());
@@ -299,16 +302,16 @@ jobRegistry.open(delegate.job().query());
     }
 
     private void noteUnderWay(QueryId query, boolean hasWork) {
-if (hasWork && visits.get(query) instanceof Visit visit) {
-visit.workCameAt = post.host().nanos();
-underWay.add(query);
-} else {
-underWay.remove(query);
-}
-jobRegistry.health().noteOwnQueries(underWay.size());
-}
+        if (hasWork && visits.get(query) instanceof Visit visit) {
+            visit.workCameAt = post.host().nanos();
+            underWay.add(query);
+        } else {
+            underWay.remove(query);
+        }
+        jobRegistry.health().noteOwnQueries(underWay.size());
+    }
 
-private void inquireLater(QueryId query) {
+    private void inquireLater(QueryId query) {
         post.host().controlAfter(INQUIRY_INTERVAL, () -> {
             Visit visit = visits.get(query);
             if (visit == null) {
@@ -320,9 +323,9 @@ private void inquireLater(QueryId query) {
                 return;
             }
             if (post.host().nanos() - visit.workCameAt > INQUIRY_INTERVAL) {
-noteUnderWay(query, false);
-}
-if (visit.unanswered > LOOKS_BEFORE_INQUIRY) {
+                noteUnderWay(query, false);
+            }
+            if (visit.unanswered > LOOKS_BEFORE_INQUIRY) {
                 post.send(query.gateway(), new Message.Inquire(query));
             }
             inquireLater(query);

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.shuffle;
 
-import dev.tideline.dataflow.host.Tempo;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tideline.columns.Batch;
@@ -11,6 +10,7 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Message.Fetched.Part;
 import dev.tideline.dataflow.protocol.Outbox;
