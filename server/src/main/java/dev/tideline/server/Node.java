@@ -239,7 +239,11 @@ public final class Node {
         }
 
         @Override
-        public long lagNanos() {
+public boolean isConnecting(int node) {
+return transport.isConnecting(node, DATAFLOW) && catalog.isUp(node);
+}
+
+@Override public long lagNanos() {
             return transport.lag().meanNanos();
         }
 

@@ -142,7 +142,12 @@ public final class Transport implements AutoCloseable {
         return link(node, channel.lane()).queuedBytes();
     }
 
-    /** Whether the node's machine last said that nothing listens there. A paused node, or a dead machine, is only silent. */
+    /** Whether messages are waiting for the channel's connection to that node to open. */
+public boolean isConnecting(int node, Channel channel) {
+return links.get(channel.lane()).get(node) instanceof Link link && !link.isConnected() && link.queuedBytes() > 0 && !link.wasRefused();
+}
+
+/** Whether the node's machine last said that nothing listens there. A paused node, or a dead machine, is only silent. */
     public boolean wasRefusedBy(int node, Channel channel) {
         return link(node, channel.lane()).wasRefused();
     }

@@ -51,9 +51,7 @@ final class ManyMachines {
     record Outcome(
             List<Long> millis,
             double perHour,
-            long tasks,
-            long hedges,
-            Map<String, Long> messages,
+            long tasks, long retries, long hedges, Map<String, Long> messages,
             List<Traffic> nodes,
             Traffic gateway) {
         long most(ToLongFunction<Traffic> measure) {
@@ -68,13 +66,12 @@ final class ManyMachines {
         public String toString() {
             int count = millis.size();
             return """
-                    %,.0f an hour, median %d ms, worst %d, %d hedges; a query's messages: %s
+                    %,.0f an hour, median %d ms, worst %d, %d retries, %d hedges; a query's messages: %s
                       mean node, busiest, gateway: messages %s, peers %d %d %d, bytes %s, steps %s, control us %s, scan us %s
                       longest decision %d; the gateway's steps: %s""".formatted(
                             perHour,
                             millis.get(count / 2),
-                            millis.getLast(),
-                            hedges,
+                            millis.getLast(), retries, hedges,
                             messages.entrySet().stream()
                                     .map(kind -> kind.getKey() + " " + kind.getValue() / count)
                                     .toList(),
@@ -105,11 +102,16 @@ final class ManyMachines {
     private static final Sizes SIZES = new Sizes(25, 300, 300, 200, 20, 500, 200, 4 << 20, Memory.USUAL);
 
     final SimulatedCluster cluster;
+QueryOptions options = QueryOptions.DEFAULT;
     private final Trial trial = new Trial();
     private final Map<Shape, Certificate> plans = new EnumMap<>(Shape.class);
     private final Map<Shape, Set<List<Object>>> answers = new EnumMap<>(Shape.class);
 
     ManyMachines(int nodes) {
+this(nodes, Overheads.SMALL_MACHINES);
+}
+
+ManyMachines(int nodes, Overheads overheads) {
         List<Column> columns = Stream.of("k", "few", "g", "v")
                 .map(name -> new Column(name, Type.BIGINT, false))
                 .toList();
@@ -127,8 +129,7 @@ final class ManyMachines {
         cluster = trial.cluster;
         cluster.letEveryCatalogCatchUp();
         cluster.charge(
-                new Costs(1, SCAN_NANOS / PARTITIONS_PER_NODE / SEGMENTS_PER_PARTITION, 20, 300),
-                Overheads.SMALL_MACHINES);
+                new Costs(1, SCAN_NANOS / PARTITIONS_PER_NODE / SEGMENTS_PER_PARTITION, 20, 300), overheads);
     }
 
     /** From now on each node stands still for 10 to 40 ms about once in this time, as its collector would make it. */
@@ -157,13 +158,14 @@ final class ManyMachines {
         List<Long> millis = new ArrayList<>();
         long began = cluster.now();
         long tasks = 0;
+long retries = 0;
         long hedges = 0;
         for (int started = 0; millis.size() < count; ) {
             for (; running.size() < seats && started < count; started++) {
                 Shape shape = mix.get((started + started / gateways % mix.size()) % mix.size());
                 Certificate plan = plans.computeIfAbsent(shape, _ -> trial.certify(shape.sql));
                 int gateway = nodes - 1 - started * 7 % gateways * nodes / gateways;
-                Client client = new Client(cluster, gateway, plan, QueryOptions.DEFAULT, MILLISECOND);
+                Client client = new Client(cluster, gateway, plan, options, MILLISECOND);
                 running.put(client, shape);
                 startedAt.put(client, cluster.now());
             }
@@ -176,7 +178,8 @@ final class ManyMachines {
                 assertThat(rows).isNotEmpty().isEqualTo(answers.computeIfAbsent(running.remove(client), _ -> rows));
                 millis.add((cluster.now() - startedAt.remove(client)) / MILLISECOND);
                 tasks += client.counts().tasks();
-                hedges += client.counts().hedges();
+                retries += client.counts().retries();
+hedges += client.counts().hedges();
             }
         }
         double perHour = 3600.0 * count * SECOND / (cluster.now() - began);
@@ -186,9 +189,7 @@ final class ManyMachines {
         return new Outcome(
                 millis.stream().sorted().toList(),
                 perHour,
-                tasks,
-                hedges,
-                new TreeMap<>(messages),
+                tasks, retries, hedges, new TreeMap<>(messages),
                 traffic,
                 traffic.getLast());
     }

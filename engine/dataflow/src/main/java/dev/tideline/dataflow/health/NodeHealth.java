@@ -40,7 +40,8 @@ public final class NodeHealth {
 
     private static final long YOUNG_QUERY = 300 * MILLISECOND;
     private static final long HURRIED_AGE = 4 * SECOND;
-    private static final long INTEREST = 5 * SECOND;
+    private static final long SLOW_DIAL = 5 * SECOND;
+private static final long INTEREST = 5 * SECOND;
     private static final long LONG_SILENCE = 2 * SECOND;
 
     private final Host host;
@@ -50,7 +51,7 @@ public final class NodeHealth {
     private final HedgeBudget hedgeBudget;
     private final ThrottledNodes throttled;
     private final UsualPause usualPause = new UsualPause();
-    private final Map<Integer, Peer> peers = new HashMap<>();
+    private final Map<Integer, PeerState> peers = new HashMap<>();
     private volatile int ownQueries;
 
     public NodeHealth(Outbox post) {
@@ -116,14 +117,25 @@ public final class NodeHealth {
         return silence(node) > STANDSTILL;
     }
 
-    /** For how long a ping has gone unanswered. */
+    /** After how long a silence it counts as down. One that is still being dialled, or has said that it lags, gets longer. */
+public long silenceOfTheDead(int node) {
+return (isBeingDialled(node) ? SLOW_DIAL : SECOND) + 4 * loads.extraPatience(node); }
+
+/** Also true for a while afterwards, in which the messages that waited are answered. Ask often. */
+public boolean isBeingDialled(int node) {
+PeerState peer = peer(node);
+peer.dialledAt = host.isConnecting(node) ? host.nanos() : peer.dialledAt;
+return host.nanos() - peer.dialledAt < SECOND / 2;
+}
+
+/** For how long a ping has gone unanswered. */
     public long silence(int node) {
         return peer(node).silence(host.nanos());
     }
 
     /** For how long a node that is being watched has said nothing at all. */
     public long watchedSilence(int node) {
-        Peer peer = peer(node);
+        PeerState peer = peer(node);
         long now = host.nanos();
         return peer.stutter != null && peer.isWatched(now) ? peer.stutter.silence(peer.silence(now), now) : 0;
     }
@@ -163,7 +175,7 @@ public final class NodeHealth {
     }
 
     public void heardFrom(int node) {
-        Peer peer = peer(node);
+        PeerState peer = peer(node);
         peer.messagesHeard++;
         peer.down = false;
         if (peer.stutter != null) {
@@ -175,14 +187,14 @@ public final class NodeHealth {
     }
 
     public void answered(int node, Message.Pong pong) {
-        Peer peer = peer(node);
+        PeerState peer = peer(node);
         long now = host.nanos();
         loads.note(node, pong.load().orElse(NodeLoad.NONE));
         peer.latestPingAnswered = Math.max(peer.latestPingAnswered, pong.sentAt());
         if (peer.silence(now) >= LONG_SILENCE) {
             peer.longSilenceEndedAt = now;
         }
-        peer.unansweredSince = Peer.NEVER;
+        peer.unansweredSince = PeerState.NEVER;
         if (pong.wasStopped() && peer.stutter != null) {
             peer.stutter.admit(now);
             throttled.paused(peer);
@@ -207,7 +219,7 @@ public final class NodeHealth {
 
     /** Others redid the node's work before it delivered. Each repeat doubles its time out of favour. */
     public void overtaken(int node) {
-        Peer peer = peer(node);
+        PeerState peer = peer(node);
         if (!peer.slow && !areManySlowBeside(node)) {
             peer.slow = true;
             peer.slowUntil = host.nanos() + (FIRST_PENALTY << Math.min(peer.strikes++, MAX_DOUBLINGS));
@@ -216,7 +228,7 @@ public final class NodeHealth {
     }
 
     public void keptPace(int node) {
-        Peer peer = peer(node);
+        PeerState peer = peer(node);
         peer.strikes = Math.max(0, peer.strikes - 1);
     }
 
@@ -225,7 +237,7 @@ public final class NodeHealth {
      * query is in no hurry to see a first pause. Only a node that has just paused, and may be running again, is asked often.
      */
     public void watch(int node, long queryAgeNanos) {
-        Peer peer = peer(node);
+        PeerState peer = peer(node);
         if (peer.stutter == null) {
             peer.stutter = new Stutter(host.nanos());
         }
@@ -239,7 +251,7 @@ public final class NodeHealth {
      * what {@link #hasAnswered} knows the question by.
      */
     public long pingUnlessWithin(int node, long nanos) {
-        Peer peer = peer(node);
+        PeerState peer = peer(node);
         return host.nanos() - peer.pingedAt < Math.max(nanos, loads.extraPatience() / PINGS_PER_PATIENCE)
                 ? peer.pingedAt
                 : ping(peer);
@@ -286,9 +298,9 @@ public final class NodeHealth {
         return IntStream.range(from, to).filter(other -> peer(other).slow).count() >= Math.max(2, (to - from) / 5);
     }
 
-    private long ping(Peer peer) {
+    private long ping(PeerState peer) {
         long now = host.nanos();
-        post.send(peer.node, new Message.Ping(now));
+post.send(peer.node, new Message.Ping(now));
         peer.pingedAt = now;
         peer.unansweredSince = peer.isAwaited() ? peer.unansweredSince : now;
         if (peer.stutter != null) {
@@ -297,12 +309,14 @@ public final class NodeHealth {
         return now;
     }
 
-    private Peer peer(int node) {
-        return peers.computeIfAbsent(node, Peer::new);
+    
+
+private PeerState peer(int node) {
+        return peers.computeIfAbsent(node, PeerState::new);
     }
 
-    private Peer consult(int node) {
-        Peer peer = peer(node);
+    private PeerState consult(int node) {
+        PeerState peer = peer(node);
         if (peer.isSuspect()) {
             peer.askedAboutAt = host.nanos();
             if (!peer.probing) {
@@ -312,13 +326,13 @@ public final class NodeHealth {
         return peer;
     }
 
-    private void probe(Peer peer) {
+    private void probe(PeerState peer) {
         long now = host.nanos();
         peer.probing = peer.isSuspect() && now - peer.askedAboutAt < INTEREST;
         if (!peer.probing) {
             return;
         }
-        if (!peer.awaitingProbe || now - peer.probedAt > Peer.PING_LIFE) {
+        if (!peer.awaitingProbe || now - peer.probedAt > PeerState.PING_LIFE) {
             peer.awaitingProbe = true;
             peer.probedAt = ping(peer);
         }

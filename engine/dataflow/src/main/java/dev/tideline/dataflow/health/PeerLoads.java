@@ -62,7 +62,12 @@ public final class PeerLoads {
         return patienceFor(usual());
     }
 
-    /** That of the median peer, whatever this node's own. */
+    /** Likewise for one node, by its own lag if that is worse. */
+long extraPatience(int node) {
+return Math.max(extraPatience(), patienceFor(of(node)));
+}
+
+/** That of the median peer, whatever this node's own. */
     public NodeLoad ofMost() {
         usual();
         return ofMost;

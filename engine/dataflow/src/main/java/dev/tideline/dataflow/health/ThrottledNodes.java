@@ -16,20 +16,20 @@ final class ThrottledNodes {
     private static final int MAX_NODES = 32;
 
     private final PeerLoads loads;
-    private final SequencedSet<Peer> paused = new LinkedHashSet<>();
-    private final SequencedSet<Peer> watched = new LinkedHashSet<>();
+    private final SequencedSet<PeerState> paused = new LinkedHashSet<>();
+    private final SequencedSet<PeerState> watched = new LinkedHashSet<>();
     private Map<Integer, Long> since = Map.of();
-    private long asOf = Peer.NEVER;
+    private long asOf = PeerState.NEVER;
 
     ThrottledNodes(PeerLoads loads) {
         this.loads = loads;
     }
 
-    void watching(Peer peer) {
+    void watching(PeerState peer) {
         remember(watched, peer);
     }
 
-    void paused(Peer peer) {
+    void paused(PeerState peer) {
         remember(paused, peer);
     }
 
@@ -39,7 +39,7 @@ final class ThrottledNodes {
             paused.removeIf(peer -> peer.stutter == null || !peer.stutter.maySoonStutter(peer.silence(now), now));
             Map<Integer, Long> found = new TreeMap<>();
             int calmPeers = paused.isEmpty() ? 0 : countCalm(now);
-            for (Peer peer : paused) {
+            for (PeerState peer : paused) {
                 if (isThrottled(peer, calmPeers, now)) {
                     found.put(peer.node, since.getOrDefault(peer.node, now));
                 }
@@ -51,7 +51,7 @@ final class ThrottledNodes {
     }
 
     /** Where most lag, all look so, and it takes more. */
-    private boolean isThrottled(Peer peer, int calmPeers, long now) {
+    private boolean isThrottled(PeerState peer, int calmPeers, long now) {
         return peer.stutter != null
                 && peer.stutter.isStuttering(peer.silence(now), now)
                 && (loads.extraPatience() == 0 || loads.lagsAlone(peer.node))
@@ -59,7 +59,7 @@ final class ThrottledNodes {
     }
 
     /** A shuffle that fills the network makes every node look throttled now and then, and redoing work would add to it. */
-    private boolean areOthersCalm(Peer suspect, int calmPeers, long now) {
+    private boolean areOthersCalm(PeerState suspect, int calmPeers, long now) {
         int own = watched.contains(suspect) ? 1 : 0;
         return 4 * (calmPeers - (isCalm(suspect, now) ? own : 0)) > 3 * (watched.size() - own);
     }
@@ -69,11 +69,11 @@ final class ThrottledNodes {
         return (int) watched.stream().filter(peer -> isCalm(peer, now)).count();
     }
 
-    private static boolean isCalm(Peer peer, long now) {
+    private static boolean isCalm(PeerState peer, long now) {
         return peer.stutter != null && peer.stutter.isCalm(peer.silence(now));
     }
 
-    private static void remember(SequencedSet<Peer> latest, Peer peer) {
+    private static void remember(SequencedSet<PeerState> latest, PeerState peer) {
         latest.addLast(peer);
         if (latest.size() > MAX_NODES) {
             latest.removeFirst();

@@ -21,7 +21,12 @@ public interface Host {
         return false;
     }
 
-    int cores();
+    /** Whether messages for a node are waiting for a connection to open, while others take it to be up. */
+default boolean isConnecting(int node) {
+return false;
+}
+
+int cores();
 
     Sizes sizes();
 

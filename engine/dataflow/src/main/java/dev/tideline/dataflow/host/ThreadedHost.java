@@ -23,7 +23,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
         boolean isLeaving(int node);
 
-        default long lagNanos() {
+        default boolean isConnecting(int node) {
+return false;
+}
+
+default long lagNanos() {
             return 0;
         }
 
@@ -77,7 +81,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
     }
 
     @Override
-    public int cores() {
+public boolean isConnecting(int node) {
+return cluster.isConnecting(node);
+}
+
+@Override public int cores() {
         return cores;
     }
 

@@ -116,11 +116,10 @@ public final class JobRegistry {
         coordinators.remove(job);
     }
 
-    void involve(int node, QueryId query, Message request) {
-        BitSet nodes = involved.get(query);
-        if (nodes != null) {
-            nodes.set(node);
-            post.send(node, request);
-        }
-    }
+    /** Returns whether the query is still open here. Otherwise the node must be sent no work. */
+boolean involve(int node, QueryId query) {
+BitSet nodes = involved.get(query);
+if (nodes != null) { nodes.set(node); }
+return nodes != null;
+}
 }

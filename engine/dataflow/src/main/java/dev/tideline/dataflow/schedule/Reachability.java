@@ -76,7 +76,7 @@ final class Reachability {
         if (jobRegistry.health().tempo() != Tempo.CROWDED || quiet > Math.min(CROWDED_QUIET, deadline / 8)) {
             jobRegistry.health().pingUnlessWithin(node, checkInterval() * 3 / 4);
         }
-        if (quiet > Math.min(SECOND + 4 * jobRegistry.health().loads().extraPatience(), deadline / 3)) {
+        if (quiet > Math.min(jobRegistry.health().silenceOfTheDead(node), deadline / 3)) {
             jobRegistry.health().lost(node);
         }
     }

@@ -34,7 +34,10 @@ import java.util.stream.IntStream;
 public final class RelayTree implements StageScheduler {
     private static final int MOST_RELAYS_TRIED = 3;
     private static final long SLACK = 10 * MILLISECOND;
-    private static final long NANOS_PER_BYTE_SENT = 4;
+    
+/** Another relay would need a connection too. */
+private static final long DIAL_PATIENCE = 500 * MILLISECOND;
+
     private static final int MOST_UNHEEDED = 16;
 
     private static final class Branch {
@@ -80,7 +83,11 @@ public final class RelayTree implements StageScheduler {
     private final Tempo tempo;
     private final Map<JobId, Branch> branches = new LinkedHashMap<>();
 
-    private boolean rollCall;
+    
+/** Gathers the first delegations, if they are to be spread. Otherwise null. */
+private Spreading spreading;
+
+private boolean rollCall;
     private boolean stopped;
 
     RelayTree(
@@ -112,7 +119,11 @@ public final class RelayTree implements StageScheduler {
     @Override
     public void start() {
         ShuffleInputs shuffled = client.shuffled();
-        limbs.forEach(limb -> delegate(limb, 0, limb.splits(), shuffled));
+        Spreading together = new Spreading(jobRegistry.post(), definition);
+spreading = Spreading.suits(definition, jobRegistry.host()) ? together : null;
+limbs.forEach(limb -> delegate(limb, 0, limb.splits(), shuffled));
+spreading = null;
+together.send();
         scheduleTick();
     }
 
@@ -276,12 +287,12 @@ public final class RelayTree implements StageScheduler {
     private long patience(Branch branch, long now) {
         long usual = job.policy().hedging()
                 ? (2 * reportInterval(now - branch.startedAt, tempo) + SLACK) << Math.min(branch.attempt, 5)
-                : SECOND;
+                : jobRegistry.health().silenceOfTheDead(branch.relay);
         // A job's broadcast rows go to each relay in turn, and from there to each node, before anyone has more to say.
-        long sending = definition.length * NANOS_PER_BYTE_SENT * (limbs.size() + Cells.NODES_PER_CELL);
+        long sending = 2 * Spreading.nanosToSend(definition);
+long connecting = jobRegistry.health().isBeingDialled(branch.relay) ? DIAL_PATIENCE : 0;
         return Math.max(usual, client.leastPatienceNanos())
-                + sending
-                + jobRegistry.health().cells().extraPatience(cellOf(branch));
+                + sending + connecting + jobRegistry.health().cells().extraPatience(cellOf(branch));
     }
 
     private void replace(Branch branch) {
@@ -306,12 +317,10 @@ public final class RelayTree implements StageScheduler {
     }
 
     private void send(JobId id, Branch branch, ShuffleInputs shuffled) {
-        jobRegistry.involve(
-                branch.relay,
-                query,
-                new Message.Delegate(
-                        id,
-                        definition,
+        if (!jobRegistry.involve(branch.relay, query)) {
+return;
+}
+Message.Delegate delegate = new Message.Delegate(id, spreading == null ? definition : new byte[0],
                         branch.splits.listing(branch.lacking::get),
                         shuffled.neededBy(branch.splits.spelledWork()),
                         branch.limb.isColumn(),
@@ -319,8 +328,12 @@ public final class RelayTree implements StageScheduler {
                         rollCall,
                         client.queryAgeNanos(),
                         client.leastPatienceNanos(),
-                        List.copyOf(new TreeSet<>(client.shunned())),
-                        unfit()));
+                        List.copyOf(new TreeSet<>(client.shunned())), unfit());
+if (spreading == null) {
+jobRegistry.post().send(branch.relay, delegate);
+} else {
+spreading.add(branch.relay, delegate);
+}
     }
 
     private List<Integer> unfit() {

@@ -74,6 +74,9 @@ public final class Scheduler implements StageScheduler {
     private boolean stopped;
     private byte @Nullable [] encodedDefine;
 
+/** Gathers the first assignments, if they are to be spread. */
+private @Nullable Spreading spreading;
+
     public Scheduler(
             JobRegistry jobRegistry, QueryId query, Job job, byte[] definition, SplitQueue agenda, Client client) {
         Host host = jobRegistry.host();
@@ -130,14 +133,22 @@ public final class Scheduler implements StageScheduler {
             hurried = backlog.leastBusy(MAX_HURRIED);
         }
         // Everyone gets a first portion before anyone may take over another's.
-        attempts.assignees().forEach(node -> feed(node, false));
-        scheduleTick();
+        Spreading together = new Spreading(jobRegistry.post(), definition);
+// Spreading takes four copies, where a definition that is sent ahead takes one.
+boolean fits = definition.length <= jobRegistry.host().sizes().memory().mostGatewayBytes() / 4;
+spreading = fits && Spreading.suits(definition, jobRegistry.host()) ? together : null;
+attempts.assignees().forEach(node -> feed(node, false));
+spreading = null;
+together.send();
+scheduleTick();
         completeIfCounted();
     }
 
     @Override
     public void receive(int from, Message.ToCoordinator message) {
         NodeProgress sender = attempts.of(from);
+sender.knowsJob |= sender.awaitsSpread;
+sender.awaitsSpread = false;
         switch (message) {
             case Message.Progress progress -> progress(sender, progress);
             case Message.Delivered delivered -> {
@@ -519,13 +530,10 @@ public final class Scheduler implements StageScheduler {
         LOG.trace("Job {} assigns {} splits to node {}, apart: {}", id.number(), portion.size(), node.node, apart);
         client.attempted(new Counts(portion.size(), 0, 0, 0));
         defineAheadIfLarge(node);
-        jobRegistry.involve(
-                node.node,
-                id.query(),
-                new Message.Assign(
+        Message.Assign assign = new Message.Assign(
                         id,
                         node.sequence,
-                        node.knowsJob ? ALREADY_SENT : definition,
+                        node.knowsJob || spreading != null ? ALREADY_SENT : definition,
                         portion.stream().mapToInt(Integer::intValue).toArray(),
                         work.spelled(),
                         apart,
@@ -535,14 +543,24 @@ public final class Scheduler implements StageScheduler {
                                                 attempts.splits.get(split).work())),
                         rollCall,
                         isWriting() ? List.copyOf(hedging.stuttering()) : List.of(),
-                        work.ranges()));
-        node.knowsJob = true;
+                        work.ranges());
+if (!jobRegistry.involve(node.node, id.query())) {
+return;
+}
+if (spreading == null) {
+jobRegistry.post().send(node.node, assign);
+node.knowsJob = true;
+} else {
+// Later messages take another way, and may be there first.
+spreading.add(node.node, assign);
+node.polledAt += Spreading.nanosToSend(definition);
+node.awaitsSpread = true;
+}
     }
 
     private void defineAheadIfLarge(NodeProgress node) {
         Host host = jobRegistry.host();
-        if (!node.knowsJob
-                && node.node != host.self()
+        if (spreading == null && !node.knowsJob && node.node != host.self()
                 && !job.broadcasts().isEmpty()
                 && definition.length > host.sizes().memory().mostGatewayBytes() / 16) {
             encodedDefine =

@@ -166,7 +166,7 @@ public final class Stalls {
             beingAsked.remove(holder);
             if (prompt) {
                 answered.add(holder);
-            } else if (!stopped && isWorthRemaking(holder, patience, 0)) {
+            } else if (!stopped && !isYetToBeAsked(holder) && isWorthRemaking(holder, patience, 0)) {
                 answered.remove(holder);
                 firstSilenceAt = Math.min(firstSilenceAt, now);
                 unserved(pieces(piece -> piece.node() == holder), !hedging, "silent");
@@ -174,7 +174,12 @@ public final class Stalls {
         });
     }
 
-    /** Its pieces would be made again all over the cluster, so there is no idle helper. Reducers go on complaining if it is refused. */
+    /** The question may still be waiting for a connection. */
+private boolean isYetToBeAsked(int holder) {
+return health.isBeingDialled(holder) && health.silence(holder) < health.silenceOfTheDead(holder);
+}
+
+/** Its pieces would be made again all over the cluster, so there is no idle helper. Reducers go on complaining if it is refused. */
     private boolean isWorthRemaking(int holder, long lateNanos, long usualNanos) {
         int pieces = pieces(piece -> piece.node() == holder).size();
         return health.hedgeBudget()

@@ -278,7 +278,11 @@ public final class SimulatedNode {
         }
 
         @Override
-        public long lagNanos() {
+public boolean isConnecting(int node) {
+return cluster.isConnecting(number, node);
+}
+
+@Override public long lagNanos() {
             return controlThread.lagNanos();
         }
 

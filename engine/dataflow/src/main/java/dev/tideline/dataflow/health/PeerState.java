@@ -5,7 +5,7 @@ import static dev.tideline.dataflow.host.Durations.MILLISECOND;
 import org.jspecify.annotations.Nullable;
 
 /** All that this node has learnt of one other. */
-final class Peer {
+final class PeerState {
     static final long NEVER = Long.MIN_VALUE / 2;
 
     /** A node that has not been pinged for so long is no longer watched, and a probe that old may have been lost. */
@@ -16,7 +16,8 @@ final class Peer {
     long pingedAt = NEVER;
     long latestPingAnswered = NEVER;
     long unansweredSince = NEVER;
-    long longSilenceEndedAt = NEVER;
+    long dialledAt = NEVER;
+long longSilenceEndedAt = NEVER;
 
     /** Null until it is first watched. */
     @Nullable
@@ -34,7 +35,7 @@ final class Peer {
     long probedAt;
     long askedAboutAt;
 
-    Peer(int node) {
+    PeerState(int node) {
         this.node = node;
     }
 
