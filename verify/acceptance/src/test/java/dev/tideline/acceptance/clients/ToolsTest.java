@@ -41,6 +41,7 @@ class ToolsTest {
         CLUSTER.local().secure().start();
         CLUSTER.execute(0, """
                 CREATE USER ada PASSWORD 'lovelace' IN ROLE writer;
+                ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT INSERT ON TABLES TO ada;
                 CREATE TABLE parcels (id BIGINT NOT NULL, flag BOOLEAN, small SMALLINT, price DECIMAL(12,3), huge DECIMAL(38,2), ratio DOUBLE PRECISION,
                     rough REAL, label VARCHAR(20), due DATE, seen TIMESTAMP, wait INTERVAL) PARTITION BY HASH (id) PARTITIONS 4;
                 INSERT INTO parcels VALUES (1, true, -7, 3.5, -123456789012345678901234567890.25, 0.25, 1.5, 'é, "x"', '1969-12-01', '2026-01-02 03:04:05.678901', '1 day');
