@@ -1,5 +1,6 @@
 package dev.tideline.storage.deletes;
 
+import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.Vector;
@@ -25,14 +26,28 @@ import java.util.stream.LongStream;
 record Fingerprints(int[] positions, long[] hashes, long[] probes, int[] partitions) {
     static final int NO_COLUMN = -1;
     static final long NULL_PROBE = Long.MIN_VALUE;
+private static final int PROBES_PER_WORD = 4;
+
+/** So that a search for a few rows reads no other column in nearly all stripes. */
+private static final int FEWEST_WORDS = 1 << 11;
 
     /**
      * Asks for those of some rows of a segment.
      *
      * @param probeColumn has longs; or {@link #NO_COLUMN}
-     * @param probes in rising order. If there are any, only the rows that have one of them in that column are wanted.
+     * @param filter {@linkplain #filterOf of values}. Unless it is empty, only rows that may have one in that column are wanted.
      */
-    record Request(Table table, long segment, long checksum, RowSet rows, int probeColumn, long[] probes) {}
+    record Request(Table table, long segment, long checksum, RowSet rows, int probeColumn, long[] filter) {}
+
+/** A Bloom filter that sets two bits of one word for each value. It lets at most about one other in fifty through. */
+static long[] filterOf(long[] probes) {
+long[] filter = new long[Math.max(FEWEST_WORDS, probes.length / PROBES_PER_WORD)];
+for (long probe : probes) {
+long hash = RowHash.mix(probe);
+filter[wordOf(hash, filter)] |= bitsOf(hash);
+}
+return filter;
+}
 
     static Fingerprints read(Request request, SegmentReader file) {
         Table table = request.table();
@@ -72,11 +87,12 @@ record Fingerprints(int[] positions, long[] hashes, long[] probes, int[] partiti
     /** One column spares reading the others in most stripes. */
     private static BitSet wanted(Request request, SegmentReader file, int stripe) {
         BitSet wanted = request.rows().block(stripe);
-        if (!wanted.isEmpty() && request.probes().length > 0 && request.probeColumn() < file.columns()) {
+        if (!wanted.isEmpty() && request.filter().length > 0 && request.probeColumn() < file.columns()) {
             int from = 0;
             for (Batch batch : file.readColumn(stripe, request.probeColumn())) {
                 for (int row = 0; row < batch.size(); row++) {
-                    if (Arrays.binarySearch(request.probes(), probe(batch.column(0), row)) < 0) {
+                    long hash = RowHash.mix(probe(batch.column(0), row));
+if ((~request.filter()[wordOf(hash, request.filter())] & bitsOf(hash)) != 0) {
                         wanted.clear(from + row);
                     }
                 }
@@ -86,7 +102,11 @@ record Fingerprints(int[] positions, long[] hashes, long[] probes, int[] partiti
         return wanted;
     }
 
-    private static long probe(Vector column, int row) {
+    private static int wordOf(long hash, long[] filter) { return (int) (((hash >>> 32) * filter.length) >>> 32); }
+
+private static long bitsOf(long hash) { return (1L << hash) | (1L << (hash >>> 6)); }
+
+private static long probe(Vector column, int row) {
         return column.isNull(row) ? NULL_PROBE : ((LongVector) column).values()[row];
     }
 }

@@ -93,7 +93,7 @@ final class Relocation {
                 if (sought.isEmpty()) {
                     break;
                 }
-                Fingerprints there = ask(candidate, piece, sought.probes());
+                Fingerprints there = ask(candidate, piece, sought.filter());
                 for (int row = 0; row < there.positions().length; row++) {
                     int taken = sought.take(there, row);
                     if (taken != SoughtRows.NONE) {
@@ -114,13 +114,13 @@ final class Relocation {
     private boolean hasAny(Rows some, SoughtRows sought) {
         return sought.mayBeIn(some.segment(), probeColumn)
                 && pieces(some.rows()).stream()
-                        .map(piece -> ask(some.segment(), piece, sought.probes()))
+                        .map(piece -> ask(some.segment(), piece, sought.filter()))
                         .anyMatch(there ->
                                 IntStream.range(0, there.positions().length).anyMatch(row -> sought.has(there, row)));
     }
 
-    private Fingerprints ask(Segment segment, RowSet rows, long[] probes) {
-        long[] sent = probeColumn == Fingerprints.NO_COLUMN ? new long[0] : probes;
+    private Fingerprints ask(Segment segment, RowSet rows, long[] filter) {
+        long[] sent = probeColumn == Fingerprints.NO_COLUMN ? new long[0] : filter;
         return calls.ask(
                 segment, new Fingerprints.Request(table, segment.id(), segment.checksum(), rows, probeColumn, sent));
     }

@@ -10,11 +10,11 @@ import java.util.List;
 final class SoughtRows {
     static final int NONE = -1;
 
-    /** Beyond this, testing a column saves too little to be worth sending the values. */
-    private static final int MOST_PROBES_SENT = 1 << 14;
+    
 
     private final long[] hashes;
     private final long[] probes;
+private final long[] filter;
     private final BitSet partitions = new BitSet();
 
     /** Open addressing. A slot has one of its equal rows, and the first of them that is still sought. */
@@ -37,7 +37,8 @@ final class SoughtRows {
                 .distinct()
                 .toArray();
         all.forEach(some -> Arrays.stream(some.partitions()).forEach(partitions::set));
-        left = hashes.length / 2;
+        filter = Fingerprints.filterOf(probes);
+left = hashes.length / 2;
         next = new int[left];
         examples = new int[4 * Integer.highestOneBit(left + 1)];
         Arrays.fill(examples, NONE);
@@ -55,9 +56,7 @@ final class SoughtRows {
     }
 
     /** For a {@link Fingerprints.Request}. */
-    long[] probes() {
-        return probes.length <= MOST_PROBES_SENT ? probes : new long[0];
-    }
+    long[] filter() { return filter; }
 
     boolean has(Fingerprints found, int row) {
         return firsts[slotOf(found.hashes(), row)] != NONE;
