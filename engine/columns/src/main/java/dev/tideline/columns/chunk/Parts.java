@@ -77,7 +77,7 @@ public final class Parts {
         return parts;
     }
 
-    /** @param length of the head and all the parts */
+    /** Takes a verified head, and the length of that and all the parts. */
     public static Parts ofHead(byte[] head, int length, Source source) {
         return new Parts(head, head.length, length, source);
     }

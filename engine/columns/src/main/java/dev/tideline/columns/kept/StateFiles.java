@@ -28,7 +28,7 @@ public final class StateFiles {
     private final Executor writer;
     private final DiskWatch disk = new DiskWatch(Duration.ofSeconds(1));
 
-    /** @param writer runs one task at a time, in order */
+    /** The writer must run one task at a time, in order. */
     public StateFiles(Path folder, Executor writer) {
         this.folder = folder;
         this.writer = writer;
