@@ -51,6 +51,7 @@ final class ManyMachines {
     record Outcome(
             List<Long> millis,
             double perHour,
+            long tasks,
             long hedges,
             Map<String, Long> messages,
             List<Traffic> nodes,
@@ -155,6 +156,7 @@ final class ManyMachines {
         Map<Client, Long> startedAt = new HashMap<>();
         List<Long> millis = new ArrayList<>();
         long began = cluster.now();
+        long tasks = 0;
         long hedges = 0;
         for (int started = 0; millis.size() < count; ) {
             for (; running.size() < seats && started < count; started++) {
@@ -173,6 +175,7 @@ final class ManyMachines {
                 Set<List<Object>> rows = new HashSet<>(client.rows());
                 assertThat(rows).isNotEmpty().isEqualTo(answers.computeIfAbsent(running.remove(client), _ -> rows));
                 millis.add((cluster.now() - startedAt.remove(client)) / MILLISECOND);
+                tasks += client.counts().tasks();
                 hedges += client.counts().hedges();
             }
         }
@@ -183,6 +186,7 @@ final class ManyMachines {
         return new Outcome(
                 millis.stream().sorted().toList(),
                 perHour,
+                tasks,
                 hedges,
                 new TreeMap<>(messages),
                 traffic,

@@ -5,7 +5,6 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.dataflow.health.HedgeBudget;
 import dev.tideline.dataflow.health.NodeHealth;
-import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.TaskOutput;
@@ -80,7 +79,7 @@ public final class Stalls {
     public Stalls(JobRegistry jobRegistry, QueryId query, boolean hedging, Client client) {
         this.query = query;
         this.health = jobRegistry.health();
-        this.slackNanos = Tempo.of(jobRegistry.host()).slackNanos();
+        this.slackNanos = health.tempo().slackNanos();
 
         this.hedging = hedging;
         this.client = client;

@@ -11,7 +11,6 @@ import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.host.Host;
-import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.measure.Gauges;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.Message.Returned.Reason;
@@ -250,7 +249,7 @@ final class Driver {
         if (first != null && (next == null || endsHits || isDue(first))) {
             taskQueue.deliver(first);
             first = null;
-            earlyInterval = Math.clamp(3 * earlyInterval, Tempo.of(host).earlyNanos(), MOST_EARLY_INTERVAL);
+            earlyInterval = Math.clamp(3 * earlyInterval, taskQueue.tempo().earlyNanos(), MOST_EARLY_INTERVAL);
         }
     }
 
