@@ -1,8 +1,8 @@
 package dev.tideline.storage.deletes;
 
-import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.LongVector;
+import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.table.OlderRows;
@@ -26,10 +26,10 @@ import java.util.stream.LongStream;
 record Fingerprints(int[] positions, long[] hashes, long[] probes, int[] partitions) {
     static final int NO_COLUMN = -1;
     static final long NULL_PROBE = Long.MIN_VALUE;
-private static final int PROBES_PER_WORD = 4;
+    private static final int PROBES_PER_WORD = 4;
 
-/** So that a search for a few rows reads no other column in nearly all stripes. */
-private static final int FEWEST_WORDS = 1 << 11;
+    /** So that a search for a few rows reads no other column in nearly all stripes. */
+    private static final int FEWEST_WORDS = 1 << 11;
 
     /**
      * Asks for those of some rows of a segment.
@@ -39,15 +39,15 @@ private static final int FEWEST_WORDS = 1 << 11;
      */
     record Request(Table table, long segment, long checksum, RowSet rows, int probeColumn, long[] filter) {}
 
-/** A Bloom filter that sets two bits of one word for each value. It lets at most about one other in fifty through. */
-static long[] filterOf(long[] probes) {
-long[] filter = new long[Math.max(FEWEST_WORDS, probes.length / PROBES_PER_WORD)];
-for (long probe : probes) {
-long hash = RowHash.mix(probe);
-filter[wordOf(hash, filter)] |= bitsOf(hash);
-}
-return filter;
-}
+    /** A Bloom filter that sets two bits of one word for each value. It lets at most about one other in fifty through. */
+    static long[] filterOf(long[] probes) {
+        long[] filter = new long[Math.max(FEWEST_WORDS, probes.length / PROBES_PER_WORD)];
+        for (long probe : probes) {
+            long hash = RowHash.mix(probe);
+            filter[wordOf(hash, filter)] |= bitsOf(hash);
+        }
+        return filter;
+    }
 
     static Fingerprints read(Request request, SegmentReader file) {
         Table table = request.table();
@@ -92,7 +92,7 @@ return filter;
             for (Batch batch : file.readColumn(stripe, request.probeColumn())) {
                 for (int row = 0; row < batch.size(); row++) {
                     long hash = RowHash.mix(probe(batch.column(0), row));
-if ((~request.filter()[wordOf(hash, request.filter())] & bitsOf(hash)) != 0) {
+                    if ((~request.filter()[wordOf(hash, request.filter())] & bitsOf(hash)) != 0) {
                         wanted.clear(from + row);
                     }
                 }
@@ -102,11 +102,15 @@ if ((~request.filter()[wordOf(hash, request.filter())] & bitsOf(hash)) != 0) {
         return wanted;
     }
 
-    private static int wordOf(long hash, long[] filter) { return (int) (((hash >>> 32) * filter.length) >>> 32); }
+    private static int wordOf(long hash, long[] filter) {
+        return (int) (((hash >>> 32) * filter.length) >>> 32);
+    }
 
-private static long bitsOf(long hash) { return (1L << hash) | (1L << (hash >>> 6)); }
+    private static long bitsOf(long hash) {
+        return (1L << hash) | (1L << (hash >>> 6));
+    }
 
-private static long probe(Vector column, int row) {
+    private static long probe(Vector column, int row) {
         return column.isNull(row) ? NULL_PROBE : ((LongVector) column).values()[row];
     }
 }

@@ -10,11 +10,9 @@ import java.util.List;
 final class SoughtRows {
     static final int NONE = -1;
 
-    
-
     private final long[] hashes;
     private final long[] probes;
-private final long[] filter;
+    private final long[] filter;
     private final BitSet partitions = new BitSet();
 
     /** Open addressing. A slot has one of its equal rows, and the first of them that is still sought. */
@@ -38,7 +36,7 @@ private final long[] filter;
                 .toArray();
         all.forEach(some -> Arrays.stream(some.partitions()).forEach(partitions::set));
         filter = Fingerprints.filterOf(probes);
-left = hashes.length / 2;
+        left = hashes.length / 2;
         next = new int[left];
         examples = new int[4 * Integer.highestOneBit(left + 1)];
         Arrays.fill(examples, NONE);
@@ -56,7 +54,9 @@ left = hashes.length / 2;
     }
 
     /** For a {@link Fingerprints.Request}. */
-    long[] filter() { return filter; }
+    long[] filter() {
+        return filter;
+    }
 
     boolean has(Fingerprints found, int row) {
         return firsts[slotOf(found.hashes(), row)] != NONE;
