@@ -239,11 +239,12 @@ public final class Node {
         }
 
         @Override
-public boolean isConnecting(int node) {
-return transport.isConnecting(node, DATAFLOW) && catalog.isUp(node);
-}
+        public boolean isConnecting(int node) {
+            return transport.isConnecting(node, DATAFLOW) && catalog.isUp(node);
+        }
 
-@Override public long lagNanos() {
+        @Override
+        public long lagNanos() {
             return transport.lag().meanNanos();
         }
 

@@ -143,11 +143,14 @@ public final class Transport implements AutoCloseable {
     }
 
     /** Whether messages are waiting for the channel's connection to that node to open. */
-public boolean isConnecting(int node, Channel channel) {
-return links.get(channel.lane()).get(node) instanceof Link link && !link.isConnected() && link.queuedBytes() > 0 && !link.wasRefused();
-}
+    public boolean isConnecting(int node, Channel channel) {
+        return links.get(channel.lane()).get(node) instanceof Link link
+                && !link.isConnected()
+                && link.queuedBytes() > 0
+                && !link.wasRefused();
+    }
 
-/** Whether the node's machine last said that nothing listens there. A paused node, or a dead machine, is only silent. */
+    /** Whether the node's machine last said that nothing listens there. A paused node, or a dead machine, is only silent. */
     public boolean wasRefusedBy(int node, Channel channel) {
         return link(node, channel.lane()).wasRefused();
     }

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow;
 
-import dev.tideline.dataflow.schedule.Spreading;
 import dev.tideline.columns.Heap;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.SqlException;
@@ -27,6 +26,7 @@ import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.schedule.JobRegistry;
+import dev.tideline.dataflow.schedule.Spreading;
 import dev.tideline.dataflow.worker.Worker;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
@@ -200,33 +200,41 @@ public final class Engine {
 
     /** Call on the control thread. */
     public void receive(int from, byte[] message) {
-decode(message).ifPresent(decoded -> handle(from, decoded));
-}
+        decode(message).ifPresent(decoded -> handle(from, decoded));
+    }
 
-private Optional<Message> decode(byte[] message) {
-try { return Optional.of(Outbox.MESSAGES.decode(message));
+    private Optional<Message> decode(byte[] message) {
+        try {
+            return Optional.of(Outbox.MESSAGES.decode(message));
         } catch (OutOfMemoryError tooLarge) {
             // Any message may be lost.
             throw Heap.survive(tooLarge);
         } catch (UnknownTagException unknown) {
             // Dropping a job's message would only have it sent again, for as long as the builds are mixed.
             if (unknown.firstComponent().orElse(null) instanceof JobId job) {
-                post.reply(Errors.report(job, unknown)); return Optional.empty(); }
-            throw unknown; } }
+                post.reply(Errors.report(job, unknown));
+                return Optional.empty();
+            }
+            throw unknown;
+        }
+    }
 
-private void unpack(int from, Message.Spread spread) {
-Spreading.passOn(post, spread);
-switch (spread.parcels().stream().findFirst().flatMap(own -> decode(own.message())).orElse(null)) {
-case Message.Assign assign -> {
-handle(from, new Message.Define(assign.job(), spread.definition()));
-handle(from, assign);
-}
-case Message.Delegate delegate -> handle(from, delegate.with(spread.definition()));
-case null, default -> {
-// Any message may be lost.
-}
-}
-}
+    private void unpack(int from, Message.Spread spread) {
+        Spreading.passOn(post, spread);
+        switch (spread.parcels().stream()
+                .findFirst()
+                .flatMap(own -> decode(own.message()))
+                .orElse(null)) {
+            case Message.Assign assign -> {
+                handle(from, new Message.Define(assign.job(), spread.definition()));
+                handle(from, assign);
+            }
+            case Message.Delegate delegate -> handle(from, delegate.with(spread.definition()));
+            case null, default -> {
+                // Any message may be lost.
+            }
+        }
+    }
 
     /** The connection to a node broke or was refused. Call on the control thread. */
     public void peerLost(int node) {
@@ -241,7 +249,7 @@ case null, default -> {
             case Message.ToCoordinator report ->
                 post.decide(report.job().query(), () -> jobRegistry.receive(from, report));
             case Message.Spread spread -> unpack(from, spread);
-case Message.Queued news -> jobRegistry.fetchRequests().receive(news);
+            case Message.Queued news -> jobRegistry.fetchRequests().receive(news);
             case Message.Aborted(QueryId query, SqlState state, String text) ->
                 abort(query, new SqlException(state, text));
             case Message.Fetched answer -> {

@@ -51,7 +51,10 @@ final class ManyMachines {
     record Outcome(
             List<Long> millis,
             double perHour,
-            long tasks, long retries, long hedges, Map<String, Long> messages,
+            long tasks,
+            long retries,
+            long hedges,
+            Map<String, Long> messages,
             List<Traffic> nodes,
             Traffic gateway) {
         long most(ToLongFunction<Traffic> measure) {
@@ -71,7 +74,9 @@ final class ManyMachines {
                       longest decision %d; the gateway's steps: %s""".formatted(
                             perHour,
                             millis.get(count / 2),
-                            millis.getLast(), retries, hedges,
+                            millis.getLast(),
+                            retries,
+                            hedges,
                             messages.entrySet().stream()
                                     .map(kind -> kind.getKey() + " " + kind.getValue() / count)
                                     .toList(),
@@ -102,16 +107,16 @@ final class ManyMachines {
     private static final Sizes SIZES = new Sizes(25, 300, 300, 200, 20, 500, 200, 4 << 20, Memory.USUAL);
 
     final SimulatedCluster cluster;
-QueryOptions options = QueryOptions.DEFAULT;
+    QueryOptions options = QueryOptions.DEFAULT;
     private final Trial trial = new Trial();
     private final Map<Shape, Certificate> plans = new EnumMap<>(Shape.class);
     private final Map<Shape, Set<List<Object>>> answers = new EnumMap<>(Shape.class);
 
     ManyMachines(int nodes) {
-this(nodes, Overheads.SMALL_MACHINES);
-}
+        this(nodes, Overheads.SMALL_MACHINES);
+    }
 
-ManyMachines(int nodes, Overheads overheads) {
+    ManyMachines(int nodes, Overheads overheads) {
         List<Column> columns = Stream.of("k", "few", "g", "v")
                 .map(name -> new Column(name, Type.BIGINT, false))
                 .toList();
@@ -128,8 +133,7 @@ ManyMachines(int nodes, Overheads overheads) {
         trial.on(SIZES, nodes, segment -> replicas(segment.partition(), nodes));
         cluster = trial.cluster;
         cluster.letEveryCatalogCatchUp();
-        cluster.charge(
-                new Costs(1, SCAN_NANOS / PARTITIONS_PER_NODE / SEGMENTS_PER_PARTITION, 20, 300), overheads);
+        cluster.charge(new Costs(1, SCAN_NANOS / PARTITIONS_PER_NODE / SEGMENTS_PER_PARTITION, 20, 300), overheads);
     }
 
     /** From now on each node stands still for 10 to 40 ms about once in this time, as its collector would make it. */
@@ -158,7 +162,7 @@ ManyMachines(int nodes, Overheads overheads) {
         List<Long> millis = new ArrayList<>();
         long began = cluster.now();
         long tasks = 0;
-long retries = 0;
+        long retries = 0;
         long hedges = 0;
         for (int started = 0; millis.size() < count; ) {
             for (; running.size() < seats && started < count; started++) {
@@ -179,7 +183,7 @@ long retries = 0;
                 millis.add((cluster.now() - startedAt.remove(client)) / MILLISECOND);
                 tasks += client.counts().tasks();
                 retries += client.counts().retries();
-hedges += client.counts().hedges();
+                hedges += client.counts().hedges();
             }
         }
         double perHour = 3600.0 * count * SECOND / (cluster.now() - began);
@@ -189,7 +193,10 @@ hedges += client.counts().hedges();
         return new Outcome(
                 millis.stream().sorted().toList(),
                 perHour,
-                tasks, retries, hedges, new TreeMap<>(messages),
+                tasks,
+                retries,
+                hedges,
+                new TreeMap<>(messages),
                 traffic,
                 traffic.getLast());
     }

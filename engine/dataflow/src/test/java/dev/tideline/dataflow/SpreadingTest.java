@@ -21,10 +21,13 @@ class SpreadingTest {
     private final Trial trial = new Trial()
             .table("large", 60_000, 2 * NODES)
             .table("small", SMALL_ROWS, 1)
-            .on(Trial.BROADCAST, NODES, segment -> IntStream.range(0, 3)
-                    .mapToObj(copy -> segment.partition() / 32 * 16 + (segment.partition() + 5 * copy) % 16)
-                    .sorted()
-                    .toList());
+            .on(
+                    Trial.BROADCAST,
+                    NODES,
+                    segment -> IntStream.range(0, 3)
+                            .mapToObj(copy -> segment.partition() / 32 * 16 + (segment.partition() + 5 * copy) % 16)
+                            .sorted()
+                            .toList());
 
     @Test
     void noNodeSendsACopyToEachOfItsCell() {

@@ -41,7 +41,7 @@ public final class NodeHealth {
     private static final long YOUNG_QUERY = 300 * MILLISECOND;
     private static final long HURRIED_AGE = 4 * SECOND;
     private static final long SLOW_DIAL = 5 * SECOND;
-private static final long INTEREST = 5 * SECOND;
+    private static final long INTEREST = 5 * SECOND;
     private static final long LONG_SILENCE = 2 * SECOND;
 
     private final Host host;
@@ -118,17 +118,18 @@ private static final long INTEREST = 5 * SECOND;
     }
 
     /** After how long a silence it counts as down. One that is still being dialled, or has said that it lags, gets longer. */
-public long silenceOfTheDead(int node) {
-return (isBeingDialled(node) ? SLOW_DIAL : SECOND) + 4 * loads.extraPatience(node); }
+    public long silenceOfTheDead(int node) {
+        return (isBeingDialled(node) ? SLOW_DIAL : SECOND) + 4 * loads.extraPatience(node);
+    }
 
-/** Also true for a while afterwards, in which the messages that waited are answered. Ask often. */
-public boolean isBeingDialled(int node) {
-PeerState peer = peer(node);
-peer.dialledAt = host.isConnecting(node) ? host.nanos() : peer.dialledAt;
-return host.nanos() - peer.dialledAt < SECOND / 2;
-}
+    /** Also true for a while afterwards, in which the messages that waited are answered. Ask often. */
+    public boolean isBeingDialled(int node) {
+        PeerState peer = peer(node);
+        peer.dialledAt = host.isConnecting(node) ? host.nanos() : peer.dialledAt;
+        return host.nanos() - peer.dialledAt < SECOND / 2;
+    }
 
-/** For how long a ping has gone unanswered. */
+    /** For how long a ping has gone unanswered. */
     public long silence(int node) {
         return peer(node).silence(host.nanos());
     }
@@ -300,7 +301,7 @@ return host.nanos() - peer.dialledAt < SECOND / 2;
 
     private long ping(PeerState peer) {
         long now = host.nanos();
-post.send(peer.node, new Message.Ping(now));
+        post.send(peer.node, new Message.Ping(now));
         peer.pingedAt = now;
         peer.unansweredSince = peer.isAwaited() ? peer.unansweredSince : now;
         if (peer.stutter != null) {
@@ -309,9 +310,7 @@ post.send(peer.node, new Message.Ping(now));
         return now;
     }
 
-    
-
-private PeerState peer(int node) {
+    private PeerState peer(int node) {
         return peers.computeIfAbsent(node, PeerState::new);
     }
 

@@ -63,11 +63,11 @@ public final class PeerLoads {
     }
 
     /** Likewise for one node, by its own lag if that is worse. */
-long extraPatience(int node) {
-return Math.max(extraPatience(), patienceFor(of(node)));
-}
+    long extraPatience(int node) {
+        return Math.max(extraPatience(), patienceFor(of(node)));
+    }
 
-/** That of the median peer, whatever this node's own. */
+    /** That of the median peer, whatever this node's own. */
     public NodeLoad ofMost() {
         usual();
         return ofMost;

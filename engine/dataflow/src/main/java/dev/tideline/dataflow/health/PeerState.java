@@ -17,7 +17,7 @@ final class PeerState {
     long latestPingAnswered = NEVER;
     long unansweredSince = NEVER;
     long dialledAt = NEVER;
-long longSilenceEndedAt = NEVER;
+    long longSilenceEndedAt = NEVER;
 
     /** Null until it is first watched. */
     @Nullable

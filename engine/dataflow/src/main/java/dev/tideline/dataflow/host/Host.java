@@ -22,11 +22,11 @@ public interface Host {
     }
 
     /** Whether messages for a node are waiting for a connection to open, while others take it to be up. */
-default boolean isConnecting(int node) {
-return false;
-}
+    default boolean isConnecting(int node) {
+        return false;
+    }
 
-int cores();
+    int cores();
 
     Sizes sizes();
 

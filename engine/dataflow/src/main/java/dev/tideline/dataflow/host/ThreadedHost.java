@@ -24,10 +24,10 @@ public final class ThreadedHost implements Host, AutoCloseable {
         boolean isLeaving(int node);
 
         default boolean isConnecting(int node) {
-return false;
-}
+            return false;
+        }
 
-default long lagNanos() {
+        default long lagNanos() {
             return 0;
         }
 
@@ -81,11 +81,12 @@ default long lagNanos() {
     }
 
     @Override
-public boolean isConnecting(int node) {
-return cluster.isConnecting(node);
-}
+    public boolean isConnecting(int node) {
+        return cluster.isConnecting(node);
+    }
 
-@Override public int cores() {
+    @Override
+    public int cores() {
         return cores;
     }
 

@@ -1,7 +1,7 @@
 package dev.tideline.dataflow.protocol;
 
-import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.wire.Ignorable;
 import java.util.List;
 import java.util.Optional;
@@ -65,16 +65,16 @@ public sealed interface Message {
     record Define(JobId job, byte[] definition) implements ToJob {}
 
     /** Assignments or delegations that share a large definition. The first is for its receiver, which passes on the rest. */
-record Spread(byte[] definition, List<Parcel> parcels) implements Message {
-/** @param message encoded, and without the definition */
-public record Parcel(int node, byte[] message) {
-public Parcel {
-ClaimedCounts.within(node, 0, Cells.MOST_NODES, "A node's number");
-}
-}
-}
+    record Spread(byte[] definition, List<Parcel> parcels) implements Message {
+        /** @param message encoded, and without the definition */
+        public record Parcel(int node, byte[] message) {
+            public Parcel {
+                ClaimedCounts.within(node, 0, Cells.MOST_NODES, "A node's number");
+            }
+        }
+    }
 
-/** Asks a worker that has been quiet whether it is still at work. */
+    /** Asks a worker that has been quiet whether it is still at work. */
     record Poll(JobId job, int sequence) implements ToJob {}
 
     /**
@@ -162,11 +162,23 @@ ClaimedCounts.within(node, 0, Cells.MOST_NODES, "A node's number");
             long queryAgeNanos,
             long leastPatienceNanos,
             List<Integer> shunned,
-            List<Integer> unfit) implements ToRelay {
-public Delegate with(byte[] other) {
-return new Delegate(job, other, splits, shuffled, isOfColumn, isCrowded, rollCall, queryAgeNanos, leastPatienceNanos, shunned, unfit);
-}
-}
+            List<Integer> unfit)
+            implements ToRelay {
+        public Delegate with(byte[] other) {
+            return new Delegate(
+                    job,
+                    other,
+                    splits,
+                    shuffled,
+                    isOfColumn,
+                    isCrowded,
+                    rollCall,
+                    queryAgeNanos,
+                    leastPatienceNanos,
+                    shunned,
+                    unfit);
+        }
+    }
 
     /** Some pieces have been made again elsewhere, or some nodes found unfit. */
     record Reroute(JobId job, ShuffleInputs shuffled, List<Integer> unfit) implements ToRelay {}

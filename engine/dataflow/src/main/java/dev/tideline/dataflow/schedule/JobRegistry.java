@@ -117,9 +117,11 @@ public final class JobRegistry {
     }
 
     /** Returns whether the query is still open here. Otherwise the node must be sent no work. */
-boolean involve(int node, QueryId query) {
-BitSet nodes = involved.get(query);
-if (nodes != null) { nodes.set(node); }
-return nodes != null;
-}
+    boolean involve(int node, QueryId query) {
+        BitSet nodes = involved.get(query);
+        if (nodes != null) {
+            nodes.set(node);
+        }
+        return nodes != null;
+    }
 }

@@ -28,8 +28,8 @@ final class NodeProgress {
 
     boolean knowsJob;
 
-/** Its first assignment went by {@link Spreading}, and it has said nothing since. */
-boolean awaitsSpread;
+    /** Its first assignment went by {@link Spreading}, and it has said nothing since. */
+    boolean awaitsSpread;
     /** It has dropped the job for want of memory, and has delivered nothing since. */
     boolean crowdedOut;
     /** Its share of the backlog has been dealt to others, since the query found it unfit. */

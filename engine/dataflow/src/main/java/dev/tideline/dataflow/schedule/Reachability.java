@@ -1,7 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
 import static dev.tideline.dataflow.host.Durations.MILLISECOND;
-import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;

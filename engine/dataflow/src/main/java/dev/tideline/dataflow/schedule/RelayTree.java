@@ -34,9 +34,9 @@ import java.util.stream.IntStream;
 public final class RelayTree implements StageScheduler {
     private static final int MOST_RELAYS_TRIED = 3;
     private static final long SLACK = 10 * MILLISECOND;
-    
-/** Another relay would need a connection too. */
-private static final long DIAL_PATIENCE = 500 * MILLISECOND;
+
+    /** Another relay would need a connection too. */
+    private static final long DIAL_PATIENCE = 500 * MILLISECOND;
 
     private static final int MOST_UNHEEDED = 16;
 
@@ -83,11 +83,10 @@ private static final long DIAL_PATIENCE = 500 * MILLISECOND;
     private final Tempo tempo;
     private final Map<JobId, Branch> branches = new LinkedHashMap<>();
 
-    
-/** Gathers the first delegations, if they are to be spread. Otherwise null. */
-private Spreading spreading;
+    /** Gathers the first delegations, if they are to be spread. Otherwise null. */
+    private Spreading spreading;
 
-private boolean rollCall;
+    private boolean rollCall;
     private boolean stopped;
 
     RelayTree(
@@ -120,10 +119,10 @@ private boolean rollCall;
     public void start() {
         ShuffleInputs shuffled = client.shuffled();
         Spreading together = new Spreading(jobRegistry.post(), definition);
-spreading = Spreading.suits(definition, jobRegistry.host()) ? together : null;
-limbs.forEach(limb -> delegate(limb, 0, limb.splits(), shuffled));
-spreading = null;
-together.send();
+        spreading = Spreading.suits(definition, jobRegistry.host()) ? together : null;
+        limbs.forEach(limb -> delegate(limb, 0, limb.splits(), shuffled));
+        spreading = null;
+        together.send();
         scheduleTick();
     }
 
@@ -290,9 +289,11 @@ together.send();
                 : jobRegistry.health().silenceOfTheDead(branch.relay);
         // A job's broadcast rows go to each relay in turn, and from there to each node, before anyone has more to say.
         long sending = 2 * Spreading.nanosToSend(definition);
-long connecting = jobRegistry.health().isBeingDialled(branch.relay) ? DIAL_PATIENCE : 0;
+        long connecting = jobRegistry.health().isBeingDialled(branch.relay) ? DIAL_PATIENCE : 0;
         return Math.max(usual, client.leastPatienceNanos())
-                + sending + connecting + jobRegistry.health().cells().extraPatience(cellOf(branch));
+                + sending
+                + connecting
+                + jobRegistry.health().cells().extraPatience(cellOf(branch));
     }
 
     private void replace(Branch branch) {
@@ -318,22 +319,25 @@ long connecting = jobRegistry.health().isBeingDialled(branch.relay) ? DIAL_PATIE
 
     private void send(JobId id, Branch branch, ShuffleInputs shuffled) {
         if (!jobRegistry.involve(branch.relay, query)) {
-return;
-}
-Message.Delegate delegate = new Message.Delegate(id, spreading == null ? definition : new byte[0],
-                        branch.splits.listing(branch.lacking::get),
-                        shuffled.neededBy(branch.splits.spelledWork()),
-                        branch.limb.isColumn(),
-                        tempo == Tempo.CROWDED,
-                        rollCall,
-                        client.queryAgeNanos(),
-                        client.leastPatienceNanos(),
-                        List.copyOf(new TreeSet<>(client.shunned())), unfit());
-if (spreading == null) {
-jobRegistry.post().send(branch.relay, delegate);
-} else {
-spreading.add(branch.relay, delegate);
-}
+            return;
+        }
+        Message.Delegate delegate = new Message.Delegate(
+                id,
+                spreading == null ? definition : new byte[0],
+                branch.splits.listing(branch.lacking::get),
+                shuffled.neededBy(branch.splits.spelledWork()),
+                branch.limb.isColumn(),
+                tempo == Tempo.CROWDED,
+                rollCall,
+                client.queryAgeNanos(),
+                client.leastPatienceNanos(),
+                List.copyOf(new TreeSet<>(client.shunned())),
+                unfit());
+        if (spreading == null) {
+            jobRegistry.post().send(branch.relay, delegate);
+        } else {
+            spreading.add(branch.relay, delegate);
+        }
     }
 
     private List<Integer> unfit() {

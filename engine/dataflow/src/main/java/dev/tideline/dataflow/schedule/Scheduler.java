@@ -74,8 +74,8 @@ public final class Scheduler implements StageScheduler {
     private boolean stopped;
     private byte @Nullable [] encodedDefine;
 
-/** Gathers the first assignments, if they are to be spread. */
-private @Nullable Spreading spreading;
+    /** Gathers the first assignments, if they are to be spread. */
+    private @Nullable Spreading spreading;
 
     public Scheduler(
             JobRegistry jobRegistry, QueryId query, Job job, byte[] definition, SplitQueue agenda, Client client) {
@@ -134,21 +134,21 @@ private @Nullable Spreading spreading;
         }
         // Everyone gets a first portion before anyone may take over another's.
         Spreading together = new Spreading(jobRegistry.post(), definition);
-// Spreading takes four copies, where a definition that is sent ahead takes one.
-boolean fits = definition.length <= jobRegistry.host().sizes().memory().mostGatewayBytes() / 4;
-spreading = fits && Spreading.suits(definition, jobRegistry.host()) ? together : null;
-attempts.assignees().forEach(node -> feed(node, false));
-spreading = null;
-together.send();
-scheduleTick();
+        // Spreading takes four copies, where a definition that is sent ahead takes one.
+        boolean fits = definition.length <= jobRegistry.host().sizes().memory().mostGatewayBytes() / 4;
+        spreading = fits && Spreading.suits(definition, jobRegistry.host()) ? together : null;
+        attempts.assignees().forEach(node -> feed(node, false));
+        spreading = null;
+        together.send();
+        scheduleTick();
         completeIfCounted();
     }
 
     @Override
     public void receive(int from, Message.ToCoordinator message) {
         NodeProgress sender = attempts.of(from);
-sender.knowsJob |= sender.awaitsSpread;
-sender.awaitsSpread = false;
+        sender.knowsJob |= sender.awaitsSpread;
+        sender.awaitsSpread = false;
         switch (message) {
             case Message.Progress progress -> progress(sender, progress);
             case Message.Delivered delivered -> {
@@ -531,36 +531,37 @@ sender.awaitsSpread = false;
         client.attempted(new Counts(portion.size(), 0, 0, 0));
         defineAheadIfLarge(node);
         Message.Assign assign = new Message.Assign(
-                        id,
-                        node.sequence,
-                        node.knowsJob || spreading != null ? ALREADY_SENT : definition,
-                        portion.stream().mapToInt(Integer::intValue).toArray(),
-                        work.spelled(),
-                        apart,
-                        client.shuffled()
-                                .neededBy(node.given.stream()
-                                        .mapToObj(split ->
-                                                attempts.splits.get(split).work())),
-                        rollCall,
-                        isWriting() ? List.copyOf(hedging.stuttering()) : List.of(),
-                        work.ranges());
-if (!jobRegistry.involve(node.node, id.query())) {
-return;
-}
-if (spreading == null) {
-jobRegistry.post().send(node.node, assign);
-node.knowsJob = true;
-} else {
-// Later messages take another way, and may be there first.
-spreading.add(node.node, assign);
-node.polledAt += Spreading.nanosToSend(definition);
-node.awaitsSpread = true;
-}
+                id,
+                node.sequence,
+                node.knowsJob || spreading != null ? ALREADY_SENT : definition,
+                portion.stream().mapToInt(Integer::intValue).toArray(),
+                work.spelled(),
+                apart,
+                client.shuffled()
+                        .neededBy(node.given.stream()
+                                .mapToObj(split -> attempts.splits.get(split).work())),
+                rollCall,
+                isWriting() ? List.copyOf(hedging.stuttering()) : List.of(),
+                work.ranges());
+        if (!jobRegistry.involve(node.node, id.query())) {
+            return;
+        }
+        if (spreading == null) {
+            jobRegistry.post().send(node.node, assign);
+            node.knowsJob = true;
+        } else {
+            // Later messages take another way, and may be there first.
+            spreading.add(node.node, assign);
+            node.polledAt += Spreading.nanosToSend(definition);
+            node.awaitsSpread = true;
+        }
     }
 
     private void defineAheadIfLarge(NodeProgress node) {
         Host host = jobRegistry.host();
-        if (spreading == null && !node.knowsJob && node.node != host.self()
+        if (spreading == null
+                && !node.knowsJob
+                && node.node != host.self()
                 && !job.broadcasts().isEmpty()
                 && definition.length > host.sizes().memory().mostGatewayBytes() / 16) {
             encodedDefine =

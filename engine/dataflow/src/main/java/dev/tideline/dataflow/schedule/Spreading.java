@@ -26,11 +26,12 @@ public final class Spreading {
     }
 
     /** A smaller one is not worth a hop. */
-static boolean suits(byte[] definition, Host host) {
-return Cells.count(host.nodeCount()) > 1 && definition.length > host.sizes().mostBytesUnasked() / 16;
-}
+    static boolean suits(byte[] definition, Host host) {
+        return Cells.count(host.nodeCount()) > 1
+                && definition.length > host.sizes().mostBytesUnasked() / 16;
+    }
 
-/** At most how long it takes to get a definition to a cell's worth of nodes. */
+    /** At most how long it takes to get a definition to a cell's worth of nodes. */
     static long nanosToSend(byte[] definition) {
         return definition.length * NANOS_PER_BYTE * Cells.NODES_PER_CELL;
     }

@@ -175,11 +175,11 @@ public final class Stalls {
     }
 
     /** The question may still be waiting for a connection. */
-private boolean isYetToBeAsked(int holder) {
-return health.isBeingDialled(holder) && health.silence(holder) < health.silenceOfTheDead(holder);
-}
+    private boolean isYetToBeAsked(int holder) {
+        return health.isBeingDialled(holder) && health.silence(holder) < health.silenceOfTheDead(holder);
+    }
 
-/** Its pieces would be made again all over the cluster, so there is no idle helper. Reducers go on complaining if it is refused. */
+    /** Its pieces would be made again all over the cluster, so there is no idle helper. Reducers go on complaining if it is refused. */
     private boolean isWorthRemaking(int holder, long lateNanos, long usualNanos) {
         int pieces = pieces(piece -> piece.node() == holder).size();
         return health.hedgeBudget()

@@ -14,7 +14,7 @@ public record Overheads(
     /** About what one-core virtual machines pay, with TLS and tunnels. The price of a message was measured on 200. */
     public static final Overheads SMALL_MACHINES = new Overheads(250_000, 10_000, 20, 3_000_000, 5_000_000);
 
-public Overheads connectingWithin(long nanos) {
-return new Overheads(nanosPerMessage, nanosPerDecision, nanosPerStep, nanosPerHandshake, nanos);
-}
+    public Overheads connectingWithin(long nanos) {
+        return new Overheads(nanosPerMessage, nanosPerDecision, nanosPerStep, nanosPerHandshake, nanos);
+    }
 }

@@ -153,20 +153,21 @@ public final class SimulatedCluster {
     }
 
     boolean isConnecting(int from, int to) {
-return connections.getOrDefault(pair(from, to), now) > now;
-}
+        return connections.getOrDefault(pair(from, to), now) > now;
+    }
 
-private long pair(int one, int other) {
-return (long) Math.min(one, other) * nodes.size() + Math.max(one, other);
-}
+    private long pair(int one, int other) {
+        return (long) Math.min(one, other) * nodes.size() + Math.max(one, other);
+    }
 
-/** Returns how long a message must wait for the connection. */
+    /** Returns how long a message must wait for the connection. */
     private long connect(SimulatedNode from, SimulatedNode to) {
         if (overheads == null) {
             return 0;
         }
-        
-        long opensAt = connections.computeIfAbsent(pair(from.number(), to.number()),
+
+        long opensAt = connections.computeIfAbsent(
+                pair(from.number(), to.number()),
                 _ -> now + Math.max(from.shakeHands(), to.shakeHands()) + random.nextLong(overheads.connectNanos()));
         return Math.max(0, opensAt - now);
     }

@@ -278,11 +278,12 @@ public final class SimulatedNode {
         }
 
         @Override
-public boolean isConnecting(int node) {
-return cluster.isConnecting(number, node);
-}
+        public boolean isConnecting(int node) {
+            return cluster.isConnecting(number, node);
+        }
 
-@Override public long lagNanos() {
+        @Override
+        public long lagNanos() {
             return controlThread.lagNanos();
         }
 
