@@ -1,5 +1,7 @@
 # Finding a slow node in milliseconds, without crying wolf
 
+`Stragglers` is now `Hedging` and `Lateness`, and `FailureDetector` is `NodeHealth`: see [Coordination on 200 machines](coordination-on-200-machines.md).
+
 ## The problem
 A query takes 10 to 100 ms, and a slow node is stopped for 95 ms at a time. So a hedge must start within about 10 ms of being due. But a
 false hedge is not free: the victim's whole undelivered piece is done again, and then thrown away.

@@ -1,5 +1,7 @@
 # Shuffles in two hops
 
+[Coordination on 200 machines](coordination-on-200-machines.md) has since fixed the seats on a grid, and sized the stripes by bytes.
+
 ## The problem
 Every reducer fetched from every holder, and the gateway told each reducer where every piece was. In `TrafficTest`, a grouping with many
 groups on 1,000 simulated nodes cost the busiest node 980 peers and 16 MB. On real machines the design's early measurements put an

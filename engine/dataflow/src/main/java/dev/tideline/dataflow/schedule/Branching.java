@@ -3,7 +3,7 @@ package dev.tideline.dataflow.schedule;
 import dev.tideline.columns.table.Cells;
 import dev.tideline.dataflow.roster.SplitSource;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.Map;
 import java.util.stream.Gatherers;
 
 /** Which relays a coordinator hands a job to. */
@@ -43,7 +43,7 @@ public enum Branching {
                     .map(column -> new Limb(column.getValue(), grid.column(column.getKey()), true))
                     .toList();
         }
-        SortedMap<Integer, SplitSource> byCell = splits.groupedBy(node -> Cells.of(node, nodeCount));
+        Map<Integer, SplitSource> byCell = splits.groupedBy(node -> Cells.of(node, nodeCount));
         boolean isElsewhere = this == BY_CELL
                 && splits.rangeCount() > MAX_DIRECT_RANGES
                 && !byCell.containsKey(Cells.of(grid.gateway(), nodeCount));
