@@ -33,7 +33,7 @@ class EstimatesTest {
         // A query waits only a moment for a first sample, and then goes without.
         String days = "SELECT sale FROM sales JOIN days USING (day) WHERE day < 36600 AND year < 100";
         String items = "SELECT sale FROM sales JOIN items USING (item) WHERE kind = 'kind 1' AND brand = 'brand 2'";
-        for (int tries = 0; tries < 300 && Math.max(estimate(days), estimate(items)) > 200; tries++) {
+        for (int tries = 0; tries < 300 && Math.max(estimate(days), estimate(items)) > 3000; tries++) {
             Thread.sleep(100);
         }
         Thread.sleep(1000);
