@@ -1,7 +1,6 @@
 package dev.tideline.columns;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /**
  * UTF-8 strings laid end to end; entry {@code i} spans {@code offsets[i]} to {@code offsets[i + 1]}.
@@ -13,9 +12,19 @@ public final class Dictionary {
     /** Hashing an entry out of order costs about as much as hashing this many in order. */
     private static final int ENTRIES_PER_LONE_HASH = 4;
 
+    /** Likewise for only reading it. */
+    private static final int ENTRIES_PER_LONE_LOOK = 16;
+
+    // Both null if the entries are numbers.
     private final byte[] bytes;
     private final int[] offsets;
+
     private final int size;
+
+    /** Null unless the entries are NUMERICs that were worked out. Their texts are then made when first read, by any thread. */
+    private final FixedPoints numbers;
+
+    private volatile Dictionary packedNumbers;
 
     /** Null until enough have been asked for. Any thread may make them. */
     private volatile long[] hashes;
@@ -23,25 +32,45 @@ public final class Dictionary {
     /** Threads may lose one another's counts, which only puts the hashing off. */
     private long hashesAsked;
 
+    /** Null until it has been looked into. Any thread may do that. */
+    private Boolean isAscii;
+
     public Dictionary(byte[] bytes, int[] offsets, int size) {
         this.bytes = bytes;
         this.offsets = offsets;
         this.size = size;
+        this.numbers = null;
+    }
+
+    Dictionary(FixedPoints numbers) {
+        this.bytes = null;
+        this.offsets = null;
+        this.size = numbers.size();
+        this.numbers = numbers;
+    }
+
+    FixedPoints numbers() {
+        return numbers;
+    }
+
+    private Dictionary packed() {
+        Dictionary texts = packedNumbers;
+        return texts != null ? texts : (packedNumbers = FixedPointText.write(numbers));
     }
 
     /** The same entries, whose hashes have come with them. */
     public Dictionary withHashes(long[] known) {
-        Dictionary hashed = new Dictionary(bytes, offsets, size);
+        Dictionary hashed = new Dictionary(bytes(), offsets(), size);
         hashed.hashes = known;
         return hashed;
     }
 
     public byte[] bytes() {
-        return bytes;
+        return bytes != null ? bytes : packed().bytes;
     }
 
     public int[] offsets() {
-        return offsets;
+        return offsets != null ? offsets : packed().offsets;
     }
 
     public int size() {
@@ -49,12 +78,13 @@ public final class Dictionary {
     }
 
     public int length(int code) {
-        return offsets[code + 1] - offsets[code];
+        return offsets()[code + 1] - offsets()[code];
     }
 
     /** The memory that the entries take. */
     public long usedBytes() {
-        return offsets[size] + (long) size * Integer.BYTES;
+        long texts = numbers == null ? offsets[size] : (long) size * (3 * Long.BYTES + Numerics.USUAL_PACKED_BYTES);
+        return texts + (long) size * Integer.BYTES;
     }
 
     /** The most that it comes to take, with its hashes. For whoever keeps it for long. */
@@ -73,7 +103,7 @@ public final class Dictionary {
         }
         if (all == null) {
             for (int i = 0; i < count; i++) {
-                out[i] = RowHash.ofBytes(bytes, offsets[codes[i]], offsets[codes[i] + 1]);
+                out[i] = hash(codes[i]);
             }
         } else {
             for (int i = 0; i < count; i++) {
@@ -82,30 +112,43 @@ public final class Dictionary {
         }
     }
 
+    /** Whether each character of each entry is known to be one byte. It finds out if so many rows are enough to pay for that. */
+    public boolean isAscii(int rows) {
+        Boolean known = isAscii;
+        if (known == null && (long) rows * ENTRIES_PER_LONE_LOOK >= size) {
+            known = isAscii = TextView.isAscii(bytes(), offsets()[0], offsets()[size]);
+        }
+        return known != null && known;
+    }
+
+    /** Of one entry, worked out afresh. */
+    public long hash(int code) {
+        return RowHash.ofBytes(bytes(), offsets()[code], offsets()[code + 1]);
+    }
+
     private long[] hashAll() {
         long[] all = new long[size];
         for (int code = 0; code < size; code++) {
-            all[code] = RowHash.ofBytes(bytes, offsets[code], offsets[code + 1]);
+            all[code] = hash(code);
         }
         return all;
     }
 
     public String string(int code) {
-        return new String(bytes, offsets[code], length(code), StandardCharsets.UTF_8);
+        return new String(bytes(), offsets()[code], length(code), StandardCharsets.UTF_8);
     }
 
     public int compare(int code, Dictionary other, int otherCode) {
-        return Arrays.compareUnsigned(
-                bytes,
-                offsets[code],
-                offsets[code + 1],
-                other.bytes,
-                other.offsets[otherCode],
-                other.offsets[otherCode + 1]);
+        int[] mine = offsets();
+        int[] theirs = other.offsets();
+        return ShortStrings.compare(
+                bytes(), mine[code], mine[code + 1], other.bytes(), theirs[otherCode], theirs[otherCode + 1]);
     }
 
     /** A copy of the given entries, in that order. */
     public Dictionary gather(int[] codes, int count) {
+        byte[] bytes = bytes();
+        int[] offsets = offsets();
         int[] starts = new int[count + 1];
         if (count > 0 && areConsecutive(codes, count)) {
             int first = codes[0];
@@ -137,6 +180,8 @@ public final class Dictionary {
 
     /** Reads the given entries in a loop so short that the cache misses overlap. Keep the result, or it may be skipped. */
     public int touch(int[] codes, int from, int to) {
+        byte[] bytes = bytes();
+        int[] offsets = offsets();
         int touched = 0;
         int last = bytes.length - 1;
         for (int i = from; last >= 0 && i < to; i++) {

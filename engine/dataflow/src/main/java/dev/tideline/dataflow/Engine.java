@@ -16,6 +16,8 @@ import dev.tideline.dataflow.gateway.GatewayRoom;
 import dev.tideline.dataflow.gateway.Query;
 import dev.tideline.dataflow.gateway.QueryOptions;
 import dev.tideline.dataflow.gateway.RunningQuery;
+import dev.tideline.dataflow.health.NodeHealth;
+import dev.tideline.dataflow.health.SelfWatch;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.measure.Analysis;
 import dev.tideline.dataflow.protocol.Errors;
@@ -23,9 +25,7 @@ import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
-import dev.tideline.dataflow.schedule.FailureDetector;
 import dev.tideline.dataflow.schedule.JobRegistry;
-import dev.tideline.dataflow.schedule.SelfWatch;
 import dev.tideline.dataflow.worker.Worker;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
@@ -76,7 +76,7 @@ public final class Engine {
 
     private final Host host;
     private final Outbox post;
-    private final FailureDetector suspicion;
+    private final NodeHealth health;
     private final SelfWatch selfWatch;
     private final JobRegistry jobRegistry;
     private final Worker worker;
@@ -89,9 +89,9 @@ public final class Engine {
         this.budget = pool.spillingTo(host::newSpillFile, host.sizes().memory().mostStateBytes());
         this.post = new Outbox(host, message -> handle(host.self(), message), this::abort);
         this.gatewayRoom = new GatewayRoom(budget.limitBytes());
-        this.suspicion = new FailureDetector(post);
+        this.health = new NodeHealth(post);
         this.selfWatch = new SelfWatch(host);
-        this.jobRegistry = new JobRegistry(post, suspicion);
+        this.jobRegistry = new JobRegistry(post, health);
         this.worker = new Worker(jobRegistry, segments, sink, budget, this::forget);
     }
 
@@ -218,11 +218,11 @@ public final class Engine {
 
     /** The connection to a node broke or was refused. Call on the control thread. */
     public void peerLost(int node) {
-        suspicion.lost(node);
+        health.lost(node);
     }
 
     private void handle(int from, Message message) {
-        suspicion.heardFrom(from);
+        health.heardFrom(from);
         switch (message) {
             case Message.ToWorker request -> post.decide(request.query(), () -> worker.receive(from, request));
             case Message.ToRelay request -> post.decide(request.job().query(), () -> worker.receive(request));
@@ -247,7 +247,7 @@ public final class Engine {
                 post.send(from, new Message.Pong(sentAt, selfWatch.hasJustResumed(), worker.load()));
             case Message.Pong pong -> {
                 jobRegistry.fetchRequests().links().answered(from);
-                suspicion.answered(from, pong);
+                health.answered(from, pong);
             }
         }
     }
@@ -267,7 +267,7 @@ public final class Engine {
 
     /** Sent down the tree, this spares the gateway a question from every worker. */
     private void vouchLater(QueryId query) {
-        host.controlAfter(Worker.INQUIRY_INTERVAL / 2, () -> {
+        host.controlAfter(Worker.VOUCH_INTERVAL, () -> {
             if (running.containsKey(query)) {
                 jobRegistry.passOn(new Message.Running(query, host.nanos()));
                 vouchLater(query);

@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,7 +41,7 @@ public final class Console {
         port.serve("/console/sql", Role.READER, (exchange, account) -> run(exchange, account, database, shares));
         serveJson(port, "self", account -> Map.of("node", overview.self(), "user", account.name()));
         serveJson(port, "nodes", _ -> overview.nodes());
-        serveJson(port, "tables", _ -> overview.tables());
+        serveJson(port, "tables", overview::tables);
         serveJson(port, "queries", overview::queries);
     }
 
@@ -68,14 +69,22 @@ public final class Console {
         } else if (!isText(sql)) {
             HttpPort.reply(exchange, HttpURLConnection.HTTP_BAD_REQUEST, "The SQL must be UTF-8, with no zero byte.");
         } else {
+            Browser browser;
+            try {
+                browser = new Browser(
+                        exchange.getResponseBody(),
+                        Optional.ofNullable(exchange.getRequestHeaders().getFirst("Tideline-Ticket")));
+            } catch (SqlException | IllegalArgumentException _) {
+                HttpPort.reply(exchange, HttpURLConnection.HTTP_BAD_REQUEST, "That is no ticket.");
+                return;
+            }
             begin(exchange, "application/x-ndjson", 0);
             Script.Mode mode = switch (exchange.getRequestURI().getQuery()) {
                 case "explain" -> Script.Mode.EXPLAIN;
                 case "analyze" -> Script.Mode.ANALYZE;
                 case null, default -> Script.Mode.RUN;
             };
-            new Script(new Browser(exchange.getResponseBody()), mode, shares)
-                    .run(new String(sql, StandardCharsets.UTF_8), database, account);
+            new Script(browser, mode, shares).run(new String(sql, StandardCharsets.UTF_8), database, account);
         }
     }
 

@@ -5,8 +5,10 @@ import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Refusal;
 import dev.tideline.catalog.state.Rights;
+import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Request;
@@ -17,12 +19,11 @@ import dev.tideline.sql.Planner;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
-import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The one snapshot that a statement sees, with its transaction's changes on top. It is taken when the first table is
@@ -38,7 +39,10 @@ final class StatementSnapshot implements AutoCloseable {
     private final Rights rights;
     private final WriteSet changes;
     private final Zone timeZone;
-    private final Instant now;
+    private final ReadBasis basis;
+    /** Whether its transaction took one a moment ago. */
+    private final boolean followsASnapshot;
+
     private final Function<CatalogState, HeldCatalogs.Hold> holding;
     private HeldCatalogs.Hold hold = HeldCatalogs.Hold.NONE;
     private PinnedSnapshot pinned;
@@ -51,13 +55,15 @@ final class StatementSnapshot implements AutoCloseable {
             Storage storage,
             WriteSet changes,
             CatalogState committed,
-            Instant now,
+            ReadBasis basis,
             Caller caller,
             Rights rights,
+            boolean followsASnapshot,
             Function<CatalogState, HeldCatalogs.Hold> holding) {
+        this.followsASnapshot = followsASnapshot;
         this.rights = rights;
         this.holding = holding;
-        this.now = now;
+        this.basis = basis;
         this.changes = changes;
         this.committed = committed;
         this.catalog = catalog;
@@ -89,9 +95,9 @@ final class StatementSnapshot implements AutoCloseable {
                 this::aggregate,
                 request.parameters(),
                 names.viewer().account().name(),
-                now,
-                interruption.statementStart(),
-                ThreadLocalRandom.current().nextLong(),
+                basis.now(),
+                basis.statementStart(),
+                basis.seed(),
                 timeZone);
     }
 
@@ -106,6 +112,26 @@ final class StatementSnapshot implements AutoCloseable {
             rights.check(fresh);
             hold = holding.apply(fresh);
             committed = fresh;
+        }
+    }
+
+    /**
+     * For a statement that reads no rows, as each of a driver's batch: a round trip to the voters would take longer than all
+     * its work. Just after the transaction has taken a snapshot, this node's copy will do, since the commit checks the table
+     * and the rights again. Empty if it will not, or if the work fails, as it may for want of the latest change.
+     */
+    <T> Optional<T> tryWithLocalCopy(Supplier<T> work) {
+        if (committed != null || !followsASnapshot || changes.isEmpty()) {
+            return Optional.empty();
+        }
+        try {
+            committed = catalog.local();
+            rights.check(committed);
+            return Optional.of(work.get());
+        } catch (SqlException _) {
+            return Optional.empty();
+        } finally {
+            committed = null;
         }
     }
 

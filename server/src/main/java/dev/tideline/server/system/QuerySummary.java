@@ -1,12 +1,14 @@
 package dev.tideline.server.system;
 
+import dev.tideline.columns.SqlState;
 import dev.tideline.dataflow.protocol.Counts;
+import dev.tideline.sql.Statements;
 import java.util.Locale;
 
 /**
  * A row of {@code system.queries}. Times are in milliseconds from the start, and null until they are known.
  *
- * @param state "queued", "running", "final", "failed" or "cancelled"
+ * @param state "queued", "running", "final", "failed", "cancelled", or "moved" to another node
  * @param error the SQLSTATE and message, if it did not end well
  */
 public record QuerySummary(
@@ -39,6 +41,27 @@ public record QuerySummary(
                         counts.retries(),
                         counts.hedges(),
                         counts.duplicatesDropped());
+    }
+
+    /** Without its text's constants, or any message that may quote a value. */
+    QuerySummary withoutValues() {
+        return new QuerySummary(
+                id,
+                node,
+                user,
+                userId,
+                Statements.withoutConstants(text),
+                state,
+                snapshot,
+                startedMicros,
+                planningMillis,
+                queuedMillis,
+                firstRowMillis,
+                elapsedMillis,
+                rows,
+                counts,
+                tactics,
+                error == null || SqlState.isTrouble(sqlState()) ? error : sqlState() + ":");
     }
 
     /** Empty unless the client got an error. */

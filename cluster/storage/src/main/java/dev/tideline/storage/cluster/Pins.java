@@ -28,7 +28,11 @@ import java.util.concurrent.atomic.AtomicReference;
 public final class Pins {
     /** Holds back the horizon until it is released. */
     public final class Pin {
-        private final long version = catalog.local().version();
+        private final long version;
+
+        private Pin(long version) {
+            this.version = version;
+        }
 
         public void release() {
             pins.remove(this);
@@ -78,6 +82,7 @@ public final class Pins {
     private final Calls calls;
     private final Set<Pin> pins = ConcurrentHashMap.newKeySet();
     private final AtomicReference<Horizons> horizons = new AtomicReference<>(Horizons.NONE);
+    private final SnapshotAges ages = new SnapshotAges();
     private final AtomicBoolean pollWanted = new AtomicBoolean();
 
     private final AtomicLong wantedBelow = new AtomicLong();
@@ -95,18 +100,33 @@ public final class Pins {
 
     /** To be called before the snapshot is read, which is then no older than the pin. */
     public Pin pin() {
-        Pin pin = new Pin();
+        return pin(catalog.local().version());
+    }
+
+    /** For a version that some other pin, on any node, still holds. A horizon that has passed it does not go back. */
+    public Pin pin(long version) {
+        Pin pin = new Pin(version);
         pins.add(pin);
         return pin;
     }
 
     public long horizon() {
-        return horizons.get().ofAll();
+        return Math.max(horizons.get().ofAll(), oldestAllowed());
     }
 
     /** As the horizon would be, were all dead that have been {@linkplain PeerHealth#isAbandoned silent for long}. */
     public long horizonOfThoseHeard() {
-        return horizons.get().ofThoseHeard();
+        return Math.max(horizons.get().ofThoseHeard(), oldestAllowed());
+    }
+
+    /** Deleted rows must be erased, so no pin keeps the files of a version before this. */
+    public long oldestAllowed() {
+        return ages.oldestAllowed();
+    }
+
+    /** Call once a beat. */
+    public void noteTime() {
+        ages.note(catalog.local(), System.nanoTime());
     }
 
     /** Asks, without waiting, for a newer horizon. The leader polls for all, which spares nodes asking each other. */

@@ -23,11 +23,13 @@ final class TransferPace {
         recentNanos[Math.floorMod(count++, recentNanos.length)] = nanos;
     }
 
-    synchronized long patienceNanos(boolean largeCluster) {
+    long patienceNanos(boolean largeCluster) {
+        return patienceNanos(largeCluster ? LEAST_IN_LARGE_CLUSTER_NANOS : LEAST_PATIENCE_NANOS);
+    }
+
+    synchronized long patienceNanos(long leastNanos) {
         long[] sorted = Arrays.copyOf(recentNanos, Math.clamp(count, 1, recentNanos.length));
         Arrays.sort(sorted);
-        return Math.max(
-                largeCluster ? LEAST_IN_LARGE_CLUSTER_NANOS : LEAST_PATIENCE_NANOS,
-                SLOWER_BY * sorted[(sorted.length - 1) / 2]);
+        return Math.max(leastNanos, SLOWER_BY * sorted[(sorted.length - 1) / 2]);
     }
 }

@@ -2,6 +2,7 @@ package dev.tideline.columns.segment;
 
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.DiskWatch;
 import dev.tideline.columns.Headroom;
 import dev.tideline.columns.LongVector;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -42,8 +44,8 @@ public final class SegmentReader {
     /** A chunk's stored bytes are alive until it has been made from them. */
     public static final int COPIES_WHILE_DECODING = 2;
 
-    /** Reading a head and then some blocks takes two reads, which costs more than reading this much. */
-    private static final int MOST_BYTES_ALWAYS_WHOLE = 16 << 10;
+    /** Reading a head and then some blocks takes about as many pages of the disk as reading this much. */
+    private static final int MOST_BYTES_ALWAYS_WHOLE = 8 << 10;
 
     private final Content content;
     private final ChunkCache cache;
@@ -60,7 +62,7 @@ public final class SegmentReader {
         this.onDamage = onDamage;
         ChunkCache.Shelf cached = cache.shelf(key);
         try {
-            shelf = cached != null ? cached : cache.add(key, Directory.read(content, key.checksum()));
+            shelf = cached != null ? cached : cache.add(key, SegmentDirectory.read(content, key.checksum()));
         } catch (IOException | MalformedException failure) {
             throw unavailable(failure);
         }
@@ -87,7 +89,7 @@ public final class SegmentReader {
 
     /** @param afterRead hears the size of each read */
     public static boolean verify(Path file, long checksum, LongConsumer afterRead) throws NotReadException {
-        Exception flaw = Verifier.findFlaw(new Content.InFile(file), checksum, afterRead);
+        Exception flaw = SegmentVerifier.findFlaw(new Content.InFile(file), checksum, afterRead);
         if (flaw instanceof NotReadException notRead) {
             throw notRead;
         }
@@ -101,7 +103,7 @@ public final class SegmentReader {
     }
 
     public static boolean verify(byte[] bytes, long checksum) {
-        return Verifier.findFlaw(new Content.InMemory(bytes), checksum, _ -> {}) == null;
+        return SegmentVerifier.findFlaw(new Content.InMemory(bytes), checksum, _ -> {}) == null;
     }
 
     public int rows() {
@@ -131,8 +133,14 @@ public final class SegmentReader {
         if (column < columns()) {
             return chunk(stripe, column);
         }
-        Vector values = values(stripe, column, table);
-        return Chunk.decode(Chunk.encode(values), values.layout(), values.size());
+        ChunkCache.Slot<Chunk> slot = cache.derived(shelf, table, stripe, column);
+        Chunk chunk = slot.get();
+        if (chunk == null) {
+            Vector values = values(stripe, column, table);
+            chunk = Chunk.decode(Chunk.encode(values), values.layout(), values.size());
+            cache.offer(slot, chunk, chunk.bytes());
+        }
+        return chunk;
     }
 
     private Vector values(int stripe, int column, Table table) {
@@ -148,30 +156,58 @@ public final class SegmentReader {
                 column(Objects.checkIndex(column, columns())).slots().get(stripe);
         Chunk chunk = cached(slot);
         if (chunk == null) {
-            chunk = load(stripe, column, null);
+            chunk = load(stripe, column);
             readDisk = !(content instanceof Content.InMemory);
             cache.offer(slot, chunk, chunk.bytes());
         }
         return chunk;
     }
 
-    /** As {@link #chunk(int, int, Table)}, but it may read only what these rows need, and then gives no others rightly. */
-    public Chunk chunk(int stripe, int column, Table table, RowMask wanted) {
-        if (column >= columns()) {
-            return chunk(stripe, column, table);
+    /**
+     * Puts some columns of a stripe in {@code chunks}, by their ordinals, unless they are there. It may read only what the
+     * wanted rows need, and a chunk then gives no others rightly.
+     */
+    public void fetch(int stripe, int[] columns, Table table, RowMask wanted, Chunk[] chunks) {
+        List<SparseRead.Wanted> sparse = new ArrayList<>();
+        long sparseBytes = 0;
+        for (int column : columns) {
+            if (chunks[column] != null) {
+                continue;
+            }
+            Cancellation.check();
+            if (column >= columns() || isCachedOrReadWhole(stripe, column, table, wanted)) {
+                chunks[column] = chunk(stripe, column, table);
+            } else {
+                ColumnPage page = column(column).page();
+                sparse.add(new SparseRead.Wanted(
+                        column, layout(column), page.chunks().get(stripe)));
+                sparseBytes += page.chunks().get(stripe).length() + page.decodedBytes(stripe);
+            }
         }
-        ChunkCache.CachedColumn known = column(column);
-        Chunk chunk = cached(known.slots().get(stripe));
-        if (chunk != null) {
-            return chunk;
-        }
-        if (isReadWhole(stripe, wanted)
-                || known.page().chunks().get(stripe).length() <= MOST_BYTES_ALWAYS_WHOLE
-                || cache.isWorthKeeping(known.slots().get(stripe), known.page().decodedBytes(stripe))) {
-            return chunk(stripe, column);
+        if (sparse.isEmpty()) {
+            return;
         }
         readDisk = !(content instanceof Content.InMemory);
-        return load(stripe, column, wanted);
+        int rows = shelf.directory.stripeRows(stripe);
+        try {
+            Headroom.call(
+                            sparseBytes * wanted.countOccupiedBlocks() / Math.ceilDiv(rows, Chunk.BLOCK_ROWS),
+                            () -> SparseRead.read(content, sparse, rows, wanted))
+                    .forEach((column, chunk) -> chunks[column] = chunk);
+        } catch (IOException | MalformedException failure) {
+            throw unavailable(failure);
+        }
+    }
+
+    private boolean isCachedOrReadWhole(int stripe, int column, Table table, RowMask wanted) {
+        ChunkCache.CachedColumn known = column(column);
+        if (cached(known.slots().get(stripe)) != null) {
+            return true;
+        }
+        cache.noteUse(table.id(), column);
+        return isReadWhole(stripe, wanted)
+                || known.page().chunks().get(stripe).length() <= MOST_BYTES_ALWAYS_WHOLE
+                || cache.isWorthKeeping(known.slots().get(stripe), known.page().decodedBytes(stripe));
     }
 
     /** Whether these rows are in so many of a stripe's blocks that its chunks are best read whole. */
@@ -196,16 +232,16 @@ public final class SegmentReader {
 
     /** Searches the index of a column that covers this row, if there is one. Takes {@link RowHash}'s hashes. */
     public Optional<Matches> search(int column, int row, long[] hashes) {
-        List<Directory.Section> sections = shelf.directory.sections();
+        List<SegmentDirectory.Section> sections = shelf.directory.sections();
         for (int number = 0; number < sections.size(); number++) {
-            Directory.Section section = sections.get(number);
+            SegmentDirectory.Section section = sections.get(number);
             int toRow = section.fromRow() + section.rows();
             if (section.kind() == BlockIndex.KIND
                     && section.column() == column
                     && section.fromRow() <= row
                     && row < toRow) {
                 try {
-                    BitSet blocks = BlockIndex.find(section(number, false), section.rows(), hashes);
+                    BitSet blocks = BlockIndex.find(section(number), section.rows(), hashes);
                     return Optional.of(new Matches(section.fromRow(), toRow, blocks));
                 } catch (IOException | MalformedException failure) {
                     throw unavailable(failure);
@@ -245,16 +281,25 @@ public final class SegmentReader {
         return readDisk;
     }
 
-    /** Reads one stripe into the cache, with the sections that begin there. */
-    public void preload(int stripe) {
+    /** Reads some columns of one stripe into the cache's spare room, with their sections that begin there. */
+    public void preload(int stripe, IntPredicate columns) {
         for (int column = 0; column < columns(); column++) {
-            chunk(stripe, column);
+            if (columns.test(column) && column(column).slots().get(stripe).isEmpty()) {
+                Chunk chunk = load(stripe, column);
+                cache.offerUnasked(column(column).slots().get(stripe), chunk, chunk.bytes());
+            }
         }
-        List<Directory.Section> sections = shelf.directory.sections();
+        List<SegmentDirectory.Section> sections = shelf.directory.sections();
         try {
             for (int number = 0; number < sections.size(); number++) {
-                if (sections.get(number).fromRow() / Chunk.MAX_ROWS == stripe) {
-                    section(number, true);
+                SegmentDirectory.Section section = sections.get(number);
+                if (section.fromRow() / Chunk.MAX_ROWS == stripe
+                        && columns.test(section.column())
+                        && shelf.sections.get(number).isEmpty()) {
+                    cache.offerUnasked(
+                            shelf.sections.get(number),
+                            loadWhole(section.extent()),
+                            section.extent().length());
                 }
             }
         } catch (IOException | MalformedException failure) {
@@ -299,7 +344,7 @@ public final class SegmentReader {
 
     private List<Batch> read(int stripe, int firstColumn, int count) {
         Chunk[] chunks = new Chunk[count];
-        Arrays.setAll(chunks, column -> load(stripe, firstColumn + column, null));
+        Arrays.setAll(chunks, column -> load(stripe, firstColumn + column));
         return decode(stripe, chunks);
     }
 
@@ -347,37 +392,38 @@ public final class SegmentReader {
         }
     }
 
-    private Parts section(int number, boolean whole) throws IOException {
+    private Parts section(int number) throws IOException {
         ChunkCache.Slot<Parts> slot = shelf.sections.get(number);
         Extent extent = shelf.directory.sections().get(number).extent();
         Parts parts = slot.get();
         if (parts == null) {
-            if (!whole && !cache.isWorthKeeping(slot, extent.length())) {
+            if (!cache.isWorthKeeping(slot, extent.length())) {
                 return extent.readHead(content);
             }
-            parts = Headroom.call(extent.length(), () -> extent.readWhole(content));
-            cache.offer(slot, parts, extent.length() + 16L * parts.count());
+            parts = loadWhole(extent);
+            cache.offer(slot, parts, extent.length());
         }
         return parts;
     }
 
-    /** @param wanted null for all its rows */
-    private Chunk load(int stripe, int column, @Nullable RowMask wanted) {
+    private Parts loadWhole(Extent extent) throws IOException {
+        return Headroom.call(extent.length(), () -> extent.readWhole(content));
+    }
+
+    private Type.Layout layout(int column) {
+        return shelf.directory.shape().layouts().get(column);
+    }
+
+    private Chunk load(int stripe, int column) {
         ColumnPage page = column(column).page();
         Extent extent = page.chunks().get(stripe);
-        Type.Layout layout = shelf.directory.shape().layouts().get(column);
         int rows = shelf.directory.stripeRows(stripe);
-        long bytes = extent.length() + page.decodedBytes(stripe);
-        long wantedRows =
-                wanted == null ? rows : Math.min(rows, (long) Chunk.BLOCK_ROWS * wanted.countOccupiedBlocks());
         try {
-            return Headroom.call(bytes * wantedRows / rows, () -> {
-                if (!shelf.directory.inBlocks()) {
-                    return Chunk.decode(extent.read(content), layout, rows);
-                }
-                Parts parts = wanted == null ? extent.readWhole(content) : extent.readHead(content);
-                return ChunkFormat.decode(parts, layout, rows, wanted);
-            });
+            return Headroom.call(
+                    extent.length() + page.decodedBytes(stripe),
+                    () -> shelf.directory.inBlocks()
+                            ? ChunkFormat.decode(extent.readWhole(content), layout(column), rows, null)
+                            : Chunk.decode(extent.read(content), layout(column), rows));
         } catch (IOException | MalformedException failure) {
             throw unavailable(failure);
         }

@@ -82,6 +82,7 @@ final class RecursionLoops {
         List<PhysicalNode> feeding = switch (node.operation()) {
             case Operation.Filter _,
                     Operation.Project _,
+                    Operation.Unnest _,
                     Operation.Barrier _,
                     Operation.Exchange _,
                     Operation.Union _,

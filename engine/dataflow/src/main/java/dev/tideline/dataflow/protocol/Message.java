@@ -32,6 +32,7 @@ public sealed interface Message {
      * More splits for a worker.
      *
      * @param definition the encoded {@link Job}, or empty if the worker should have it already
+     * @param work with {@code ranges}, as {@link PackedWork}
      * @param apart the splits may be done twice, so they must not share a piece with first attempts
      * @param shuffled the pieces that these splits need, and all that the worker was given before
      * @param rollCall enough rows have been found: only confirm that each split's data is there
@@ -46,10 +47,16 @@ public sealed interface Message {
             boolean apart,
             ShuffleInputs shuffled,
             boolean rollCall,
-            @Ignorable List<Integer> throttled)
+            @Ignorable List<Integer> throttled,
+            int[] ranges)
             implements ToJob {
         public Assign {
             ClaimedCounts.splits(splits);
+        }
+
+        /** That of each split. */
+        public List<SplitData> allWork() {
+            return new PackedWork(work, ranges).unpacked(splits.length);
         }
     }
 
@@ -91,8 +98,11 @@ public sealed interface Message {
     /** The answer to a repeated fetch: it is in line, and the line is moving. */
     record Queued(long request) implements Message {}
 
-    /** A worker is running low, as of the assignment with this sequence number. Rivals are other work waiting there. */
-    record Progress(JobId job, int sequence, long remainingWeight, int rivals, Optional<NodeLoad> load)
+    /** A worker is running low, as of the assignment with this sequence number. Rivals are other work waiting there.
+     *
+     * @param reusing it has had the states of most of its splits already
+     */
+    record Progress(JobId job, int sequence, long remainingWeight, int rivals, Optional<NodeLoad> load, boolean reusing)
             implements ToCoordinator {}
 
     /** @param processorNanos what the job has taken on this worker since it last said */
@@ -129,14 +139,17 @@ public sealed interface Message {
     /** An error that any attempt would meet, so the query fails. */
     record Failed(JobId job, SqlState state, String message) implements ToCoordinator {}
 
-    /** Asks a relay to coordinate the splits of one cell, or of a few, and to merge their pieces on the way up. */
+    /** Asks a relay to coordinate the splits of one cell, a few cells or a column, and to merge their pieces on the way up. */
     record Delegate(
             JobId job,
             byte[] definition,
             SplitListing splits,
             ShuffleInputs shuffled,
+            boolean isOfColumn,
+            boolean isCrowded,
             boolean rollCall,
             long queryAgeNanos,
+            long leastPatienceNanos,
             List<Integer> shunned,
             List<Integer> unfit)
             implements ToRelay {}
@@ -156,13 +169,18 @@ public sealed interface Message {
         }
     }
 
-    /** What a relay has gathered since it last spoke, which may be nothing. */
+    /**
+     * What a relay has gathered since it last spoke, which may be nothing.
+     *
+     * @param usualLoad of the nodes beneath it
+     */
     record Relayed(
             JobId job,
             List<TaskOutput.Packed> pieces,
             Counts counts,
             List<Delay> delays,
             long oldestAttemptNanos,
+            Optional<NodeLoad> usualLoad,
             boolean paused,
             boolean done)
             implements ToCoordinator {}

@@ -1,6 +1,5 @@
 package dev.tideline.dataflow.roster;
 
-import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.table.SegmentList.Slice;
 import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.TableSnapshot;
@@ -18,8 +17,8 @@ import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The splits that one coordinator answers for. They keep their numbers all the way down the tree and up again. */
@@ -94,10 +93,12 @@ public final class SplitSource {
 
     /** @param spelled for the number of an entry's first split, whether the reader lacks its page */
     public SplitListing listing(IntPredicate spelled) {
-        int[] own = bundles.stream()
-                .flatMapToInt(bundle -> counted.get(bundle.first, bundle.first + bundle.size).stream()
-                        .map(offset -> bundle.first + offset))
-                .toArray();
+        int[] own = counted.isEmpty()
+                ? new int[0]
+                : bundles.stream()
+                        .flatMapToInt(bundle -> counted.get(bundle.first, bundle.first + bundle.size).stream()
+                                .map(offset -> bundle.first + offset))
+                        .toArray();
         List<SplitListing.Entry> entries = bundles.stream()
                 .map(bundle -> bundle.listed(spelled.test(bundle.first)))
                 .toList();
@@ -115,24 +116,28 @@ public final class SplitSource {
         return size;
     }
 
-    public SortedMap<Integer, SplitSource> byCell(int nodeCount) {
+    /** How many runs of splits with the same replicas there are. */
+    public int rangeCount() {
+        return bundles.size();
+    }
+
+    /** @param groupOfNode such as its cell. A run of splits goes by one of its replicas. */
+    public SortedMap<Integer, SplitSource> groupedBy(IntUnaryOperator groupOfNode) {
         SortedMap<Integer, SplitSource> cells = new TreeMap<>();
         for (SplitRange bundle : bundles) {
             cells.computeIfAbsent(
-                            Cells.of(bundle.lead, nodeCount), _ -> new SplitSource(cut, new ArrayList<>(), counted))
+                            groupOfNode.applyAsInt(bundle.lead), _ -> new SplitSource(cut, new ArrayList<>(), counted))
                     .bundles
                     .add(bundle);
         }
         return cells;
     }
 
-    public SplitSource without(IntPredicate isCounted) {
-        BitSet more = (BitSet) counted.clone();
+    /** @param more the splits that have been counted, which it keeps */
+    public SplitSource without(BitSet more) {
+        more.or(counted);
         List<SplitRange> left = new ArrayList<>();
         for (SplitRange bundle : bundles) {
-            IntStream.range(bundle.first, bundle.first + bundle.size)
-                    .filter(isCounted)
-                    .forEach(more::set);
             if (more.nextClearBit(bundle.first) < bundle.first + bundle.size) {
                 left.add(bundle);
             }

@@ -1,11 +1,11 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.columns.table.Cells;
-import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Split;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -19,11 +19,6 @@ import java.util.function.IntUnaryOperator;
  * shrinking portions, then takes over from whoever has most left, so all finish together.
  */
 final class Backlog {
-
-    private static final long LEAST_PORTION_NANOS = 2 * Durations.MILLISECOND;
-
-    /** A cluster of several cells spans a real network, and its relays take longer to answer. */
-    private static final long LEAST_DISTANT_PORTION_NANOS = 6 * Durations.MILLISECOND;
 
     private static final class Share {
         final ArrayDeque<Integer> splits = new ArrayDeque<>();
@@ -40,31 +35,49 @@ final class Backlog {
     private final long leastPortion;
     private final long mostPortion;
     private final boolean inOrder;
+    private final boolean startsWhole;
     private final Map<Integer, Share> shares = new TreeMap<>();
     private int size;
 
+    /** A share this heavy is no longer given splits just for being their home. */
+    private final long fullWeight;
+
+    private boolean isReusing;
+
     /** @param inOrder each split goes to the first of its best-ranked replicas */
-    Backlog(List<Split> splits, RangeAffinity affinity, long[] weights, boolean inOrder, Host host) {
+    Backlog(List<Split> splits, RangeAffinity affinity, long[] weights, boolean inOrder, Host host, Tempo tempo) {
         this.inOrder = inOrder;
         this.splits = splits;
         this.affinity = affinity;
         this.weights = weights;
-        this.leastNanos = Cells.count(host.nodeCount()) > 1 ? LEAST_DISTANT_PORTION_NANOS : LEAST_PORTION_NANOS;
+        long nodes = splits.stream()
+                .flatMap(split -> split.replicas().stream())
+                .distinct()
+                .count();
+        this.fullWeight = Arrays.stream(weights).sum() / Math.max(1, nodes) * 9 / 8;
+        this.leastNanos = tempo.portionNanos();
+        this.startsWhole = tempo == Tempo.MANY_CELLS && !affinity.applies();
         this.leastPortion = host.sizes().leastPortionRows();
         this.mostPortion = host.sizes().mostPortionRows() * host.cores();
     }
 
-    /** Adds a split to the lightest share among its best-ranked replicas. False if none may have it. */
+    /**
+     * Adds a split to a share among its best-ranked replicas: its {@linkplain Homes home}'s, unless that has more than its
+     * part of the job, and else the lightest. False if none may have it.
+     */
     boolean deal(int split, IntUnaryOperator rank) {
         Share lightest = null;
         int bestRank = Rank.UNUSABLE;
-        for (int node : splits.get(split).replicas()) {
+        boolean hasHome = !inOrder && !affinity.applies() && Homes.applyTo(splits.get(split));
+        for (int node :
+                hasHome ? Homes.inOrder(splits.get(split)) : splits.get(split).replicas()) {
             int nodeRank = rank.applyAsInt(node);
             if (nodeRank == Rank.UNUSABLE || nodeRank > bestRank) {
                 continue;
             }
             Share share = shares.computeIfAbsent(node, _ -> new Share());
-            if (nodeRank < bestRank || !inOrder && suitsBetter(split, share, lightest)) {
+            if (nodeRank < bestRank
+                    || !inOrder && (!hasHome || lightest.weight >= fullWeight) && suitsBetter(split, share, lightest)) {
                 lightest = share;
                 bestRank = nodeRank;
             }
@@ -119,10 +132,28 @@ final class Backlog {
         if (taker.crawling) {
             return take(share, 1);
         }
+        if (isReusing) {
+            return take(share, Long.MAX_VALUE);
+        }
+        // Among many cells, a short scan is over sooner without another round trip, and makes fewer pieces. In a
+        // crowd it gains more to let the quicker machines take over the second halves.
+        if (startsWhole && taker.sequence == 0 && share.weight <= 2 * mostPortion) {
+            return take(share, share.weight);
+        }
         long least = least(taker);
         return take(
                 share,
                 Math.min(share.weight < least * 3 / 2 ? share.weight : Math.max(share.weight / 2, least), mostPortion));
+    }
+
+    /**
+     * Notes that a node has found most of its splits' states kept. From now on each takes its whole share at once, since a
+     * node that took over another's would have to read it. True the first time.
+     */
+    boolean noteReuse() {
+        boolean isNews = !isReusing;
+        isReusing = true;
+        return isNews;
     }
 
     List<Integer> takeWholeShare(int node) {
@@ -185,6 +216,7 @@ final class Backlog {
 
     /** A portion must outlast the round trip for the next, or the node would run dry and deliver in scraps. */
     private long least(NodeProgress taker) {
+
         return Math.clamp((long) (leastNanos / taker.nanosPerWeight()), leastPortion, mostPortion);
     }
 

@@ -6,11 +6,15 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.table.Cells;
+import dev.tideline.dataflow.health.NodeHealth;
+import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
+import dev.tideline.dataflow.protocol.NodeLoad;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
@@ -20,9 +24,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.TreeSet;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
@@ -30,16 +32,13 @@ import java.util.stream.IntStream;
  * cells are many, there is a further level of relays, each for a few cells. A relay that falls silent is doubled.
  */
 public final class RelayTree implements StageScheduler {
-    /** A job this small touches too few nodes to repay the extra hop. */
-    private static final int MOST_DIRECT_SPLITS = 32;
-
-    private static final int MOST_BRANCHES = 16;
     private static final int MOST_RELAYS_TRIED = 3;
     private static final long SLACK = 10 * MILLISECOND;
+    private static final long NANOS_PER_BYTE_SENT = 4;
     private static final int MOST_UNHEEDED = 16;
 
     private static final class Branch {
-        final int cell;
+        final Branching.Limb limb;
         final int relay;
         final int attempt;
         final SplitSource splits;
@@ -58,8 +57,8 @@ public final class RelayTree implements StageScheduler {
         boolean replaced;
         boolean stranded;
 
-        Branch(int cell, int relay, int attempt, SplitSource splits, long now) {
-            this.cell = cell;
+        Branch(Branching.Limb limb, int relay, int attempt, SplitSource splits, long now) {
+            this.limb = limb;
             this.relay = relay;
             this.attempt = attempt;
             this.splits = splits;
@@ -72,58 +71,48 @@ public final class RelayTree implements StageScheduler {
     private final QueryId query;
     private final Job job;
     private final byte[] definition;
-    private final SplitSource splits;
+    private final List<Branching.Limb> limbs;
     private final int splitCount;
     private final Client client;
     private final Ledger ledger;
     private final AwakeClock clock;
     private final int nodeCount;
+    private final Tempo tempo;
     private final Map<JobId, Branch> branches = new LinkedHashMap<>();
-    private int cellsPerBranch;
+
     private boolean rollCall;
     private boolean stopped;
 
-    RelayTree(JobRegistry jobRegistry, QueryId query, Job job, byte[] definition, SplitSource splits, Client client) {
+    RelayTree(
+            JobRegistry jobRegistry,
+            QueryId query,
+            Job job,
+            byte[] definition,
+            int splitCount,
+            List<Branching.Limb> limbs,
+            Client client) {
         this.jobRegistry = jobRegistry;
         this.query = query;
         this.job = job;
         this.definition = definition;
-        this.splits = splits;
+        this.limbs = limbs;
         this.client = client;
-        this.splitCount = splits.size();
+        this.splitCount = splitCount;
         this.ledger = new Ledger(splitCount, job.idempotent());
         this.clock = new AwakeClock(jobRegistry.host(), 0);
+        this.tempo = jobRegistry.health().tempo();
         this.nodeCount = jobRegistry.host().nodeCount();
     }
 
-    static boolean suits(SplitSource splits, int nodeCount) {
-        return Cells.count(nodeCount) > 1
-                && splits.size() > MOST_DIRECT_SPLITS
-                && splits.byCell(nodeCount).size() > 1;
-    }
-
-    /** A gateway keeps to the same relays, whose connections are warm. */
-    public static int usualRelay(int cell, int gateway) {
-        return cell * Cells.NODES_PER_CELL + (gateway + 1) % Cells.NODES_PER_CELL;
-    }
-
     /** How often a relay of this age speaks, if only to show that it is awake. */
-    public static long reportInterval(long ageNanos) {
-        return Math.clamp(ageNanos / 8, 8 * MILLISECOND, 200 * MILLISECOND);
+    public static long reportInterval(long ageNanos, Tempo tempo) {
+        return Math.clamp(ageNanos / 8, tempo.reportNanos(), 200 * MILLISECOND);
     }
 
     @Override
     public void start() {
-        SortedMap<Integer, SplitSource> byCell = splits.byCell(nodeCount);
-        cellsPerBranch = byCell.size() <= MOST_BRANCHES ? 1 : (int) Math.ceil(Math.sqrt(byCell.size()));
         ShuffleInputs shuffled = client.shuffled();
-        for (List<Integer> cells : byCell.keySet().stream()
-                .gather(Gatherers.windowFixed(cellsPerBranch))
-                .toList()) {
-            SplitSource theirs =
-                    SplitSource.union(cells.stream().map(byCell::get).toList());
-            delegate(cells.get(query.gateway() % cells.size()), 0, theirs, shuffled);
-        }
+        limbs.forEach(limb -> delegate(limb, 0, limb.splits(), shuffled));
         scheduleTick();
     }
 
@@ -185,6 +174,10 @@ public final class RelayTree implements StageScheduler {
     private void receive(Branch branch, Message.Relayed relayed) {
         branch.heardAt = clock.now();
         branch.oldestAttemptNanos = relayed.oldestAttemptNanos();
+        jobRegistry
+                .health()
+                .cells()
+                .note(cellOf(branch), branch.relay, relayed.usualLoad().orElse(NodeLoad.NONE));
         client.attempted(relayed.counts());
         noteDelays(branch, relayed.delays());
         if (relayed.counts().tasks() > 0) {
@@ -239,15 +232,15 @@ public final class RelayTree implements StageScheduler {
     private boolean hasHopefulRival(Branch branch) {
         return branch.replaced
                 && branches.values().stream()
-                        .noneMatch(rival -> rival.cell == branch.cell && rival.stranded && !rival.replaced);
+                        .noneMatch(rival -> rival.limb == branch.limb && rival.stranded && !rival.replaced);
     }
 
     private void finish(JobId id, Branch branch) {
         noteDelays(branch, List.of());
         remove(id);
         for (Branch rival : branches.values()) {
-            if (rival.cell == branch.cell && rival.replaced && rival.attempt < branch.attempt) {
-                jobRegistry.suspicion().overtaken(rival.relay);
+            if (rival.limb == branch.limb && rival.replaced && rival.attempt < branch.attempt) {
+                jobRegistry.health().overtaken(rival.relay);
             }
         }
         if (ledger.isComplete()) {
@@ -269,13 +262,8 @@ public final class RelayTree implements StageScheduler {
         }
         long now = clock.now();
         for (Branch branch : List.copyOf(branches.values())) {
-            long patience = job.policy().hedging()
-                    ? (2 * reportInterval(now - branch.startedAt) + SLACK) << Math.min(branch.attempt, 5)
-                    : SECOND;
-            boolean gone = (now - branch.heardAt > patience
-                            && !branch.replaced
-                            && isWorthDoubling(branch, now - branch.heardAt - patience))
-                    || jobRegistry.suspicion().isDown(branch.relay);
+            boolean gone = now - branch.heardAt > patience(branch, now)
+                    || jobRegistry.health().isDown(branch.relay);
             boolean deaf = branch.unheeded > MOST_UNHEEDED
                     && now - branch.unheededSince > SECOND << Math.min(branch.attempt, 5);
             if ((gone || deaf) && !branch.replaced) {
@@ -285,31 +273,34 @@ public final class RelayTree implements StageScheduler {
         scheduleTick();
     }
 
-    /** A second relay has the same nodes do all the work again, so there is no idle helper. */
-    private boolean isWorthDoubling(Branch branch, long silentNanos) {
-        return jobRegistry
-                .suspicion()
-                .hedgeBudget()
-                .trySpend(new HedgeBudget.Suspect(branch.relay, branch.splits.size(), silentNanos, 0, 0), () -> false);
+    private long patience(Branch branch, long now) {
+        long usual = job.policy().hedging()
+                ? (2 * reportInterval(now - branch.startedAt, tempo) + SLACK) << Math.min(branch.attempt, 5)
+                : SECOND;
+        // A job's broadcast rows go to each relay in turn, and from there to each node, before anyone has more to say.
+        long sending = definition.length * NANOS_PER_BYTE_SENT * (limbs.size() + Cells.NODES_PER_CELL);
+        return Math.max(usual, client.leastPatienceNanos())
+                + sending
+                + jobRegistry.health().cells().extraPatience(cellOf(branch));
     }
 
     private void replace(Branch branch) {
         branch.replaced = true;
-        SplitSource missing = branch.splits.without(ledger::isCounted);
+        SplitSource missing = branch.splits.without(ledger.counted());
         if (missing.size() > 0) {
             boolean hedge = job.policy().hedging() && branches.containsValue(branch);
             client.attempted(new Counts(0, hedge ? 0 : 1, hedge ? 1 : 0, 0));
             delegate(
-                    branch.cell,
+                    branch.limb,
                     Math.max(branch.attempt + 1, branch.stranded ? MOST_RELAYS_TRIED : 0),
                     missing,
                     client.shuffled());
         }
     }
 
-    private void delegate(int cell, int attempt, SplitSource theirs, ShuffleInputs shuffled) {
+    private void delegate(Branching.Limb limb, int attempt, SplitSource theirs, ShuffleInputs shuffled) {
         JobId id = jobRegistry.register(query, this);
-        Branch branch = new Branch(cell, chooseRelay(cell, attempt), attempt, theirs, clock.now());
+        Branch branch = new Branch(limb, chooseRelay(limb, attempt), attempt, theirs, clock.now());
         branches.put(id, branch);
         send(id, branch, shuffled);
     }
@@ -323,8 +314,11 @@ public final class RelayTree implements StageScheduler {
                         definition,
                         branch.splits.listing(branch.lacking::get),
                         shuffled.neededBy(branch.splits.spelledWork()),
+                        branch.limb.isColumn(),
+                        tempo == Tempo.CROWDED,
                         rollCall,
                         client.queryAgeNanos(),
+                        client.leastPatienceNanos(),
                         List.copyOf(new TreeSet<>(client.shunned())),
                         unfit()));
     }
@@ -333,21 +327,28 @@ public final class RelayTree implements StageScheduler {
         return List.copyOf(new TreeSet<>(client.unfit()));
     }
 
-    /** If three fail it, this node does the job itself. A relay for several cells is not also its own cell's. */
-    private int chooseRelay(int cell, int attempt) {
-        FailureDetector suspicion = jobRegistry.suspicion();
-        int self = jobRegistry.host().self();
-        for (int offset = 0; attempt < MOST_RELAYS_TRIED && offset < Cells.NODES_PER_CELL; offset++) {
-            int node = usualRelay(cell, query.gateway() + 5 * attempt + offset + (cellsPerBranch > 1 ? 15 : 0));
-            if (!jobRegistry.host().isLeaving(node)
-                    && !suspicion.isDown(node)
-                    && !suspicion.isSlow(node)
-                    && !client.shunned().contains(node)
-                    && !client.unfit().contains(node)) {
-                return node;
-            }
+    /** If three fail it, this node does the job itself. Otherwise no node relays to itself. */
+    private int chooseRelay(Branching.Limb limb, int attempt) {
+        NodeHealth health = jobRegistry.health();
+        Host host = jobRegistry.host();
+        if (attempt >= MOST_RELAYS_TRIED) {
+            return host.self();
         }
-        return self;
+        return limb.relays().stream()
+                .filter(node -> node != host.self())
+                .skip(attempt)
+                .filter(node -> !host.isLeaving(node)
+                        && !health.isDown(node)
+                        && !health.isSlow(node)
+                        && !client.shunned().contains(node)
+                        && !client.unfit().contains(node)
+                        && branches.values().stream().noneMatch(rival -> rival.relay == node))
+                .findFirst()
+                .orElse(host.self());
+    }
+
+    private int cellOf(Branch branch) {
+        return Cells.of(branch.limb.relays().getFirst(), nodeCount);
     }
 
     private Branch remove(JobId id) {

@@ -6,8 +6,10 @@ import dev.tideline.columns.RevocableMemory;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.TableSnapshot;
+import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Errors;
@@ -21,6 +23,7 @@ import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.SplitListing;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.roster.SplitSource;
+import dev.tideline.dataflow.schedule.Branching;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.schedule.RelayTree;
 import dev.tideline.dataflow.schedule.StageScheduler;
@@ -42,6 +45,9 @@ final class Relay implements StageScheduler.Client {
 
     private final Outbox post;
     private final Host host;
+    private final NodeHealth health;
+    private final Branching branching;
+    private final Tempo tempo;
     private final JobId id;
     private final Job job;
     private final MemoryBudget budget;
@@ -51,6 +57,7 @@ final class Relay implements StageScheduler.Client {
     private final StageScheduler coordinator;
     private final long startedAt;
     private final long queryStartedAt;
+    private final long leastPatienceNanos;
     private final Map<Long, Long> complainedAt = new HashMap<>();
     private final Set<Integer> shunned;
     private final Set<Integer> unfit;
@@ -72,6 +79,10 @@ final class Relay implements StageScheduler.Client {
             JobRegistry jobRegistry, Message.Delegate delegate, Job job, SplitSource splits, MemoryBudget budget) {
         this.post = jobRegistry.post();
         this.host = post.host();
+        this.health = jobRegistry.health();
+        this.leastPatienceNanos = delegate.leastPatienceNanos();
+        this.branching = delegate.isOfColumn() ? Branching.NONE : Branching.IF_SEVERAL_CELLS;
+        this.tempo = Tempo.of(host, delegate.isCrowded());
         this.id = delegate.job();
         this.job = job;
         this.budget = budget;
@@ -108,7 +119,7 @@ final class Relay implements StageScheduler.Client {
     void start(boolean rollCall) {
         proceed(rollCall);
         coordinator.start();
-        post.decideAfter(RelayTree.reportInterval(0), id.query(), this::tick);
+        post.decideAfter(RelayTree.reportInterval(0, tempo), id.query(), this::tick);
     }
 
     void proceed(boolean rollCall) {
@@ -118,7 +129,11 @@ final class Relay implements StageScheduler.Client {
         }
     }
 
+    /** Most news is of other cells' pieces, and this cell's workers need not hear it. */
     void reroute(Message.Reroute news) {
+        if (news.shuffled().equals(shuffled) && unfit.equals(Set.copyOf(news.unfit()))) {
+            return;
+        }
         unfit.clear();
         unfit.addAll(news.unfit());
         reroute(news.shuffled());
@@ -194,6 +209,16 @@ final class Relay implements StageScheduler.Client {
     }
 
     @Override
+    public long leastPatienceNanos() {
+        return leastPatienceNanos;
+    }
+
+    @Override
+    public Branching branching() {
+        return branching;
+    }
+
+    @Override
     public Set<Integer> shunned() {
         return shunned;
     }
@@ -257,7 +282,7 @@ final class Relay implements StageScheduler.Client {
             report(List.of(), false);
         }
         passUp();
-        post.decideAfter(RelayTree.reportInterval(host.nanos() - startedAt), id.query(), this::tick);
+        post.decideAfter(RelayTree.reportInterval(host.nanos() - startedAt, tempo), id.query(), this::tick);
     }
 
     private void passUp() {
@@ -350,6 +375,7 @@ final class Relay implements StageScheduler.Client {
                 counts,
                 delays,
                 coordinator.oldestAttemptNanos(),
+                health.loads().ofMost().unlessLight(),
                 congested(),
                 last));
         counts = Counts.NONE;

@@ -1,10 +1,16 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.DoubleVector;
+import dev.tideline.columns.FixedPointDoubles;
+import dev.tideline.columns.FixedPoints;
 import dev.tideline.columns.LongVector;
 import dev.tideline.columns.NumberText;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
+import dev.tideline.columns.VectorBuilder;
+import dev.tideline.columns.Zone;
 import dev.tideline.columns.text.ValueText;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -15,7 +21,8 @@ import java.util.List;
 /** Checked conversions, rounding as PostgreSQL does: decimals half away from zero, doubles half to even. */
 final class CastEvaluators extends Evaluator {
     /** PostgreSQL keeps this much of a double that becomes a decimal. */
-    private static final MathContext DOUBLE_DIGITS = new MathContext(15, RoundingMode.HALF_EVEN);
+    private static final MathContext DOUBLE_DIGITS =
+            new MathContext(FixedPointDoubles.KEPT_DIGITS, RoundingMode.HALF_EVEN);
 
     private static final MathContext REAL_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
     private static final BigInteger BEYOND_DECIMALS = BigInteger.TEN.pow(Type.MAX_PRECISION);
@@ -34,10 +41,21 @@ final class CastEvaluators extends Evaluator {
     }
 
     static Evaluator of(Type from, Type to, Evaluator operand) {
+        if (from.isArray() && to.isArray()) {
+            return from.equals(to)
+                            || (from.element().isInteger() && to.element().equals(Type.BIGINT))
+                    ? operand
+                    : new ArrayCast(from, to, operand);
+        }
+        if (from.isInteger() && to.equals(Type.TEXT)) {
+            return new TextRows(to, List.of(operand), call -> call.out().appendInteger(call.integer(0)));
+        }
         boolean widens = from.isInteger() && to.isInteger() && Exact.greatest(from) <= Exact.greatest(to);
         return from.equals(to)
                         || from.isNumeric() && to.isNumeric()
                         || widens
+                        || from.isHeldAsItsText() && to.equals(Type.TEXT)
+                        || from.equals(Type.JSONB) && to.equals(Type.JSON)
                         || from.isTime() && to.isTime() && !from.equals(Type.DATE) && !to.equals(Type.DATE)
                         || from.equals(Type.REAL) && to.equals(Type.DOUBLE)
                 ? operand
@@ -59,8 +77,60 @@ final class CastEvaluators extends Evaluator {
     @Override
     Vector evaluate(ActiveRows input) {
         Vector source = operand.evaluate(input);
+        if (from.isHeldAsItsText()) {
+            return parsed(source, input.size());
+        }
         Vector result = inLongs(source, input);
+        result = result == null && !saturates ? inFixedPoint(source) : result;
         return result != null ? result : RowByRow.apply(to, values -> convert(values[0]), source);
+    }
+
+    private Vector parsed(Vector texts, int size) {
+        VectorBuilder result = new VectorBuilder(to);
+        long bytes = 0;
+        for (int row = 0; row < size; row++) {
+            if (texts.isNull(row)) {
+                result.addNull();
+            } else {
+                Cancellation.check();
+                Utf8Span text = Utf8Span.of(texts, row);
+                bytes += to.layout() == Type.Layout.TEXT ? text.length() : 0;
+                BatchTooLargeException.check(bytes, size);
+                to.parse(text.bytes(), text.from(), text.to(), result, Zone.UTC);
+            }
+        }
+        return result.build();
+    }
+
+    /** Null if this is no conversion of numbers, or a value has too many digits. */
+    private Vector inFixedPoint(Vector source) {
+        if (from.equals(Type.DOUBLE) && to.isInteger()) {
+            return toIntegers((DoubleVector) source);
+        }
+        if (from.equals(Type.DOUBLE) && to.isDecimal()) {
+            return Exact.vector(FixedPointDoubles.of((DoubleVector) source), source.nulls(), to);
+        }
+        FixedPoints numbers =
+                isExact(from) && (isExact(to) || to.equals(Type.DOUBLE)) ? FixedPoints.of(source, from) : null;
+        return numbers != null && to.equals(Type.DOUBLE)
+                ? new DoubleVector(FixedPointDoubles.toDoubles(numbers), source.nulls(), source.size())
+                : Exact.vector(numbers, source.nulls(), to);
+    }
+
+    private Vector toIntegers(DoubleVector doubles) {
+        long[] rounded = new long[doubles.size()];
+        for (int row = 0; row < rounded.length; row++) {
+            double value = doubles.isNull(row) ? 0 : doubles.values()[row];
+            if (!(Math.abs(value) < LARGEST_EXACT_DOUBLE)) {
+                return null;
+            }
+            rounded[row] = (long) Math.rint(value);
+        }
+        return Exact.vector(rounded, doubles.nulls(), rounded.length, to);
+    }
+
+    private static boolean isExact(Type type) {
+        return type.isInteger() || type.isDecimal();
     }
 
     /** The common conversions, without boxing. Null if this is not one, or a value is too large. */
@@ -123,9 +193,6 @@ final class CastEvaluators extends Evaluator {
     }
 
     private Object convert(Object value) {
-        if (from.equals(Type.TEXT)) {
-            return ValueText.parse(to, (String) value);
-        }
         if (saturates) {
             BigInteger unscaled = Exact.number(value, from).setScale(to.scale()).unscaledValue();
             return unscaled.min(BEYOND_DECIMALS).max(BEYOND_DECIMALS.negate());

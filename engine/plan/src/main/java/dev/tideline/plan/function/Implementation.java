@@ -13,10 +13,18 @@ public sealed interface Implementation {
         Object apply(Object[] arguments);
     }
 
-    /** A body that is given boxed values. Unless its function says that it sees NULLs, none of them is one. */
+    /** A body that is not called if an argument is NULL. It gives a boxed value, the bytes of one that is held as text, or null. */
     non-sealed interface OfValues extends Implementation {
         @Nullable
         Object apply(Arguments in);
+    }
+
+    /** A body that is called for NULLs too. */
+    record SeeingNulls(OfValues body) implements Implementation {}
+
+    /** A body that reads texts where they lie, and longs, and gives a text or a long. It makes no object for a row. */
+    non-sealed interface OfTexts extends Implementation {
+        void apply(TextCall call);
     }
 
     /** From one double to another, without boxing. */
@@ -43,6 +51,8 @@ public sealed interface Implementation {
         GCD,
         LIKE,
         REGEXP_LIKE,
+        REGEXP_MATCH,
+        REGEXP_SPLIT,
         REGEXP_REPLACE,
         REGEXP_EXTRACT
     }

@@ -6,6 +6,7 @@ import dev.tideline.plan.Expression;
 import dev.tideline.plan.Expression.Literal;
 import dev.tideline.plan.Expressions;
 import dev.tideline.plan.Function;
+import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.Between;
 import dev.tideline.sql.tree.ExpressionNode.Is;
 import dev.tideline.sql.tree.ExpressionNode.Like;
@@ -36,7 +37,12 @@ final class OperatorBinder {
             case "^" -> binding.library().call("power", List.of(left, right));
             case "+", "-", "||", "&", "|", "#", "~", "~*", "!~", "!~*" ->
                 binding.library().call(operator, List.of(left, right));
-            default -> throw SqlException.notSupported("The operator " + operator);
+            default -> {
+                if (!Library.has(operator)) {
+                    throw SqlException.notSupported("The operator " + operator);
+                }
+                yield binding.library().call(operator, List.of(left, right));
+            }
         };
     }
 
@@ -55,10 +61,16 @@ final class OperatorBinder {
 
     /** Leaves a parameter's type to its other uses. */
     private static Expression ofAnyType(TypedExpression term) {
+        if (term.is(Type.Kind.RECORD)) {
+            throw SqlException.notSupported("IS NULL of a row");
+        }
         return term instanceof TypedExpression.Untyped untyped ? new Literal(untyped.text(), Type.TEXT) : term.value();
     }
 
     static Expression between(Between test, TypedExpression value, TypedExpression first, TypedExpression second) {
+        if (test.value() instanceof ExpressionNode.Row) {
+            throw SqlException.notSupported("BETWEEN of rows");
+        }
         Expression within = within(value, first, second);
         if (test.symmetric()) {
             within = Conditions.or(List.of(within, within(value, second, first)));

@@ -1,0 +1,285 @@
+package dev.tideline.acceptance.handover;
+
+import static dev.tideline.acceptance.TestCluster.assertFails;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.TestCluster;
+import dev.tideline.acceptance.handover.ResumedReads.Read;
+import dev.tideline.cli.client.Connections;
+import dev.tideline.cli.client.RoamingClient;
+import dev.tideline.cli.client.StreamingClient;
+import dev.tideline.cli.proxy.LocalProxy;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Our clients, and stock ones behind the proxy, carry a read on through another node. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class LostGatewayTest {
+    private static final int FEW = 24;
+    private static final int MANY = 300_000;
+    private static final TestCluster CLUSTER = TestCluster.start(5);
+    private static final CuttingRelay.Cut CUT = new CuttingRelay.Cut();
+    private static final List<CuttingRelay> RELAYS = new ArrayList<>();
+    private static LocalProxy proxy;
+
+    @BeforeAll
+    static void start() throws IOException, SQLException {
+        ResumedReads.create(CLUSTER, "few", FEW);
+        ResumedReads.create(CLUSTER, "many", MANY);
+        RELAYS.add(new CuttingRelay(CLUSTER.url(0), CUT));
+        RELAYS.add(new CuttingRelay(CLUSTER.url(1), CUT));
+        proxy = new LocalProxy(relayUrls(), 0);
+        Thread.ofPlatform().daemon().start(new FutureTask<>(() -> {
+            proxy.serve();
+            return null;
+        }));
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        proxy.close();
+        for (CuttingRelay relay : RELAYS) {
+            relay.close();
+        }
+        CLUSTER.close();
+    }
+
+    @Test
+    void ourClientLosesItsNodeAfterEveryMessage() throws Exception {
+        try (RoamingClient client = new RoamingClient(relayUrls())) {
+            for (Read read : ResumedReads.of("few", FEW)) {
+                cutEverywhere(read, () -> ask(client, "SET tideline.hedging = off; " + read.sql()));
+            }
+        }
+    }
+
+    @Test
+    void soDoesACopy() throws Exception {
+        try (RoamingClient client = new RoamingClient(relayUrls())) {
+            for (Read read : ResumedReads.of("few", FEW).subList(3, 6)) {
+                cutEverywhere(read, () -> {
+                    List<String> lines =
+                            ask(client, "COPY (" + read.sql() + ") TO STDOUT (DELIMITER '|', FORMAT csv, HEADER)");
+                    assertThat(lines.getFirst()).startsWith("k|");
+                    return lines.subList(1, lines.size());
+                });
+            }
+        }
+    }
+
+    @Test
+    void soDoesAStatementThatJdbcHasPreparedThroughTheProxy() throws Exception {
+        try (Connection connection = throughProxy()) {
+            for (Read read : ResumedReads.of("few", FEW)) {
+                try (PreparedStatement statement = connection.prepareStatement(read.sql())) {
+                    cutEverywhere(read, () -> TestCluster.rows(statement.executeQuery()));
+                }
+            }
+        }
+    }
+
+    @Test
+    void resultsTooLargeToRememberInMemoryGoOnToo() throws SQLException {
+        try (RoamingClient client = new RoamingClient(relayUrls())) {
+            for (Read read : ResumedReads.of("many", MANY)) {
+                CUT.after(MANY / 2, () -> {});
+                read.check().accept(ask(client, read.sql()));
+                assertThat(CUT.cancel()).isTrue();
+            }
+        }
+    }
+
+    @Test
+    void theRestComesFromTheFirstSnapshotWithTheSessionsSettings() throws SQLException {
+        ResumedReads.create(CLUSTER, "changing", FEW);
+        try (Connection connection = throughProxy()) {
+            execute(connection, "SET TIME ZONE 'Asia/Tokyo'");
+            CUT.after(10, () -> run("INSERT INTO changing VALUES (0, 0, '')", "DROP TABLE changing"));
+            assertThat(TestCluster.query(
+                            connection, "SELECT k, (TIMESTAMPTZ '2027-01-01 00:00+00')::text FROM changing"))
+                    .hasSize(FEW)
+                    .allMatch(row -> row.endsWith("09:00:00+09"));
+            assertThat(CUT.cancel()).isTrue();
+        }
+    }
+
+    @Test
+    void aReaderWhoHasLostTheRightGetsNoMoreRows() throws SQLException {
+        run("CREATE USER ann PASSWORD 'a long password'", "GRANT reader TO ann");
+        try (Connection connection = DriverManager.getConnection(jdbcUrl(), "ann", "a long password")) {
+            assertThat(TestCluster.query(connection, "SELECT current_user")).containsExactly("ann");
+            CUT.after(10, () -> run("REVOKE reader FROM ann"));
+            assertFails("42501", () -> TestCluster.query(connection, "SELECT k FROM few"));
+        }
+        assertFails("28P01", () -> DriverManager.getConnection(jdbcUrl(), "ann", "a wrong one"));
+    }
+
+    @Test
+    void aPreparedStatementIsHeldToTheColumnsThatItsDriverWasTold() throws SQLException {
+        run("CREATE TABLE remade (x INTEGER)", "INSERT INTO remade VALUES (1)");
+        try (Connection connection = throughProxy();
+                PreparedStatement statement = connection.prepareStatement("SELECT x FROM remade")) {
+            for (int run = 0; run < 10; run++) {
+                assertThat(TestCluster.rows(statement.executeQuery())).containsExactly("1");
+            }
+            CUT.after(
+                    0,
+                    () -> run("DROP TABLE remade", "CREATE TABLE remade (x REAL)", "INSERT INTO remade VALUES (2.5)"));
+            assertThat(TestCluster.query(connection, "SELECT 1")).containsExactly("1");
+            assertThat(TestCluster.rows(statement.executeQuery())).containsExactly("2.5");
+        }
+    }
+
+    @Test
+    void theProxyRepeatsNoWriteAndCarriesOnNoBlockLoadIdOrTemporaryTable() throws SQLException {
+        run("CREATE TABLE written (x INTEGER)");
+        try (Connection connection = throughProxy()) {
+            CUT.after(0, () -> {});
+            assertFails("40003", () -> execute(connection, "INSERT INTO written VALUES (1)"));
+            assertThat(connection.isValid(1)).isFalse();
+        }
+        assertThat(CLUSTER.query(2, "SELECT x FROM written")).containsExactly("1");
+        for (String tie :
+                List.of("BEGIN", "SET tideline.load_id = 'once'", "CREATE TEMPORARY TABLE few AS SELECT * FROM few")) {
+            try (Connection connection = throughProxy()) {
+                execute(connection, tie);
+                CUT.after(3, () -> {});
+                assertFails("08006", () -> TestCluster.query(connection, "SELECT k FROM few"));
+            }
+        }
+    }
+
+    @Test
+    void queriesThatShareATransactionAreNotSplitBetweenNodes() throws SQLException {
+        try (RoamingClient client = new RoamingClient(relayUrls())) {
+            CUT.after(4, () -> {});
+            assertFails("08006", () -> ask(client, "SELECT now(); SELECT now() FROM few"));
+            assertThat(ask(client, "SELECT 1")).containsExactly("1");
+        }
+    }
+
+    @Test
+    void psqlLoadsCopiesAndIsCancelledThroughTheProxy() throws Exception {
+        Finished psql = Finished.run(
+                "CREATE TABLE copied (x INTEGER);\nCOPY copied FROM STDIN;\n1\n2\n\\.\nSELECT sum(x) FROM copied;",
+                "psql",
+                "-XAtq",
+                "postgresql://tideline@127.0.0.1:" + proxy.port() + "/tideline");
+        assertThat(psql.lines()).as(psql.errors()).containsExactly("3");
+        try (Connection connection = throughProxy();
+                Statement statement = connection.createStatement()) {
+            statement.setQueryTimeout(1);
+            assertFails(
+                    "57014",
+                    () -> statement.execute("SELECT count(*) FROM many a, many b WHERE a.k + b.k <> a.k - b.k"));
+        }
+    }
+
+    @Test
+    void exportOutlivesItsOnlyUrlsNode(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("many.csv");
+        try (CuttingRelay relay = new CuttingRelay(CLUSTER.url(4), CUT)) {
+            CUT.after(MANY / 2, () -> CLUSTER.kill(4));
+            Finished export = Finished.tideline("export", "--url", relay.url(), "SELECT k FROM many", file.toString());
+            assertThat(export.exitCode()).as(export.errors()).isZero();
+            assertThat(CUT.cancel()).isTrue();
+            List<String> lines = Files.readAllLines(file);
+            ResumedReads.of("many", MANY).getFirst().check().accept(lines.subList(1, lines.size()));
+        } finally {
+            CLUSTER.restart();
+        }
+    }
+
+    /** By then only the standbys have its snapshot, and the client goes to a node that is none of them. */
+    @Test
+    void aLongReadOutlivesANodeThatFallsSilentThoughItsTableIsGone() throws Exception {
+        ResumedReads.create(CLUSTER, "old", MANY);
+        List<String> rows = new ArrayList<>();
+        try (RoamingClient client = new RoamingClient(List.of(CLUSTER.url(2), CLUSTER.url(1)))) {
+            client.run("SELECT k, note FROM old", row -> {
+                if (rows.isEmpty()) {
+                    run("DROP TABLE old");
+                    new CompletableFuture<Void>()
+                            .completeOnTimeout(null, 36, TimeUnit.SECONDS)
+                            .join();
+                    CLUSTER.pause(2);
+                }
+                rows.add(row[0]);
+            });
+            assertThat(Connections.address(client.url())).isEqualTo(Connections.address(CLUSTER.url(1)));
+        } finally {
+            CLUSTER.resume(2);
+        }
+        ResumedReads.of("old", MANY).getFirst().check().accept(rows);
+    }
+
+    private static void cutEverywhere(Read read, Callable<List<String>> result) throws Exception {
+        int messages = 0;
+        do {
+            CUT.after(messages++, () -> {});
+            read.check().accept(result.call());
+        } while (CUT.cancel());
+        assertThat(messages).isGreaterThan(FEW * 2 / 3);
+    }
+
+    private static List<String> ask(RoamingClient client, String sql) throws SQLException {
+        List<String> rows = new ArrayList<>();
+        client.run(sql, new StreamingClient.Listener() {
+            @Override
+            public void row(String[] values) {
+                rows.add(String.join("|", values));
+            }
+
+            @Override
+            public void copied(byte[] line) {
+                rows.add(new String(line, UTF_8).strip());
+            }
+        });
+        return rows;
+    }
+
+    private static void run(String... statements) {
+        try {
+            CLUSTER.execute(3, statements);
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static void execute(Connection connection, String sql) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            statement.execute(sql);
+        }
+    }
+
+    private static List<String> relayUrls() {
+        return RELAYS.stream().map(CuttingRelay::url).toList();
+    }
+
+    private static Connection throughProxy() throws SQLException {
+        return DriverManager.getConnection(jdbcUrl(), "tideline", "");
+    }
+
+    private static String jdbcUrl() {
+        return "jdbc:postgresql://127.0.0.1:" + proxy.port() + "/tideline";
+    }
+}
