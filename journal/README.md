@@ -76,6 +76,9 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [A query outlives its gateway](a-query-outlives-its-gateway.md): a ticket, a second run, and fingerprints of the rows that were delivered.
 
 ### Work on rows
+- [Estimates from samples](estimates-from-samples.md): no ANALYZE and no stored format; calendars, self-joins and summaries that fooled the first version.
+- [Doing work once](doing-work-once.md): equal subplans are merged after the plan is checked; keys passed down; ROLLUP from its finest groups.
+- [Named rules](named-rules.md): a test can skip any rewrite, or set it off on tiny tables.
 - [The storage format](storage-format.md): our own bit-packed segments, with every type stored as ordered integers.
 - [Scanning from cold disks](reading-cold-disks.md): the disks ran at their cap, and read the wrong bytes.
 - [Scanning packed data](scanning-packed-data.md): compare before decoding, and decode only what survives.

@@ -37,7 +37,8 @@ final class Linter {
         Path output = Files.createDirectories(module.resolve("target", "lint", sourceSet));
         List<String> arguments = new ArrayList<>(List.of(
                 plugin,
-                "-Werror",
+                "-Xmaxwarns",
+                "1000",
                 "-Xlint:-incubating",
                 "--add-modules=jdk.incubator.vector",
                 "-XDcompilePolicy=simple",
@@ -87,7 +88,8 @@ final class Linter {
         }
         Process javac = new ProcessBuilder(command).redirectErrorStream(true).start();
         String report = new String(javac.getInputStream().readAllBytes(), UTF_8);
-        return javac.waitFor() == 0 ? Optional.empty() : Optional.of(report);
+        // With -Werror, javac would stop after the first file that has a warning.
+        return javac.waitFor() == 0 && !report.contains("warning: ") ? Optional.empty() : Optional.of(report);
     }
 
     private static List<Path> javaFiles(Path sourceRoot) throws IOException {

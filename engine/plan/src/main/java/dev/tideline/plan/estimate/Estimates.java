@@ -297,7 +297,9 @@ public final class Estimates {
 
     private double share(Plan input, Comparison comparison) {
         if (comparison.function() == Function.EQUAL) {
-            return 1 / domain(input, comparison.subject());
+            return comparison.subject() instanceof Reference column && !(input instanceof Plan.Scan) && hasSamples()
+                    ? 1 / distinct(input, List.of(column.column()))
+                    : 1 / domain(input, comparison.subject());
         }
         Range range = bounds.of(input, comparison.subject());
         if (range.low() instanceof Number low

@@ -10,14 +10,33 @@ import java.util.Map;
 /** Guesses among how many different keys the rows of a join's inputs were spread, before any were filtered out. */
 record KeyCounts(Estimates estimates, SampleEstimates sampled, Snapshot snapshot) {
     double of(Plan.Join join) {
+        if (estimates.hasSamples() && !join.keys().isEmpty() && isSummary(join.left()) && isSummary(join.right())) {
+            // Summaries are joined to compare like with like, so the one with fewer keys has only keys of the other.
+            return Math.max(
+                    estimates.distinct(
+                            join.left(),
+                            join.keys().stream().map(Plan.Join.Key::left).toList()),
+                    estimates.distinct(
+                            join.right(),
+                            join.keys().stream().map(Plan.Join.Key::right).toList()));
+        }
         double widest = 1;
         for (Plan.Join.Key key : join.keys()) {
             // A count that errs high is usually of a foreign key, which has no more values than what it refers to.
             double fewer =
                     Math.min(estimates.domain(join.left(), key.left()), estimates.domain(join.right(), key.right()));
             double keys = Math.max(fewer, Math.max(asked(join.left(), key.left()), asked(join.right(), key.right())));
-            widest = Math.max(
-                    widest, 1 / sampled.matchingShare(join, key, 1 / keys).orElse(1 / keys));
+            if (estimates.hasSamples()
+                    && (ColumnOrigin.ofBranches(join.left(), key.left()).isEmpty()
+                            || ColumnOrigin.ofBranches(join.right(), key.right()).isEmpty())) {
+                // No sample has a computed key, so the side with fewer is taken to have only keys of the other.
+                keys = Math.min(
+                        keys,
+                        Math.max(
+                                estimates.distinct(join.left(), List.of(key.left())),
+                                estimates.distinct(join.right(), List.of(key.right()))));
+            }
+            widest = Math.max(widest, 1 / sampled.matchingShare(join, key, 1 / keys).orElse(1 / keys));
         }
         if (join.keys().size() < 2) {
             return widest;
@@ -69,6 +88,11 @@ record KeyCounts(Estimates estimates, SampleEstimates sampled, Snapshot snapshot
         double product = byTable.values().stream().reduce(1.0, (all, some) -> all * some);
         // Those of several tables depend on each other in ways that only their rows show.
         return byTable.size() == 1 ? product : Math.min(product, estimates.rows(unfiltered(plan)));
+    }
+
+    private static boolean isSummary(Plan plan) {
+        return plan instanceof Plan.Grouped
+                || !plan.inputs().isEmpty() && isSummary(plan.inputs().getFirst());
     }
 
     private static Plan unfiltered(Plan plan) {

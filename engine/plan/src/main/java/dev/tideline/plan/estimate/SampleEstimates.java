@@ -20,7 +20,7 @@ final class SampleEstimates {
     private static final double ENOUGH_MATCHES = 8;
 
     /** Fewer rows say nothing of how many values there are, unless they are all the rows. */
-    private static final int ENOUGH_ROWS = 16;
+    private static final int ENOUGH_ROWS = 4;
 
     private final Samples samples;
     private final Estimates estimates;
@@ -84,7 +84,7 @@ final class SampleEstimates {
                 double these = estimates.rows(left.base()) * estimates.rows(right.base());
                 matching += these
                         * matchingShare(left, right, guess)
-                        * Math.max(crowding(join.left(), left, right), crowding(join.right(), right, left));
+                        * Math.max(crowding(join.left(), key.left(), left, right), crowding(join.right(), key.right(), right, left));
                 pairs += these;
             }
         }
@@ -95,13 +95,29 @@ final class SampleEstimates {
      * A calendar has far more days than any table of events. Those that other joins have left of it are taken to be among
      * the days that have events, and so are this many times likelier to match than its days in general.
      */
-    private double crowding(Plan side, ColumnOrigin own, ColumnOrigin other) {
+    private double crowding(Plan side, int column, ColumnOrigin own, ColumnOrigin other) {
         double dropped = estimates.rows(own.base()) / estimates.rows(side);
-        if (dropped <= 1 || own.base() != own.scan()) {
+        if (side == own.base() || own.base() != own.scan()) {
             return 1;
         }
         double wider = span(own) / span(other);
-        return wider > 1 ? Math.min(dropped, wider) : 1;
+        double bySpan = dropped > 1 && wider > 1 ? Math.min(dropped, wider) : 1;
+        // The same holds for the weeks of the days that have been joined to such a table.
+        return ColumnOrigin.of(side, column).flatMap(this::rows).stream()
+                .mapToDouble(all -> (double) all.count() / Math.max(1, reached(side, column, own, all).count()))
+                .reduce(bySpan, Math::max);
+    }
+
+    /** Those of a table's rows whose keys are within the bounds of what they have been joined to. */
+    private SampledRows reached(Plan plan, int column, ColumnOrigin origin, SampledRows all) {
+        SampledRows rows = all;
+        for (Partner partner : partners(plan, column, origin)) {
+            Range keys = bounds.column(partner.input, partner.column);
+            if (keys.low() instanceof Long low && keys.high() instanceof Long high) {
+                rows = rows.within(partner.ownOrdinal, low, high);
+            }
+        }
+        return rows;
     }
 
     /** NaN if it is unknown. */
@@ -141,13 +157,36 @@ final class SampleEstimates {
             if (rows.isPresent()) {
                 byTable.computeIfAbsent(rows.get(), _ -> new ArrayList<>()).add(column);
             } else {
-                all *= estimates.domain(plan, column);
+                all *= valuesOfFormula(plan, column);
             }
         }
         for (Map.Entry<SampledRows, List<Integer>> table : byTable.entrySet()) {
             all *= ofOneTable(plan, table.getValue(), table.getKey());
         }
-        return byTable.isEmpty() ? OptionalDouble.empty() : OptionalDouble.of(all);
+        return OptionalDouble.of(all);
+    }
+
+    /** A formula has no more values than its arguments have combinations, and a union no more than its branches together. */
+    private double valuesOfFormula(Plan plan, int column) {
+        ColumnOrigin.Source at = new ColumnOrigin.Source(plan, column);
+        while (ColumnOrigin.source(at.input(), at.column()).orElse(null) instanceof ColumnOrigin.Source below) {
+            at = below;
+        }
+        int made = at.column();
+        double values = switch (at.input()) {
+            case Plan.Project project ->
+                estimates.distinct(
+                        project.input(),
+                        Expressions.columnsUsed(project.expressions().get(made)).stream()
+                                .boxed()
+                                .toList());
+            case Plan.Union union ->
+                union.inputs().stream()
+                        .mapToDouble(branch -> estimates.distinct(branch, List.of(made)))
+                        .sum();
+            default -> Double.POSITIVE_INFINITY;
+        };
+        return Math.min(values, estimates.domain(plan, column));
     }
 
     private double ofOneTable(Plan plan, List<Integer> columns, SampledRows filtered) {
@@ -164,15 +203,12 @@ final class SampleEstimates {
             // A long tail of rare values hides from a sample, but not from the segments' own counts.
             fewest = Math.max(fewest, values * estimates.rows(base) / estimates.rows(origin.scan()));
             for (Partner partner : partners(plan, column, origin)) {
-                Range keys = bounds.column(partner.input, partner.column);
-                if (keys.low() instanceof Long low && keys.high() instanceof Long high) {
-                    rows = rows.within(partner.ownOrdinal, low, high);
-                }
                 if (partner.ownOrdinal == origin.ordinal()) {
                     values = Math.min(values, estimates.distinct(partner.input, List.of(partner.column)));
                 }
             }
             most *= values;
+            rows = reached(plan, column, origin, rows);
         }
         boolean shows = rows.count() >= ENOUGH_ROWS || rows.rate() == 1;
         double seen = shows ? rows.distinct(ordinals) : estimates.rows(base);

@@ -222,10 +222,10 @@ final class GroupBeforeJoin {
         return estimates.rows(join) >= estimates.rows(join.left()) * LEAST_SHARE_MATCHED;
     }
 
-    /** The guess for several keys errs far too high. So before many copies, only a key that is nearly unique by itself deters. */
+    /** Without samples, the guess for several keys errs far too high. So before many copies, only a key that is nearly unique by itself deters. */
     private boolean sparesCopies(Plan.Join join, List<Integer> keys) {
         double fewGroups = estimates.rows(join.left()) / LEAST_ROWS_PER_COPIED_GROUP;
-        if (copies(join) < MANY_COPIES) {
+        if (copies(join) < MANY_COPIES || estimates.hasSamples()) {
             return copies(join) > 1 && estimates.distinct(join.left(), keys) <= fewGroups;
         }
         return keys.stream().allMatch(key -> estimates.domain(join.left(), key) <= Math.max(MOST_GROUPS, fewGroups));
