@@ -174,7 +174,7 @@ public final class Handover {
             transport.execute(() -> {
                 roundPending.set(false);
                 node.helpers()
-                        .beginRound(remote.coordinators(), peer -> node.post().send(peer, new AskPace()));
+                        .beginRound(remote.coordinators(3 * Helpers.ROUND_NANOS / 2), peer -> node.post().send(peer, new AskPace()));
             });
         }
         if (wasSlow != node.pace().isSlow()) {

@@ -140,11 +140,12 @@ final class RemoteRuns {
         return runs.isEmpty();
     }
 
-    Set<Integer> coordinators() {
+    /** Of the runs that have lasted for so long. Most end before anyone need ask how their nodes fare. */
+Set<Integer> coordinators(long leastAgeNanos) {
         Set<Integer> nodes = new HashSet<>();
         for (RemoteRun run : runs.values()) {
-            if (!run.ended) {
-                nodes.add(run.coordinator);
+            if (!run.ended && run.ageNanos() >= leastAgeNanos) {
+nodes.add(run.coordinator);
             }
         }
         return nodes;

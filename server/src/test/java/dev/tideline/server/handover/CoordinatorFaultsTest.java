@@ -208,7 +208,7 @@ class CoordinatorFaultsTest {
 
         private void passRound() {
             runs.renewAll();
-            helpers.beginRound(runs.coordinators(), node -> {
+            helpers.beginRound(runs.coordinators(0), node -> {
                 if (stricken.get(node) != Mishap.DIES && stricken.get(node) != Mishap.FALLS_SILENT) {
                     helpers.heard(node, new TellPace(0, stricken.get(node) == Mishap.SLOWS, true));
                 }

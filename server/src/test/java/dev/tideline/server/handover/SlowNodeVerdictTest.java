@@ -56,7 +56,7 @@ class SlowNodeVerdictTest {
         assertThat(helpersOf(0, 5, 0b11111).hasAny(Set.of())).isFalse();
         Helpers helpers = helpersOf(0, 5, 0b10111);
         assertThat(helpers.next(Set.of())).hasValue(3);
-        for (int round = 0; round < 10; round++) {
+        for (int round = 0; round < 20; round++) {
             helpers.beginRound(Set.of(), _ -> {});
         }
         assertThat(helpers.hasAny(Set.of())).isFalse();
