@@ -172,7 +172,7 @@ public final class Node {
                 handover);
         handover.start(database::startOn, listener::isServing);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
-        readiness.watch(catalog, database);
+        readiness.watch(catalog, handover);
         listener.serve(database);
         new RetentionEnforcer(catalog, database).start();
         Thread.ofPlatform().name("old-views").daemon().start(() -> StoredViews.logThoseNotKept(catalog.local()));

@@ -1,5 +1,6 @@
 package dev.tideline.server;
 
+import dev.tideline.server.handover.Handover;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.columns.SqlException;
 import dev.tideline.server.session.Database;
@@ -16,20 +17,20 @@ final class Readiness {
 
     private final SqlListener listener;
     private volatile ReplicatedCatalog catalog;
-    private volatile Database database;
+    private volatile Handover handover;
 
     Readiness(SqlListener listener) {
         this.listener = listener;
     }
 
     /** Must be called before the listener serves. */
-    void watch(ReplicatedCatalog catalog, Database database) {
-        this.database = database;
+    void watch(ReplicatedCatalog catalog, Handover handover) {
+this.handover = handover;
         this.catalog = catalog;
     }
 
     boolean isReady() {
-        if (!listener.isServing() || database.standing().slow()) {
+        if (!listener.isServing() || handover.isSlowerThanOthers()) {
             return false;
         }
         try {

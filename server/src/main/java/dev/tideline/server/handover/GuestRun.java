@@ -1,5 +1,6 @@
 package dev.tideline.server.handover;
 
+import dev.tideline.server.handover.HandoverMessage.RunNotice;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.User.Role;
@@ -186,7 +187,7 @@ final class GuestRun implements Client {
 
     private void sendPage(byte[] messages) {
         awaitRoom();
-        sentBytes += messages.length;
+        
         send(new RunRows(messages));
     }
 
@@ -205,7 +206,15 @@ final class GuestRun implements Client {
         }
     }
 
-    private void send(RunEvent event) {
+    /** A later report will replace it, so it is dropped if the client is not reading. */
+private synchronized void report(RunEvent event) {
+if (sentBytes < allowedBytes) {
+send(event);
+}
+}
+
+private void send(RunEvent event) {
+sentBytes += event.bytes();
         if (!stopped && !node.post().send(gateway, new RunNews(start.run(), events++, event))) {
             stop();
         }
@@ -220,12 +229,12 @@ final class GuestRun implements Client {
 
     @Override
     public void progress(String sentence) {
-        send(new RunProgress(sentence));
+        report(new RunProgress(sentence));
     }
 
     @Override
     public void bounds(BoundsReport report) {
-        send(new RunBounds(report.json()));
+        report(new RunBounds(report.json()));
     }
 
     @Override
@@ -235,7 +244,7 @@ final class GuestRun implements Client {
 
     @Override
     public void notice(String message) {
-        throw new IllegalStateException("A read gives no notices");
+        send(new RunNotice(message));
     }
 
     @Override

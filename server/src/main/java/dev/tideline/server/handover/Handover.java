@@ -1,5 +1,6 @@
 package dev.tideline.server.handover;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.catalog.state.Member;
@@ -46,6 +47,7 @@ public final class Handover {
     private final GuestRuns guests;
     private final AtomicBoolean roundPending = new AtomicBoolean();
     private volatile List<String> others = List.of();
+private volatile boolean isCutOff;
 
     /** The folder is for temporary files. */
     public Handover(ReplicatedCatalog catalog, Storage storage, Path folder) {
@@ -63,8 +65,9 @@ public final class Handover {
                 new KeptSnapshots(self, catalog.localCopy(), storage::pinVersion, heapBytes / 32),
                 new SnapshotClaims(self, storage::pinVersion),
                 storage::pinVersion,
-                folder);
-        this.remote = new RemoteRuns(post, heapBytes / 16);
+new AtomicLong(heapBytes / 64),
+folder);
+        this.remote = new RemoteRuns(post, heapBytes / 8);
         this.guests = new GuestRuns(node);
     }
 
@@ -93,13 +96,17 @@ public final class Handover {
                 .map(read -> new MovableRead(node, remote, read, basis, caller).open(here));
     }
 
-    /** It is never slow on most nodes at once. */
-    public Standing standing() {
+    /** It is never so on most nodes at once. */
+public boolean isSlowerThanOthers() {
+return node.pace().isSlow() && node.helpers().isSlowerThanItsNeighbours();
+}
+
+public Standing standing() {
         // The identity is a part of the tickets' key, so clients get only half of its bits.
         return new Standing(
                 Long.hashCode(node.catalog().local().identity()),
                 others,
-                node.pace().isSlow() && node.helpers().isSlowerThanItsNeighbours());
+isCutOff || isSlowerThanOthers());
     }
 
     private void receive(int from, HandoverMessage message, OwnRun.OnBasis runs, BooleanSupplier isServing) {
@@ -125,7 +132,9 @@ public final class Handover {
                 .map(members::get)
                 .map(member -> new Address(member.host(), member.port() - Ports.TRANSPORT_OFFSET).toString())
                 .toList();
-        remote.renewAll();
+        List<Integer> voters = node.catalog().local().voters();
+isCutOff = 2 * voters.stream().filter(node.catalog()::isUp).count() <= voters.size();
+remote.renewAll();
         guests.tick();
         node.claims().tick((keeper, versions) -> node.post().send(keeper, new KeepVersions(versions)));
         node.kept().tick();

@@ -1,5 +1,6 @@
 package dev.tideline.server.handover;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.ReadBasis;
@@ -11,6 +12,7 @@ import java.util.function.LongFunction;
  * What all of a node's moving reads share.
  *
  * @param pin keeps a version's files, and gives what lets them go
+  * @param spareBytes what reads may still keep of the rows that they have sent
  * @param folder for the fingerprints of very many rows
  */
 record HandoverNode(
@@ -21,7 +23,8 @@ record HandoverNode(
         KeptSnapshots kept,
         SnapshotClaims claims,
         LongFunction<Runnable> pin,
-        Path folder) {
+        AtomicLong spareBytes,
+ Path folder) {
     interface Post {
         /** False if the message was dropped. */
         boolean send(int node, HandoverMessage message);

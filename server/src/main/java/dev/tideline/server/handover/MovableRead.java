@@ -131,8 +131,9 @@ final class MovableRead {
 
     private @Nullable Batch keep(@Nullable Batch batch) {
         if (batch != null && mayLeave) {
-            givenBytes += Batches.bytes(batch) + batch.size() + BYTES_PER_BATCH;
-            if (givenBytes > MOST_KEPT_BYTES) {
+            long bytes = Batches.bytes(batch) + batch.size() + BYTES_PER_BATCH;
+givenBytes += bytes;
+if (node.spareBytes().addAndGet(-bytes) < 0 || givenBytes > MOST_KEPT_BYTES) {
                 stay();
             } else {
                 given.add(Batches.trimmed(batch));
@@ -143,7 +144,7 @@ final class MovableRead {
 
     private void stay() {
         mayLeave = false;
-        given.clear();
+        forgetGiven();
         if (claim != null && !ticket.isSigned()) {
             claim.close();
         }
@@ -158,21 +159,28 @@ final class MovableRead {
                 page -> EncodedRows.admitted(page, delivered));
         given.forEach(pages::write);
         pages.flush();
-        given.clear();
+        forgetGiven();
         return delivered;
+    }
+
+    private void forgetGiven() {
+        given.clear();
+        node.spareBytes().addAndGet(givenBytes);
+        givenBytes = 0;
     }
 
     private boolean shouldLeave() {
         long version = ticket.basis().version();
         return mayLeave
                 && MovePolicy.leavesSlowNode(node.pace().slowForNanos(), System.nanoTime() - startedNanos)
-                && node.helpers().hasAny(Set.of())
+                && runs.hasRoom()
+&& node.helpers().hasAny(Set.of())
                 && (own == null || version == ReadBasis.LATEST || node.kept().has(version))
                 && (given.isEmpty() || own == null || own.recurrence().isSure());
     }
 
     private void close() {
-        given.clear();
+        forgetGiven();
         if (own != null) {
             own.close();
         }

@@ -1,5 +1,6 @@
 package dev.tideline.server.handover;
 
+import dev.tideline.server.handover.HandoverMessage.RunNotice;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tideline.columns.Batch;
@@ -100,7 +101,7 @@ final class RelayedRead implements AutoCloseable {
                     }
                     case RunFailed failed -> throw error(failed);
                     case RunLost _, RunDeclined _ -> move(rows);
-                    case RunOpened _, RunProgress _, RunBounds _ -> {}
+                    case RunOpened _, RunNotice _, RunProgress _, RunBounds _ -> {}
                 }
             }
             if (batch.size() > 0) {
@@ -197,7 +198,8 @@ final class RelayedRead implements AutoCloseable {
             patience = Duration.ZERO;
             switch (event) {
                 case null -> patience = caller.interruption().beforeWaiting();
-                case RunProgress(String sentence) -> caller.client().progress(sentence);
+                case RunNotice(String message) -> caller.client().notice(message);
+case RunProgress(String sentence) -> caller.client().progress(sentence);
                 case RunBounds(String json) -> caller.client().bounds(BoundsReport.parse(json));
                 case RunLost _ -> {
                     countLoss();

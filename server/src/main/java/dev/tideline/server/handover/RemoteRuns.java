@@ -28,6 +28,9 @@ final class RemoteRuns {
     private static final long SMALLEST_WINDOW_BYTES = 64 << 10;
     private static final long LARGEST_WINDOW_BYTES = 4 << 20;
 
+/** Its smallest window, a page beyond that, and its fingerprints. */
+private static final long BYTES_PER_RUN = 1 << 20;
+
     final class RemoteRun implements AutoCloseable {
         final int coordinator;
         private final long id = nextId.getAndIncrement();
@@ -63,8 +66,8 @@ final class RemoteRuns {
         RunEvent poll(Duration patience) {
             try {
                 RunEvent event = events.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
-                if (event instanceof RunRows(byte[] messages)) {
-                    takenBytes += messages.length;
+                if (event != null) {
+takenBytes += event.bytes();
                     if (!ended && allowedBytes - takenBytes < windowBytes() / 2) {
                         allowedBytes = takenBytes + windowBytes();
                         renew();
@@ -136,7 +139,11 @@ final class RemoteRuns {
         runs.values().forEach(RemoteRun::renew);
     }
 
-    boolean isEmpty() {
+    boolean hasRoom() {
+return runs.size() < mostBytes / BYTES_PER_RUN;
+}
+
+boolean isEmpty() {
         return runs.isEmpty();
     }
 
@@ -153,6 +160,6 @@ nodes.add(run.coordinator);
 
     /** Earlier runs keep the larger windows that they were given, so each gets only a part of its share. */
     private long windowBytes() {
-        return Math.clamp(mostBytes / 4 / (runs.size() + 1), SMALLEST_WINDOW_BYTES, LARGEST_WINDOW_BYTES);
+        return Math.clamp(mostBytes / 8 / (runs.size() + 1), SMALLEST_WINDOW_BYTES, LARGEST_WINDOW_BYTES);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tideline.server.handover;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -114,7 +115,7 @@ class CoordinatorFaultsTest {
         private final Map<Integer, Mishap> stricken = new HashMap<>();
         private final OwnPace pace = new OwnPace(1);
         private final Helpers helpers = new Helpers(0, pace);
-        private final RemoteRuns runs = new RemoteRuns(this::send, 1 << 20);
+        private final RemoteRuns runs = new RemoteRuns(this::send, 1 << 24);
         private int started;
 
         World(Recurrence recurrence, Mishap mishap, List<Integer> messagesBeforeMishap) {
@@ -135,7 +136,7 @@ class CoordinatorFaultsTest {
                     (_, method, _) -> method.getName().equals("self") ? (Object) 0 : (Object) true);
             var kept = new KeptSnapshots(0, new LocalCatalog(Bookmark.NONE), _ -> () -> {}, 0);
             var claims = new SnapshotClaims(0, _ -> () -> {});
-            var node = new HandoverNode(catalog, this::send, pace, helpers, kept, claims, _ -> () -> {}, folder);
+            var node = new HandoverNode(catalog, this::send, pace, helpers, kept, claims, _ -> () -> {}, new AtomicLong(), folder);
             var read = new MovableRead(
                     node,
                     runs,
