@@ -53,7 +53,7 @@ final class NodeDialer {
     WireConnection any(String lost, Memento.NodeNews news) throws SQLException {
         List<String> candidates = new ArrayList<>(soundFirst(others(lost, news)));
         candidates.add(lost);
-        return race(candidates, HEAD_START, StreamingClient.BRIEFLY, found -> found.cluster() == news.cluster());
+        return race(candidates, HEAD_START, StreamingClient.BRIEFLY, found -> isSuccessor(found, news, true));
     }
 
     /** In place of one that is slow or silent. */
@@ -65,10 +65,14 @@ final class NodeDialer {
                 candidates,
                 HEAD_START,
                 LOOKING_FOR_BETTER,
-                found -> found.cluster() == news.cluster() && !found.slow());
+                found -> isSuccessor(found, news, false));
     }
 
-    private List<String> soundFirst(List<String> candidates) {
+    private static boolean isSuccessor(WireConnection found, Memento.NodeNews earlier, boolean mayBeSlow) {
+return found.news().filter(news -> news.cluster() == earlier.cluster() && (mayBeSlow || !news.slow())).isPresent();
+}
+
+private List<String> soundFirst(List<String> candidates) {
         Set<String> troubled = candidates.stream().filter(pulses::isTroubled).collect(Collectors.toSet());
         return candidates.stream()
                 .sorted(Comparator.comparing(troubled::contains))
@@ -103,7 +107,7 @@ final class NodeDialer {
 
     /** Each is tried when the one before has failed, or has had its head start. The first that suits wins. */
     private WireConnection race(
-            List<String> candidates, Duration headStart, Duration patience, Predicate<Memento.NodeNews> suits)
+            List<String> candidates, Duration headStart, Duration patience, Predicate<WireConnection> suits)
             throws SQLException {
         if (candidates.isEmpty()) {
             throw new SQLException("There is no other node to try.", "08001");
@@ -142,9 +146,9 @@ final class NodeDialer {
         return found;
     }
 
-    private WireConnection dial(String url, Duration patience, Predicate<Memento.NodeNews> suits) throws SQLException {
+    private WireConnection dial(String url, Duration patience, Predicate<WireConnection> suits) throws SQLException {
         WireConnection connection = new WireConnection(url, patience, startup);
-        if (!suits.test(connection.news().orElse(new Memento.NodeNews(0, List.of(), true)))) {
+        if (!suits.test(connection)) {
             connection.close();
             throw new SQLException(Connections.address(url) + " is slow, or belongs to another cluster.", "08001");
         }

@@ -1,5 +1,7 @@
 package dev.tideline.cli.client;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.resume.DeliveredRows;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplySoFar implements AutoCloseable {
     private static final Path FOLDER = Path.of(System.getProperty("java.io.tmpdir"));
+private static final long MOST_FIRST_BYTES = 1 << 20;
+private static final int BYTES_PER_ROW = 24;
 
     /** Messages other than rows and notices: those passed on, and those that the current node has sent. */
     private int framesPassed;
@@ -30,10 +34,15 @@ final class ReplySoFar implements AutoCloseable {
 
     private int endsSeen;
     private boolean hasFailed;
-    private Memento.@Nullable ReadBegun read;
+    private @Nullable WireMessage ticket;
 
-    /** Of the first result that has not ended. Null until it has a row. */
-    private @Nullable DeliveredRows rows;
+    /** Of the first result that has not ended, while they are few. Most results need never be fingerprinted. */
+private final List<byte[]> firstRows = new ArrayList<>();
+
+private long firstBytes;
+
+/** Likewise, once they are many, or their node has been left. */
+private @Nullable DeliveredRows rows;
 
     private char rowType = 'D';
 
@@ -42,6 +51,10 @@ final class ReplySoFar implements AutoCloseable {
         return switch (message.type()) {
             case 'D', 'd' -> endsSeen == endsPassed && admitRow(message);
             case 'N', 'S', 'A' -> true;
+case Memento.TICKET_TYPE -> {
+ticket = !hasRows() && endsSeen == endsPassed ? message : ticket;
+yield false;
+}
             case 'E' -> {
                 hasFailed = true;
                 yield true;
@@ -50,11 +63,7 @@ final class ReplySoFar implements AutoCloseable {
         };
     }
 
-    void begun(Memento.ReadBegun latest) {
-        if (rows == null && endsSeen == endsPassed) {
-            read = latest;
-        }
-    }
+    
 
     /** A row that was held back and may now go, or null. Take them all before the next message. */
     @Nullable
@@ -65,12 +74,12 @@ final class ReplySoFar implements AutoCloseable {
 
     /** @param isComplete whether nothing more can be added to the request */
     boolean canGoOn(OpenRequest.Content request, boolean isComplete) {
-        boolean hasShownNothing = rows == null && endsPassed == 0;
+        boolean hasShownNothing = !hasRows() && endsPassed == 0;
         return !hasFailed && (hasShownNothing || (request.queries() <= 1 && isComplete && !request.takesSomeRows()));
     }
 
     boolean isSureToResume() {
-        return rows == null || rows.isSureToResume();
+        return !hasRows() || fingerprinted().isSureToResume();
     }
 
     /** Returns the ticket that the next node needs. If no rows are to be matched, any later snapshot will do. */
@@ -78,16 +87,18 @@ final class ReplySoFar implements AutoCloseable {
         framesSeen = 0;
         digestSeen = 0;
         endsSeen = 0;
-        if (rows == null) {
-            read = null;
-            return Optional.empty();
-        }
-        rows.startOver();
-        return Optional.ofNullable(read).map(Memento::message);
+        if (!hasRows()) {
+ticket = null;
+return Optional.empty();
+}
+fingerprinted().startOver();
+return read().map(Memento::message);
     }
 
     @Override
     public void close() {
+firstRows.clear();
+firstBytes = 0;
         if (rows != null) {
             rows.close();
             rows = null;
@@ -95,12 +106,34 @@ final class ReplySoFar implements AutoCloseable {
     }
 
     private boolean admitRow(WireMessage row) {
-        if (rows == null) {
-            rows = new DeliveredRows(read == null ? Recurrence.MAYBE_SAME_START : read.recurrence(), FOLDER);
-            rowType = row.type();
-        }
-        return rows.admit(row.body(), 0, row.body().length);
-    }
+        rowType = row.type();
+if (rows == null && firstBytes + row.body().length < MOST_FIRST_BYTES) {
+firstRows.add(row.body());
+firstBytes += row.body().length + BYTES_PER_ROW;
+return true;
+}
+return fingerprinted().admit(row.body(), 0, row.body().length);
+}
+
+private boolean hasRows() {
+return rows != null || !firstRows.isEmpty();
+}
+
+/** Without a ticket, the next run reads a later snapshot, and will do only if it begins alike. */
+private DeliveredRows fingerprinted() {
+if (rows == null) {
+rows = new DeliveredRows(read().map(Memento.ReadBegun::recurrence).orElse(Recurrence.MAYBE_SAME_START), FOLDER);
+for (byte[] row : firstRows) {
+rows.admit(row, 0, row.length);
+}
+firstRows.clear();
+}
+return rows;
+}
+
+private Optional<Memento.ReadBegun> read() {
+return Optional.ofNullable(ticket).map(Memento::read).map(Memento.ReadBegun.class::cast);
+}
 
     private boolean admitFrame(WireMessage frame) {
         boolean endsResult = frame.type() == 'C' || frame.type() == 'c' || frame.type() == 's';
@@ -120,7 +153,7 @@ final class ReplySoFar implements AutoCloseable {
                 rows.finish();
             }
             close();
-            read = null;
+ticket = null;
         }
         framesPassed = framesSeen;
         digestPassed = digestSeen;

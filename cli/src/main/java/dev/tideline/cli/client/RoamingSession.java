@@ -204,12 +204,9 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
 
     private boolean isForClient(WireMessage message) {
         if (message.type() == Memento.TYPE) {
-            switch (Memento.read(message)) {
-                case Memento.ReadBegun read -> reply.begun(read);
-                case Memento other -> mementos.hear(other);
-            }
-            return false;
-        }
+mementos.hear(message);
+return false;
+}
         if (message.type() != 'Z') {
             return reply.admit(message);
         }

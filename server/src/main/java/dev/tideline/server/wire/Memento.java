@@ -20,7 +20,15 @@ public sealed interface Memento {
     /** The message's type, in both directions. */
     char TYPE = 'm';
 
-    Codec<Memento> CODEC = Codec.of(Memento.class);
+    /** That of a {@link ReadBegun} from a node, so that a client need decode nothing until a node fails. */
+char TICKET_TYPE = 'k';
+
+/** Apart, since making it takes a tenth of a second that a short command can do without. */
+final class Coding {
+private static final Codec<Memento> CODEC = Codec.of(Memento.class);
+
+private Coding() {}
+}
 
     /**
      * The node's own news, before the first ReadyForQuery and before any other when it has changed.
@@ -63,7 +71,7 @@ public sealed interface Memento {
 
     static Memento read(WireMessage message) {
         try {
-            Memento memento = CODEC.decode(message.body());
+            Memento memento = Coding.CODEC.decode(message.body());
             if (memento != null) {
                 return memento;
             }
@@ -74,10 +82,10 @@ public sealed interface Memento {
     }
 
     default WireMessage message() {
-        return new WireMessage(TYPE, CODEC.encode(this));
+        return new WireMessage(TYPE, Coding.CODEC.encode(this));
     }
 
     default void write(MessageWriter out) {
-        out.begin(TYPE).bytes(CODEC.encode(this)).end();
+        out.begin(this instanceof ReadBegun ? TICKET_TYPE : TYPE).bytes(Coding.CODEC.encode(this)).end();
     }
 }
