@@ -96,6 +96,9 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Why nodes of several cores stand idle](idle-cores.md): the collector on two cores, options that did not help three, and a slow disk that did not show.
 
 ### Keeping data
+- [One segment format](segment-format-2.md): five features agreed on it before any was built.
+- [Reading by block](reading-by-block.md): compressed text, indexes, and a checksum of values that no new zstd can change.
+- [Keeping states](keeping-states.md): keys by reflection, splits that go home, and a planted fault that was not caught.
 - [ALTER TABLE without rewriting a row](altering-without-rewriting.md): a file's width is its version, so no writer or merge conflicts.
 - [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
 - [Races inside Ratis](races-inside-ratis.md): a vote in the middle of an append, and snapshots that overtake writes.

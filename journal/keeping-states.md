@@ -1,0 +1,52 @@
+# Keeping states: never computing a segment twice
+
+2027-01-08
+
+## The problem
+Half of a working day's queries are dashboards: an earlier query again, often with its dates moved. Each read all its rows again. A split already had to give the same result on any node, and merges are
+proved, so a worker can keep a split's result and the ledger need not know.
+
+## The key
+A wrong hit is a silently wrong answer, and masks, defaults and widened columns were all being added to plans and splits on the same day.
+
+| option | verdict |
+|---|---|
+| List what matters: ordinals, expressions, aggregates | Whoever adds a field must remember the list. |
+| Rebuild the job without what does not matter, and encode that | Records here keep shorter constructors when they grow, so the rebuilding would go on compiling and drop the new field. |
+| Walk the records by reflection, and list what does *not* matter (chosen) | A forgotten field costs a miss. A value that cannot be looked into turns reuse off for the job. |
+
+Broadcast rows arrive in another order each time, so they are hashed as a bag, by two sums with secret seeds. A public hash would let a reader write `VALUES` that pass for someone else's rows.
+
+The fuzzer keeps a query's states, changes the database, and asks the query and a near twin with reuse on and off. With one part left out of the key it noticed after this many rounds:
+a literal's value 7, a function 181, the scanned columns 21, an aggregate 27, a defined aggregate's body 52, the open conjuncts 7, the broadcast rows 170, the deleted rows 1.
+**It did not notice a key without the row range.** Its segments have three stripes, which go to three different replicas. That fault is now planted as the whole split.
+
+## Where splits go
+Dealing to the lightest replica moved half of the splits whenever rows were added: a spike still read 70 of 136 MB. A plain rendezvous hash is stable, but leaves a few splits uneven, and the first
+portion takes a small share whole, so nothing evens it out. So the hash orders a segment's replicas, its stripes take turns at that order, and a share over 9/8 of the mean passes splits on.
+
+A node with only hits finishes in microseconds, and would take over the others' shares, all of them misses there. So a worker does its hits first, and says when most are hits. Every node then gets its
+whole share at once, and what is recalled from the end of a queue is misses. The word rides on the message that asks for more work.
+
+## When a state is kept
+A grouped sum over 32 million rows, with no cache, read 137 MB. Megabytes, on five nodes that shared three busy cores:
+
+| | its second run | after 1% more rows | the second of three moved ranges | the third |
+|---|--:|--:|--:|--:|
+| no reuse | 137 | 139 | 89 | 89 |
+| kept at second sight | 137 | 8.2 | 89 | 9.6 |
+| and at first sight if tiny (chosen) | 5.7 to 12.9 | 9.9 | 16 to 19 | 7.2 |
+
+The first design followed the usual advice, and admitted nothing at first sight. But a worker that merges into few groups has each split's state at hand anyway, so keeping it is one small copy. Those states do
+not go to disk until they have been used, so ad hoc queries write nothing.
+
+What is still read after new rows is the new rows (1.4 MB), the tail of each partition that compaction merged them into (2 to 7 MB), and splits that another replica took over last time.
+A merged segment could inherit its parts' states. Keying by the chunks' checksums would do that for free, but a block's checksum has 32 bits, and erasure finds states by their segment.
+
+BOXFIGURES
+
+## What was left out
+- States do not survive a restart. That alone keeps them from outliving a build, zone rules or a catalog that went back.
+- States that were joined with broadcast rows stay in memory, since erasing those rows would not reach another table's files.
+- Splits that span a partition are not kept: any commit spoils them.
+- A node with only misses looks slow beside nodes with only hits, and may be hedged. The budget for second attempts bounds that.
