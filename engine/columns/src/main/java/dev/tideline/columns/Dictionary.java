@@ -12,6 +12,9 @@ public final class Dictionary {
     /** Hashing an entry out of order costs about as much as hashing this many in order. */
     private static final int ENTRIES_PER_LONE_HASH = 4;
 
+    /** Likewise for only reading it. */
+    private static final int ENTRIES_PER_LONE_LOOK = 16;
+
     // Both null if the entries are numbers.
     private final byte[] bytes;
     private final int[] offsets;
@@ -28,6 +31,9 @@ public final class Dictionary {
 
     /** Threads may lose one another's counts, which only puts the hashing off. */
     private long hashesAsked;
+
+    /** Null until it has been looked into. Any thread may do that. */
+    private Boolean isAscii;
 
     public Dictionary(byte[] bytes, int[] offsets, int size) {
         this.bytes = bytes;
@@ -91,15 +97,13 @@ public final class Dictionary {
      * a table's lookup and a shuffle's choice of a reducer read no text.
      */
     public void hash(int[] codes, int count, long[] out) {
-        byte[] bytes = bytes();
-        int[] offsets = offsets();
         long[] all = hashes;
         if (all == null && (hashesAsked += count) * ENTRIES_PER_LONE_HASH >= size) {
             all = hashes = hashAll();
         }
         if (all == null) {
             for (int i = 0; i < count; i++) {
-                out[i] = RowHash.ofBytes(bytes, offsets[codes[i]], offsets[codes[i] + 1]);
+                out[i] = hash(codes[i]);
             }
         } else {
             for (int i = 0; i < count; i++) {
@@ -108,12 +112,24 @@ public final class Dictionary {
         }
     }
 
+    /** Whether each character of each entry is known to be one byte. It finds out if so many rows are enough to pay for that. */
+    public boolean isAscii(int rows) {
+        Boolean known = isAscii;
+        if (known == null && (long) rows * ENTRIES_PER_LONE_LOOK >= size) {
+            known = isAscii = TextView.isAscii(bytes(), offsets()[0], offsets()[size]);
+        }
+        return known != null && known;
+    }
+
+    /** Of one entry, worked out afresh. */
+    public long hash(int code) {
+        return RowHash.ofBytes(bytes(), offsets()[code], offsets()[code + 1]);
+    }
+
     private long[] hashAll() {
-        byte[] bytes = bytes();
-        int[] offsets = offsets();
         long[] all = new long[size];
         for (int code = 0; code < size; code++) {
-            all[code] = RowHash.ofBytes(bytes, offsets[code], offsets[code + 1]);
+            all[code] = hash(code);
         }
         return all;
     }

@@ -42,20 +42,25 @@ final class Hedging {
     private Set<Integer> stuttering = Set.of();
     private long mostFinishedAt = NOT_YET;
 
+    /** Among many nodes, a reducer is held up by its bursts of fetches, which its weight does not show. */
+    private final long burstNanos;
+
     Hedging(
             JobId id,
             Job job,
             Attempts attempts,
-            JobRegistry jobRegistry,
+            NodeHealth health,
+            Tempo tempo,
             AwakeClock clock,
             StageScheduler.Client client) {
         this.id = id;
         this.job = job;
         this.attempts = attempts;
-        this.health = jobRegistry.health();
+        this.health = health;
         this.clock = clock;
-        this.tempo = Tempo.of(jobRegistry.host());
+        this.tempo = tempo;
         this.client = client;
+        this.burstNanos = job.fragment().table().isPresent() ? 0 : tempo.slackNanos();
     }
 
     /** Call at every tick. While first attempts remain and nodes are busy with them, nobody is free to redo anything. */
@@ -71,7 +76,7 @@ final class Hedging {
             }
             keepAsking(node, now);
             long owed = attempts.weightOwedBy(node);
-            long slack = Math.max(SLACK, client.leastPatienceNanos());
+            long slack = Math.max(SLACK + burstNanos, client.leastPatienceNanos());
             if ((lateness.isSilent(node, owed, slack) && (allHandedOut || mostFinishedAt != NOT_YET))
                     || (isLate && lateness.isLeftBehind(node, owed, attempts.assignees(), mostFinishedAt, slack))) {
                 hedgeIfWorthwhile(node, lateness);
@@ -89,7 +94,9 @@ final class Hedging {
             return false;
         }
         for (NodeProgress node : attempts.assignees()) {
-            if (node.sequence > 0 && node.node != id.coordinator()) {
+            // In a crowd every node coordinates, and would keep pinging its whole cell.
+            boolean isWorthWatching = tempo == Tempo.CROWDED ? node.pingedAt != NOT_YET : node.sequence > 0;
+            if (isWorthWatching && node.node != id.coordinator()) {
                 health.watch(node.node, age);
             }
         }
@@ -181,7 +188,7 @@ final class Hedging {
 
     /** With a large portion it may not be due for long. But if it is silent, idle nodes need not wait for that. */
     private boolean isAwaited(NodeProgress node, long now) {
-        return now > LEAST_AGE_TO_ASK_EARLY && mostFinishedAt != NOT_YET && !node.owed.isEmpty();
+        return now > LEAST_AGE_TO_ASK_EARLY && mostFinishedAt <= now - tempo.slackNanos() && !node.owed.isEmpty();
     }
 
     private void keepAsking(NodeProgress node, long now) {

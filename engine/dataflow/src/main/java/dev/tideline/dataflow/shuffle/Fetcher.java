@@ -5,7 +5,6 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.host.Host;
-import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Message.Fetched.Part;
 import dev.tideline.dataflow.protocol.QueryId;
@@ -116,7 +115,7 @@ public final class Fetcher {
         this.requests = requests;
         this.host = requests.post().host();
         this.query = query;
-        this.firstPatience = FIRST_PATIENCE + Tempo.of(host).slackNanos();
+        this.firstPatience = FIRST_PATIENCE + requests.tempo().slackNanos();
         this.giveUpNanos = Math.clamp(queryAgeNanos / 2, LEAST_GIVE_UP, MOST_GIVE_UP);
         this.input = input;
         this.client = client;

@@ -15,6 +15,7 @@ import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.ProcessorMeter;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Errors;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
@@ -74,7 +75,7 @@ final class TaskQueue {
     private final AtomicLong nextPieceId;
 
     private final AtomicInteger running = new AtomicInteger();
-    private final Object building = new Object();
+    private final WaitingCrew building = new WaitingCrew();
     private final SegmentSource segments;
     private volatile Fragment fragment;
     private volatile Reuse reuse;
@@ -129,6 +130,7 @@ final class TaskQueue {
     }
 
     synchronized void add(Message.Assign assign) {
+        List<SplitData> work = assign.allWork();
         rollCall |= assign.rollCall();
         if (assign.sequence() > sequence) {
             sequence = assign.sequence();
@@ -136,16 +138,15 @@ final class TaskQueue {
         }
         for (int i = 0; i < assign.splits().length; i++) {
             int split = assign.splits()[i];
-            queuedWeight += assign.work().get(i).weight();
-            switch (assign.work().get(i)) {
+            queuedWeight += work.get(i).weight();
+            switch (work.get(i)) {
                 case SplitData.Scan _, SplitData.Sourced _, SplitData.Inline _ ->
-                    enqueue(new Task(split, assign.work().get(i), assign.apart(), null));
-                case SplitData.Buckets _, SplitData.Ranges _ ->
-                    fetches.add(split, assign.work().get(i), assign.apart());
+                    enqueue(new Task(split, work.get(i), assign.apart(), null));
+                case SplitData.Buckets _, SplitData.Ranges _ -> fetches.add(split, work.get(i), assign.apart());
             }
         }
         // Asking early keeps the queue from running dry while the answer travels.
-        reportBelowWeight = Math.max(queuedWeight / 3, weightToFetchAhead(assign.work()));
+        reportBelowWeight = Math.max(queuedWeight / 3, weightToFetchAhead(work));
         bytesSinceAsked = 0;
     }
 
@@ -183,6 +184,10 @@ final class TaskQueue {
     /** Since when some core has had no task of this job. The future, if all have one. */
     synchronized long idleSince() {
         return idleDrivers.isEmpty() ? Long.MAX_VALUE : idleSince;
+    }
+
+    Tempo tempo() {
+        return siblings.tempo();
     }
 
     long ageNanos() {
@@ -244,18 +249,18 @@ final class TaskQueue {
                 sink::finish);
     }
 
-    /** Built by the first driver to need it, off the control thread. */
+    /** Built by the first driver to need it, with the help of any others that do, off the control thread. */
     Fragment fragment() {
         if (fragment == null) {
-            synchronized (building) {
+            building.lead(() -> {
                 if (fragment == null) {
                     // Broadcast rows stay here both encoded and decoded.
                     budget.reserve(2L * definition.length);
                     Job job = Outbox.JOBS.decode(definition);
                     reuse = new Reuse(job, segments);
-                    fragment = new Fragment(job, budget);
+                    fragment = new Fragment(job, budget, building);
                 }
-            }
+            });
         }
         return fragment;
     }
