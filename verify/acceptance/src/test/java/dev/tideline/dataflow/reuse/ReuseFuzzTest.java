@@ -108,6 +108,7 @@ class ReuseFuzzTest {
     private static Optional<String> firstDifference(long firstSeed, int seeds) throws SQLException {
         for (long seed = firstSeed; seed < firstSeed + seeds; seed++) {
             Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+            run("SET tideline.task_failure_rate = " + (seed % 5 == 0 ? 0.2 : 0));
             NearQueries first = NearQueries.any(random);
             run("SET TIME ZONE '" + first.zone() + "'");
             answer(first.sql(), true);
