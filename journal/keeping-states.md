@@ -25,6 +25,9 @@ a literal's value 7, a function 181, the scanned columns 21, an aggregate 27, a 
 Dealing to the lightest replica moved half of the splits whenever rows were added: a spike still read 70 of 136 MB. A plain rendezvous hash is stable, but leaves a few splits uneven, and the first
 portion takes a small share whole, so nothing evens it out. So the hash orders a segment's replicas, its stripes take turns at that order, and a share over 9/8 of the mean passes splits on.
 
+At first every scan's split had a home. Two simulations, whose segments have at most 512 rows, then failed: a small table's split went to a paused node with hedging off, and one of 54 slow-node trials cost
+1.53 times a healthy run, where the worst had been 1.36. The means of the three queries moved both ways. Splits too small to have states are now dealt as before, so those simulations do not try homes at all.
+
 A node with only hits finishes in microseconds, and would take over the others' shares, all of them misses there. So a worker does its hits first, and says when most are hits. Every node then gets its
 whole share at once, and what is recalled from the end of a queue is misses. The word rides on the message that asks for more work.
 

@@ -18,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * fields, and is never held while the disk is used.
  */
 public final class KeptStates {
-    public static final KeptStates NONE = new KeptStates(new Limits(0, 0, Integer.MAX_VALUE), null);
+    public static final KeptStates NONE = new KeptStates(new Limits(0, 0), null);
 
-    /** Fewer rows than {@code leastRows} are as quickly read again. */
-    public record Limits(long memoryBytes, long diskBytes, int leastRows) {
+    /** Fewer rows are as quickly read again. */
+    public static final int LEAST_ROWS = 4096;
+
+    public record Limits(long memoryBytes, long diskBytes) {
         public static Limits forHeap(long heapBytes) {
-            return new Limits(heapBytes / 32, 2 * heapBytes, 4096);
+            return new Limits(heapBytes / 32, 2 * heapBytes);
         }
     }
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class KeptStatesTest {
-    private static final KeptStates.Limits LIMITS = new KeptStates.Limits(100_000, 500_000, 1);
+    private static final KeptStates.Limits LIMITS = new KeptStates.Limits(100_000, 500_000);
 
     private final Queue<Runnable> writes = new ArrayDeque<>();
 

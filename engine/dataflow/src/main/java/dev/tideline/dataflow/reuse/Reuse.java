@@ -148,7 +148,7 @@ public final class Reuse {
                 || !(work instanceof SplitData.Scan split)
                 || split.morsels().size() != 1
                 || !split.partners().isEmpty()
-                || split.storedRows() < states.limits().leastRows()) {
+                || split.storedRows() < KeptStates.LEAST_ROWS) {
             return Slot.NONE;
         }
         StateKeys known = keys;

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.schedule;
 
+import dev.tideline.columns.kept.KeptStates;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.chunk.Chunk;
 import dev.tideline.dataflow.protocol.Split;
@@ -17,10 +18,11 @@ import java.util.List;
 final class Homes {
     private Homes() {}
 
+    /** A tiny split has no state and few bytes, so it is better used to even out the shares. */
     static boolean applyTo(Split split) {
         return split.work() instanceof SplitData.Scan scan
                 && scan.morsels().size() == 1
-                && scan.neighbours().isEmpty();
+                && scan.neighbours().isEmpty() && scan.storedRows() >= KeptStates.LEAST_ROWS;
     }
 
     /** Its replicas, home first. */
