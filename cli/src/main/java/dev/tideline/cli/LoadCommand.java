@@ -1,5 +1,6 @@
 package dev.tideline.cli;
 
+import dev.tideline.cli.files.NewTable;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.files.DataFiles;
 import dev.tideline.cli.files.DataFolders;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "load",
         sortOptions = false,
-        description = "Loads Parquet or CSV files as one atomic commit. Exit code 0 means saved.")
+        description = "Loads Parquet, CSV or JSON files as one atomic commit. Exit code 0 means saved.")
 final class LoadCommand implements Callable<Integer> {
     @Mixin
     private Nodes nodes;
@@ -43,6 +44,9 @@ final class LoadCommand implements Callable<Integer> {
             paramLabel = "ID",
             description = "Commits at most once under this id, so the command can be repeated.")
     private String loadId;
+
+    @Option(names = "--create", description = "Makes the table from the files' columns, unless it exists.")
+    private boolean creates;
 
     @Mixin
     private ReadOptions options;
@@ -71,6 +75,11 @@ final class LoadCommand implements Callable<Integer> {
         Loader.Receipt receipt;
         try (LiveLine live = new LiveLine(() -> status)) {
             Loader loader = new Loader(nodes.urls(), retry -> live.above(() -> System.err.println(retry))).withPeers();
+            if (creates && !loader.exists(table)) {
+                status = "finding the columns' types";
+                String definition = loader.create(table, NewTable.columns(files, options));
+                live.above(() -> System.out.printf("Created %s %s.%n", table, definition));
+            }
             List<Column> columns = loader.columns(table);
             options.useDefaults(loader.defaults(table));
             receipt = loader.load(table, columns, Optional.ofNullable(loadId), out -> send(files, columns, out));

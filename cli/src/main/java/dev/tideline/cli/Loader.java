@@ -1,5 +1,7 @@
 package dev.tideline.cli;
 
+import java.util.stream.Collectors;
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
@@ -123,6 +125,32 @@ public final class Loader {
                     }
                 }
                 return values;
+            }
+        });
+    }
+
+    boolean exists(String table) throws SQLException, IOException {
+        try {
+            return !columns(table).isEmpty();
+        } catch (SQLException e) {
+            if (SqlState.UNDEFINED_TABLE.code().equals(e.getSQLState())) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    /** Makes the table unless it is there, and gives its columns as SQL. */
+    String create(String table, List<Column> columns) throws SQLException, IOException {
+        String definition = columns.stream()
+                .map(column -> QuotingFunctions.name(column.name()) + " " + column.type())
+                .collect(Collectors.joining(", ", "(", ")"));
+        return persistently(url -> {
+            try (Connection connection = Connections.open(url);
+                    Statement statement = connection.createStatement()) {
+                statement.setEscapeProcessing(false);
+                statement.execute("CREATE TABLE IF NOT EXISTS " + quoted(table) + " " + definition);
+                return definition;
             }
         });
     }

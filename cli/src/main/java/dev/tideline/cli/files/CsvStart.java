@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 
 /** Decides from a CSV file's first line whether it is a header, and what separates its fields. Where it cannot tell, it asks. */
 final class CsvStart {
-    private static final String USUAL_DELIMITERS = ",;\t|";
+    static final String USUAL_DELIMITERS = ",;\t|";
 
     /** How far below a title to look for the header, to say how many lines to skip. */
     private static final int MAX_TITLE_LINES = 30;
@@ -104,6 +104,8 @@ final class CsvStart {
         List<Column> inOrder = columns.inOrder(line.fields().size());
         return IntStream.range(0, Math.min(inOrder.size(), line.fields().size()))
                 .filter(field -> inOrder.get(field).type().kind() != Type.Kind.TEXT)
+ // Any word spells some bytes.
+ .filter(field -> inOrder.get(field).type().kind() != Type.Kind.BYTEA)
                 .anyMatch(field -> new TextValues(inOrder.get(field), options)
                         .accepts(line.fields().get(field)));
     }

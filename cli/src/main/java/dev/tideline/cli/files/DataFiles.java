@@ -16,12 +16,16 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.zip.ZipException;
 
-/** Reads a Parquet or CSV file into batches of a table's columns. */
+/** Reads a Parquet, CSV or JSON file into batches of a table's columns. */
 public final class DataFiles {
     /** A file's bytes, unpacked, which can be read more than once. */
     interface Content {
         InputStream open() throws IOException;
     }
+
+    interface Reader {
+ void read(FileFormat format, Content content) throws IOException;
+ }
 
     private DataFiles() {}
 
@@ -39,16 +43,24 @@ public final class DataFiles {
             Consumer<Batch> out)
             throws IOException {
         FileColumns columns = new FileColumns(file, table, tableColumns, options, warnings);
+        open(file, options, (format, content) -> {
+            switch (format) {
+                case PARQUET -> ParquetFiles.read(file, columns, options, out);
+                case JSON -> JsonFiles.read(file, content, columns, options, out);
+                default -> CsvFiles.read(file, content, columns, options, out);
+            }
+        });
+    }
+
+    /** Any format but Parquet and JSON is CSV. */
+    static void open(Path file, ReadOptions options, Reader reader) throws IOException {
         Content content = () -> Files.newInputStream(file);
         FileFormat format = formatOf(file, content);
         // The name counts too, so that a file whose start is damaged or missing is not taken for CSV.
         String name = file.toString().toLowerCase(Locale.ROOT);
         if (format == FileFormat.PARQUET || name.endsWith(".parquet")) {
-            ParquetFiles.read(file, columns, options, out);
-            return;
-        }
-        if (name.matches("(?s).*\\.(json|jsonl|ndjson)(\\.gz)?")) {
-            throw new SqlException(SqlState.NOT_SUPPORTED, file + " is JSON. Only Parquet and CSV can be loaded.");
+reader.read(FileFormat.PARQUET, content);
+ return;
         }
         try {
             if (format == FileFormat.GZIP || name.endsWith(".gz")) {
@@ -56,7 +68,7 @@ public final class DataFiles {
                 format = formatOf(file, content);
             }
             requireText(file, format, options);
-            CsvFiles.read(file, content, columns, options, out);
+            reader.read(name.matches("(?s).*\\.(json|jsonl|ndjson)(\\.gz)?") ? FileFormat.JSON : format, content);
         } catch (ZipException | EOFException e) {
             String why = e instanceof ZipException ? e.getMessage() : "it ends too soon";
             throw new SqlException(SqlState.BAD_COPY_FORMAT, file + " is not a sound gzip file: " + why, e);
@@ -65,7 +77,7 @@ public final class DataFiles {
 
     private static void requireText(Path file, FileFormat format, ReadOptions options) {
         if (format == FileFormat.PARQUET || format == FileFormat.GZIP) {
-            throw new SqlException(SqlState.NOT_SUPPORTED, file + " is gzip with no CSV inside. Unpack it first.");
+            throw new SqlException(SqlState.NOT_SUPPORTED, file + " is gzip with no CSV or JSON inside. Unpack it first.");
         }
         if (format == FileFormat.MARKED_UTF8 && !options.encoding.equals(StandardCharsets.UTF_8)) {
             throw new SqlException(

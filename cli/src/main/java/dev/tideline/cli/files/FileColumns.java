@@ -30,7 +30,7 @@ final class FileColumns {
     private static final Pattern SPACE_OR_PUNCTUATION = Pattern.compile("[\\s\\p{Z}\\p{P}\\p{Cf}`&&[^%]]");
 
     /** What pandas calls the row labels that it adds: in Parquet, in CSV, and in CSV that it has read and written again. */
-    private static final Pattern PANDAS_INDEX = Pattern.compile("__index_level_\\d+__|__null_dask_index__||Unnamed: 0");
+    static final Pattern PANDAS_INDEX = Pattern.compile("__index_level_\\d+__|__null_dask_index__||Unnamed: 0");
 
     private final Path file;
     private final String table;
@@ -95,8 +95,8 @@ final class FileColumns {
     }
 
     Reading byPosition(int fields, Consumer<Batch> out) {
-        if (!options.skipColumns.isEmpty()) {
-            throw new SqlException(SqlState.BAD_COPY_FORMAT, file + " has no header, which --skip-columns needs.");
+        if (!options.skipColumns.isEmpty() || !options.onlyColumns.isEmpty()) {
+            throw new SqlException(SqlState.BAD_COPY_FORMAT, file + " has no header, which %s needs.".formatted(options.onlyColumns.isEmpty() ? "--skip-columns" : "--columns"));
         }
         List<Column> given = inOrder(fields);
         return reading(given, IntStream.range(0, given.size()).boxed().toList(), out);
@@ -108,7 +108,7 @@ final class FileColumns {
         List<String> unknown = new ArrayList<>();
         for (int field = 0; field < names.size(); field++) {
             String name = names.get(field);
-            if (options.skipColumns.stream().anyMatch(skipped -> skips(skipped, name, names))) {
+            if (!isWanted(name, names)) {
                 continue;
             }
             if (find(name).isEmpty()) {
@@ -116,6 +116,11 @@ final class FileColumns {
             } else {
                 given.add(find(name).orElseThrow());
                 fields.add(field);
+            }
+        }
+        for (String wanted : options.onlyColumns) {
+            if (names.stream().noneMatch(name -> means(wanted, name, names)) && !find(wanted).map(inFolders::containsKey).orElse(false)) {
+                throw new SqlException(SqlState.UNDEFINED_COLUMN, "%s has no column \"%s\", which --columns names.".formatted(file, wanted));
             }
         }
         // While a column is missing, the index may be that column.
@@ -143,8 +148,14 @@ final class FileColumns {
         return reading(given, fields, out);
     }
 
-    /** Whether a name in {@code --skip-columns} means this one of the file's names. {@code _id} never means the table's {@code id}. */
-    private boolean skips(String skipped, String name, List<String> names) {
+    /** Whether the options leave in this one of the file's names. */
+    boolean isWanted(String name, List<String> names) {
+        return options.skipColumns.stream().noneMatch(skipped -> means(skipped, name, names))
+                && (options.onlyColumns.isEmpty() || options.onlyColumns.stream().anyMatch(wanted -> means(wanted, name, names)));
+    }
+
+    /** Whether a name in an option means this one of the file's names. {@code _id} never means the table's {@code id}. */
+    private boolean means(String skipped, String name, List<String> names) {
         if (names.stream().map(String::strip).anyMatch(skipped.strip()::equals)) {
             return name.strip().equals(skipped.strip());
         }
@@ -153,7 +164,7 @@ final class FileColumns {
                 .orElseGet(() -> plain(skipped).equals(plain(name)));
     }
 
-    private static String plain(String name) {
+    static String plain(String name) {
         String folded = Normalizer.normalize(name, Normalizer.Form.NFC).toUpperCase(Locale.ROOT);
         String letters = SPACE_OR_PUNCTUATION.matcher(folded).replaceAll("");
         return letters.isEmpty() ? folded.strip() : letters;

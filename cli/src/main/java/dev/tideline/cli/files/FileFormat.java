@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
 enum FileFormat {
     PARQUET,
     GZIP,
+    JSON,
     /** Text whose zero bytes show that it is not UTF-8. */
     WIDE_TEXT,
     /** Text that starts with UTF-8's byte order mark. */
@@ -25,7 +26,7 @@ enum FileFormat {
     private static final String BINARY = ".*[\\x00-\\x08\\x0E-\\x19]";
 
     private static final String UNPACK = "Unpack it first. Only gzip is unpacked while loading.";
-    private static final String CONVERT = "Only Parquet and CSV can be loaded.";
+    private static final String CONVERT = "Only Parquet, CSV and JSON can be loaded.";
 
     private record Refused(String start, String name, String advice) {}
 
@@ -44,9 +45,7 @@ enum FileFormat {
             new Refused("ARROW1\\x00", "an Arrow file", CONVERT),
             new Refused("SQLite format 3\\x00", "a SQLite database", CONVERT),
             new Refused("%PDF-", "a PDF", CONVERT),
-            new Refused("(\\xEF\\xBB\\xBF)?\\s*<(?i:\\?xml|!doctype|html)", "XML or HTML", CONVERT),
-            // A line of JSON is a sound line of CSV too, so it would be saved with its braces and keys.
-            new Refused("(\\xEF\\xBB\\xBF)?[\\s\\[]*\\{\\s*\"[^\"]*\"\\s*:", "JSON", CONVERT));
+            new Refused("(\\xEF\\xBB\\xBF)?\\s*<(?i:\\?xml|!doctype|html)", "XML or HTML", CONVERT));
 
     /** Reads the first bytes of the content, and refuses a format that cannot be loaded. */
     static FileFormat of(Path file, InputStream content) throws IOException {
@@ -62,6 +61,10 @@ enum FileFormat {
                 throw new SqlException(
                         SqlState.NOT_SUPPORTED, "%s is %s. %s".formatted(file, format.name(), format.advice()));
             }
+        }
+        // A line of JSON is a sound line of CSV too, so it would be saved with its braces and keys.
+        if (begins(start, "(\\xEF\\xBB\\xBF)?[\\s\\[]*\\{\\s*\"[^\"]*\"\\s*:")) {
+            return JSON;
         }
         if (begins(start, "\\xEF\\xBB\\xBF")) {
             return MARKED_UTF8;

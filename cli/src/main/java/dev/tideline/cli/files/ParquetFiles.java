@@ -1,5 +1,7 @@
 package dev.tideline.cli.files;
 
+import java.util.function.BiConsumer;
+import dev.tideline.columns.Type;
 import static dev.tideline.server.copy.ParsedRows.BATCH_BYTES;
 import static dev.tideline.server.copy.ParsedRows.BATCH_ROWS;
 
@@ -24,7 +26,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.RowGroup;
 
-/** Turns a Parquet file's flat columns into batches, side by side. Columns go by name. */
+/** Turns a Parquet file's columns into batches, side by side. Columns go by name. */
 final class ParquetFiles {
     private record Range(int from, int to) {}
 
@@ -50,14 +52,6 @@ final class ParquetFiles {
         List<Field> all = reading(file, parquet::fields);
         this.target = columns.byName(all.stream().map(Field::name).toList(), out);
         this.fields = target.fields().stream().map(all::get).toList();
-        for (Field field : fields) {
-            if (field.isNested()) {
-                throw new SqlException(
-                        SqlState.NOT_SUPPORTED,
-                        "%s: column \"%s\" is a list, map or struct, which cannot be loaded. Give --skip-columns '%2$s'."
-                                .formatted(file, field.name()));
-            }
-        }
     }
 
     static void read(Path file, FileColumns columns, ReadOptions options, Consumer<Batch> out) throws IOException {
@@ -70,9 +64,17 @@ final class ParquetFiles {
         }
     }
 
+    static void describe(Path file, BiConsumer<String, Type> out) throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
+            for (Field field : reading(file, () -> new ParquetFile(channel).fields())) {
+                out.accept(field.name(), reading(file, () -> ParquetTypes.of(field)));
+            }
+        }
+    }
+
     private void readGroup(RowGroup group) {
-        List<ColumnValues> columns = fields.stream()
-                .map(field -> reading(file, () -> parquet.values(group, field)))
+        List<ParquetColumn> columns = IntStream.range(0, fields.size())
+                .mapToObj(index -> reading(file, () -> ParquetColumn.of(parquet, group, fields.get(index), target.mapping().given().get(index), options)))
                 .toList();
         // Only a guess, since pages may use a dictionary and rows may differ.
         int rowsAtOnce =
@@ -107,17 +109,15 @@ final class ParquetFiles {
     }
 
     /** Decodes the next rows, and cuts them into batches that a node can take. */
-    private List<Range> decode(List<ColumnValues> columns, int rows) {
+    private List<Range> decode(List<ParquetColumn> columns, int rows) {
         columns.parallelStream().forEach(column -> column.advance(rows));
         long[] bytes = new long[rows];
         Arrays.fill(bytes, (long) target.mapping().table().size() * Long.BYTES);
-        for (ColumnValues column : columns) {
-            if (column.isBinary()) {
-                for (int row = 0; row < rows; row++) {
-                    bytes[row] += column.isNull(row) ? 0 : column.binary(row).length();
-                }
-            }
-        }
+        for (ParquetColumn column : columns) {
+ for (int row = 0; row < rows; row++) {
+ bytes[row] += column.bytes(row);
+ }
+ }
         List<Range> ranges = new ArrayList<>();
         for (int from = 0, to = 0; from < rows; from = to) {
             for (long taken = 0; to < rows && taken < BATCH_BYTES; to++) {
@@ -128,7 +128,7 @@ final class ParquetFiles {
         return ranges;
     }
 
-    private Batch convert(List<ColumnValues> columns, Range rows) {
+    private Batch convert(List<ParquetColumn> columns, Range rows) {
         List<Vector> vectors = IntStream.range(0, columns.size())
                 .parallel()
                 .mapToObj(index -> convert(index, columns.get(index), rows))
@@ -136,7 +136,7 @@ final class ParquetFiles {
         return target.mapping().complete(rows.to() - rows.from(), vectors);
     }
 
-    private Vector convert(int index, ColumnValues values, Range rows) {
+    private Vector convert(int index, ParquetColumn values, Range rows) {
         Column column = target.mapping().given().get(index);
         VectorBuilder out = new VectorBuilder(column.type());
         int row = rows.from();
@@ -146,7 +146,7 @@ final class ParquetFiles {
                 if (!values.isNull(row)) {
                     if (copier == null) {
                         // Made late, because a column of nothing but NULLs may have any type.
-                        copier = new ParquetValues(parquet, fields.get(index), values, column, options, out).copier();
+                        copier = values.copier(out);
                     }
                     copier.accept(row);
                 } else if (column.nullable()) {

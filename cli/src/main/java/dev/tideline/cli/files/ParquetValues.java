@@ -1,5 +1,6 @@
 package dev.tideline.cli.files;
 
+import dev.tideline.columns.ByteStrings;
 import static java.util.Objects.requireNonNull;
 
 import dev.tideline.cli.parquet.ColumnValues;
@@ -157,6 +158,9 @@ final class ParquetValues {
     }
 
     private IntConsumer text() {
+        if (target.equals(Type.BYTEA) && ParquetTypes.ofLeaf(schema).equals(Type.BYTEA)) {
+            return row -> out.add(ByteStrings.pack(bytes(row)));
+        }
         TextValues texts = new TextValues(column, options);
         return row -> {
             ByteBuffer text = values.binary(row).toByteBuffer();

@@ -38,6 +38,9 @@ public final class ReadOptions {
             description = "Columns of the files to leave out.")
     List<String> skipColumns = new ArrayList<>();
 
+    @Option(names = "--columns", paramLabel = "NAME", split = ",", description = "The only columns of the files to read.")
+    List<String> onlyColumns = new ArrayList<>();
+
     @Option(
             names = "--null",
             paramLabel = "TEXT",
@@ -135,7 +138,7 @@ public final class ReadOptions {
     }
 
     CopyFormat csvFormat(char separator) {
-        return new CopyFormat(true, false, separator, nullText, '"', escape, encoding, false, List.of());
+        return new CopyFormat(true, false, separator, nullText, '"', escape, encoding, false, List.of(), false);
     }
 
     private static char character(String option, String text) {

@@ -1,5 +1,9 @@
 package dev.tideline.cli.parquet;
 
+import java.util.Iterator;
+import dev.tideline.columns.JsonNormalizer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
@@ -17,7 +21,9 @@ import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
@@ -27,11 +33,45 @@ public final class ParquetFile {
     private static final int TAIL_BYTES = 8;
 
     /**
-     * A column at the top of the schema.
+     * A column, or a part of a nested one.
      *
-     * @param chunk where it is among a row group's column chunks, of which a nested column may have several
+     * @param chunk where its first values are among a row group's column chunks
+     * @param definition how many steps of its path may be absent
+     * @param repetition how many of them may repeat
      */
-    public record Field(SchemaElement schema, int chunk) {
+    public record Field(SchemaElement schema, List<String> path, int chunk, int definition, int repetition, List<Field> children) {
+        /** The parts that have values, in the order of their chunks. */
+        public Stream<Field> leaves() {
+            return children.isEmpty() ? Stream.of(this).filter(_ -> schema.isSetType()) : children.stream().flatMap(Field::leaves);
+        }
+
+        public boolean isRepeated() {
+            return schema.getRepetition_type() == FieldRepetitionType.REPEATED;
+        }
+
+        public boolean isList() {
+            return wrapsRepeats(ConvertedType.LIST, LogicalType::isSetLIST);
+        }
+
+        public boolean isMap() {
+            return (wrapsRepeats(ConvertedType.MAP, LogicalType::isSetMAP) || wrapsRepeats(ConvertedType.MAP_KEY_VALUE, _ -> false))
+                    && children.getFirst().children.size() == 2;
+        }
+
+        /** Of a list. In the older forms, that is the repeated part itself. */
+        public Field element() {
+            Field repeated = children.getFirst();
+            return repeated.children.size() != 1 || repeated.children.getFirst().isRepeated() || List.of("array", name() + "_tuple").contains(repeated.name())
+                    ? repeated
+                    : repeated.children.getFirst();
+        }
+
+        private boolean wrapsRepeats(ConvertedType older, Predicate<LogicalType> newer) {
+            return children.size() == 1
+                    && children.getFirst().isRepeated()
+                    && (schema.getConverted_type() == older || (schema.getLogicalType() instanceof LogicalType type && newer.test(type)));
+        }
+
         public String name() {
             return requireNonNull(schema.getName());
         }
@@ -62,17 +102,34 @@ public final class ParquetFile {
 
     public List<Field> fields() {
         List<SchemaElement> schema = requireNonNull(footer.getSchema());
-        List<Field> fields = new ArrayList<>();
-        int chunk = 0;
-        for (int next = 1; next < schema.size(); ) {
-            fields.add(new Field(schema.get(next), chunk));
-            for (long unseen = 1; unseen > 0; unseen--) {
-                SchemaElement element = schema.get(next++);
-                unseen += element.getNum_children();
-                chunk += element.getNum_children() == 0 && element.isSetType() ? 1 : 0;
-            }
+        Field root = new Field(schema.getFirst(), List.of(), 0, 0, 0, new ArrayList<>());
+        Iterator<SchemaElement> rest = schema.listIterator(1);
+        for (int chunk = 0; rest.hasNext(); ) {
+            chunk = addChild(root, chunk, rest);
         }
-        return fields;
+        return root.children();
+    }
+
+    /** Gives the number of the chunk that comes after it. */
+    private static int addChild(Field parent, int chunk, Iterator<SchemaElement> rest) {
+        if (parent.path().size() > JsonNormalizer.MAX_DEPTH) {
+            throw new UnsupportedOperationException("a column is nested more than %d deep".formatted(JsonNormalizer.MAX_DEPTH));
+        }
+        SchemaElement element = rest.next();
+        FieldRepetitionType repetition = element.getRepetition_type();
+        Field field = new Field(
+                element,
+                Stream.concat(parent.path().stream(), Stream.of(element.getName())).toList(),
+                chunk,
+                parent.definition() + (repetition == FieldRepetitionType.REQUIRED ? 0 : 1),
+                parent.repetition() + (repetition == FieldRepetitionType.REPEATED ? 1 : 0),
+                new ArrayList<>());
+        parent.children().add(field);
+        int next = chunk + (element.getNum_children() == 0 && element.isSetType() ? 1 : 0);
+        for (int child = 0; child < element.getNum_children(); child++) {
+            next = addChild(field, next, rest);
+        }
+        return next;
     }
 
     public List<RowGroup> rowGroups() {
@@ -92,19 +149,19 @@ public final class ParquetFile {
                 .findFirst();
     }
 
-    /** Starts to read a flat column of a row group that has rows. */
+    /** Starts to read a flat column, or a leaf of a nested one, of a row group that has rows. */
     public ColumnValues values(RowGroup group, Field field) throws IOException {
         ColumnChunk chunk = requireNonNull(group.getColumns()).get(field.chunk());
         if (chunk.isSetCrypto_metadata()) {
             throw new UnsupportedOperationException("column \"" + field.name() + "\" is encrypted");
         }
         ColumnMetaData column = requireNonNull(chunk.getMeta_data(), "a column is not described");
-        require(column.getNum_values() == group.getNum_rows(), "a column has the wrong number of rows");
+        require(field.repetition() > 0 ? column.getNum_values() >= group.getNum_rows() : column.getNum_values() == group.getNum_rows(), "a column has the wrong number of rows");
         require(
                 column.getType() == field.schema().getType()
-                        && List.of(field.name()).equals(column.getPath_in_schema()),
+                        && field.path().equals(column.getPath_in_schema()),
                 "a column does not match the schema");
-        return new ColumnValues(field.schema(), new ChunkPages(channel, column), writer());
+        return new ColumnValues(field.schema(), field.definition(), field.repetition(), new ChunkPages(channel, column), writer());
     }
 
     static void require(boolean condition, String otherwise) throws IOException {

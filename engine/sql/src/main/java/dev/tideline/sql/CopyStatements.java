@@ -62,6 +62,12 @@ final class CopyStatements {
                 throw new SqlException(SqlState.SYNTAX_ERROR, "conflicting or redundant options");
             }
         }
+        if (orElse(options, "format", "text").value().equalsIgnoreCase("binary")) {
+            if (options.size() > 1) {
+                throw new SqlException(SqlState.SYNTAX_ERROR, "COPY takes no other option in BINARY mode");
+            }
+            return Statement.CopyFormat.BINARY;
+        }
         boolean csv = orElse(options, "format", "text").choose("csv", "text");
         Option quote = orElse(options, "quote", "\"");
         if (!csv && (options.containsKey("quote") || options.containsKey("escape"))) {
@@ -84,7 +90,7 @@ final class CopyStatements {
                 orElse(options, "escape", quote.value()).character(),
                 encoding(orElse(options, "encoding", "UTF8").value()),
                 matchHeader,
-                List.copyOf(forceNull)));
+                List.copyOf(forceNull), false));
     }
 
     /** As in PostgreSQL, ASCII must keep its bytes, so that each row can be converted by itself. */

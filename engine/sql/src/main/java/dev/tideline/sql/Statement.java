@@ -138,6 +138,7 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
      *
      * @param matchHeader whether the header must name the columns, in their order
      * @param forceNull the columns in which the NULL text is NULL even in quotes
+     * @param binary PostgreSQL's binary form, for which nothing else counts
      */
     record CopyFormat(
             boolean csv,
@@ -148,9 +149,12 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
             char escape,
             Charset encoding,
             boolean matchHeader,
-            List<String> forceNull) {
+            List<String> forceNull,
+            boolean binary) {
+        public static final CopyFormat BINARY = new CopyFormat(false, false, '\t', "", '"', '"', StandardCharsets.UTF_8, false, List.of(), true);
+
         public CopyFormat(boolean csv, boolean header, char delimiter, String nullText, char quote, char escape) {
-            this(csv, header, delimiter, nullText, quote, escape, StandardCharsets.UTF_8, false, List.of());
+            this(csv, header, delimiter, nullText, quote, escape, StandardCharsets.UTF_8, false, List.of(), false);
         }
     }
 

@@ -9,14 +9,13 @@ import java.io.InputStream;
 import java.util.function.Consumer;
 
 /**
- * Parses a COPY's text under a grant of {@link CopyMemory}. It lets others in after each batch, and whenever its client
+ * Parses a COPY's data under a grant of {@link CopyMemory}. It lets others in after each batch, and whenever its client
  * falls silent, since that client may be busy with another COPY.
  */
 public final class PacedRecords {
     private final CopyMemory.Grant grant;
     private final Consumer<Batch> out;
-    private final RecordReader records;
-    private final RecordBatches batches;
+    private final RowParser batches;
 
     public PacedRecords(
             InputStream data,
@@ -29,8 +28,7 @@ public final class PacedRecords {
             throws IOException {
         this.grant = grant;
         this.out = out;
-        this.records = new RecordReader(new Paced(data), format, RecordReader.Dialect.COPY, grant::awaitHugeRow);
-        this.batches = new RecordBatches(records, format, mapping, source, zone);
+this.batches = format.binary() ? new BinaryRows(new Paced(data), mapping, source, grant::awaitHugeRow) : new RecordBatches(new RecordReader(new Paced(data), format, RecordReader.Dialect.COPY, grant::awaitHugeRow), format, mapping, source, zone);
     }
 
     public void readAll() throws IOException {
@@ -49,7 +47,7 @@ public final class PacedRecords {
         public int read(byte[] target, int offset, int length) throws IOException {
             if (in.available() == 0) {
                 batches.endBatch(out);
-                grant.pause(records.longRecordBytes());
+                grant.pause(batches.longRowBytes());
             }
             int count = in.read(target, offset, length);
             if (count > 0) {

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Parses records into batches. An error names its source, line and column. */
-final class RecordBatches {
+final class RecordBatches implements RowParser {
     private final RecordReader records;
     private final CopyFormat format;
     private final String source;
@@ -41,8 +41,8 @@ final class RecordBatches {
         }
     }
 
-    /** @param betweenBatches runs while no rows are held here, so it may wait */
-    void readAll(Consumer<Batch> out, Runnable betweenBatches) throws IOException {
+    @Override
+    public void readAll(Consumer<Batch> out, Runnable betweenBatches) throws IOException {
         boolean more = !format.header() || advance();
         if (format.matchHeader()) {
             matchHeader();
@@ -59,8 +59,13 @@ final class RecordBatches {
         endBatch(out);
     }
 
-    /** Hands over the whole records so far, if there are any. */
-    void endBatch(Consumer<Batch> out) {
+    @Override
+    public long longRowBytes() {
+ return records.longRecordBytes();
+ }
+
+    @Override
+    public void endBatch(Consumer<Batch> out) {
         pending.flush(out);
     }
 

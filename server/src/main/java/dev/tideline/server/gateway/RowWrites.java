@@ -70,7 +70,7 @@ final class RowWrites {
         ColumnMapping mapping =
                 ColumnMapping.of(table.name(), given.stream().map(table::column).toList(), List.of());
         return write.addRows(target, out -> {
-            InputStream data = data(mapping.given().size(), false, write);
+            InputStream data = data(mapping.given().size(), copy.format().binary(), write);
             try (CopyMemory.Grant grant = grantFor(write.caller())) {
                 new PacedRecords(
                                 data,

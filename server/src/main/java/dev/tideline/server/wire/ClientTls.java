@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import java.io.InputStream;
 import com.ongres.scram.common.util.TlsServerEndpoint;
 import dev.tideline.transport.tls.Credentials;
 import dev.tideline.transport.tls.Identity;
@@ -8,11 +9,14 @@ import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.Optional;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 
 /** TLS on the SQL port. */
 public final class ClientTls {
+    private static final String APPLICATION_PROTOCOL = "postgresql";
+
     private final SSLSocketFactory sockets;
     private final Optional<byte[]> certificateHash;
 
@@ -27,8 +31,25 @@ public final class ClientTls {
     }
 
     Socket encrypt(Socket plain) throws IOException {
-        SSLSocket socket = (SSLSocket) sockets.createSocket(plain, null, true);
-        socket.setEnabledProtocols(new String[] {Credentials.PROTOCOL});
+        return handshake(plain, InputStream.nullInputStream());
+    }
+
+    /** For a client that did not ask first. It must name our protocol, so that one who meant another service is turned away. */
+    Socket encryptDirectly(Socket plain, InputStream consumed) throws IOException {
+        SSLSocket socket = handshake(plain, consumed);
+        if (!APPLICATION_PROTOCOL.equals(socket.getApplicationProtocol())) {
+            socket.close();
+            throw new IOException("A client began with TLS, and did not ask for the protocol " + APPLICATION_PROTOCOL);
+        }
+        return socket;
+    }
+
+    private SSLSocket handshake(Socket plain, InputStream consumed) throws IOException {
+        SSLSocket socket = (SSLSocket) sockets.createSocket(plain, consumed, true);
+        SSLParameters parameters = socket.getSSLParameters();
+        parameters.setProtocols(new String[] {Credentials.PROTOCOL});
+        parameters.setApplicationProtocols(new String[] {APPLICATION_PROTOCOL});
+        socket.setSSLParameters(parameters);
         socket.startHandshake();
         return socket;
     }

@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import java.io.ByteArrayInputStream;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -18,6 +19,9 @@ public final class MessageReader {
     private static final int MAX_HANDSHAKE_BYTES = 10_000;
     private static final int LOOKAHEAD_BYTES = 1 << 14;
     private static final int MOST_BEFORE_SYNC = 8;
+
+    /** As the first byte of a length, it would make a start-up message far too long. */
+    private static final int TLS_HANDSHAKE = 0x16;
 
     /** Lets a short message be taken in one step. Reading it from the stream takes a lock for each of its parts. */
     private static final class Buffer extends BufferedInputStream {
@@ -50,6 +54,14 @@ public final class MessageReader {
         this.socket = socket;
         this.buffer = new Buffer(socket.getInputStream());
         this.in = new DataInputStream(buffer);
+    }
+
+    /** If the connection starts with a TLS handshake, what has been read of that. Otherwise nothing is taken. */
+    Optional<InputStream> takeTlsStart() throws IOException {
+        buffer.mark(1);
+        boolean isTls = buffer.read() == TLS_HANDSHAKE;
+        buffer.reset();
+        return isTls ? Optional.of(new ByteArrayInputStream(buffer.readNBytes(buffer.available()))) : Optional.empty();
     }
 
     public WireMessage next() throws IOException {

@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import dev.tideline.server.copy.BinaryRows;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
@@ -133,6 +134,9 @@ final class Replies implements Client {
 
     @Override
     public long copyOut(Rows rows, CopyFormat format) {
+        if (format.binary()) {
+            return copyOutBinary(rows);
+        }
         List<Column> columns = rows.columns();
         Zone zone = timeZone.get();
         RecordWriter records = new RecordWriter(format);
@@ -150,6 +154,31 @@ final class Replies implements Client {
             }
         });
         out.begin('c').end();
+        return sent;
+    }
+
+    /** As PostgreSQL does, it sends the header in one message with what follows. Some drivers count on that. */
+    private long copyOutBinary(Rows rows) {
+        announceCopy('H', rows.columns().size(), true);
+        boolean[] begun = {false};
+        Runnable beginData = () -> {
+            out.begin('d');
+            if (!begun[0]) {
+                BinaryRows.writeHeader(out);
+                begun[0] = true;
+            }
+        };
+        long sent = send(rows, Long.MAX_VALUE, batch -> {
+            for (int row = 0; row < batch.size(); row++) {
+                Cancellation.check();
+                beginData.run();
+                BinaryRows.writeRow(rows.columns(), batch, row, out);
+                out.end();
+            }
+        });
+        beginData.run();
+        BinaryRows.writeEnd(out);
+        out.end().begin('c').end();
         return sent;
     }
 

@@ -1,5 +1,6 @@
 package dev.tideline.server.wire;
 
+import java.io.InputStream;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.io.IOException;
@@ -45,6 +46,10 @@ final class StartUp implements AutoCloseable {
 
     /** A browser gets no further than the first length: "POST" and "GET " are both far too large. */
     Purpose read() throws IOException {
+        if (tls.isPresent() && in.takeTlsStart().orElse(null) instanceof InputStream start) {
+            use(tls.get().encryptDirectly(socket, start));
+            encrypted = true;
+        }
         WireMessage message = in.nextInHandshake(false);
         int code = message.int32();
         for (int asked = 0; asked < 2 && !encrypted && (code == TLS_REQUEST || code == GSS_REQUEST); asked++) {

@@ -95,7 +95,8 @@ public final class JsonBuilding {
         }
     }
 
-    private static ByteBuilder add(@Nullable Object value, Type type, Zone zone, ByteBuilder out) {
+    /** Writes a boxed value as JSON. */
+    public static ByteBuilder add(@Nullable Object value, Type type, Zone zone, ByteBuilder out) {
         if (value == null) {
             return out.add("null");
         }

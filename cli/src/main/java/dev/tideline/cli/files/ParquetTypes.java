@@ -1,0 +1,59 @@
+package dev.tideline.cli.files;
+
+import dev.tideline.cli.parquet.Meaning;
+import java.util.Objects;
+import dev.tideline.columns.Type;
+import dev.tideline.cli.parquet.ParquetFile.Field;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.SchemaElement;
+
+/** The type that holds every value of a Parquet column. */
+final class ParquetTypes {
+    private ParquetTypes() {}
+
+    /** A list of plain values is an array. Whatever else is nested is a JSONB. */
+    static Type of(Field field) {
+        if (!field.isNested()) {
+            return ofLeaf(field.schema());
+        }
+        Field element = field.isList() ? field.element() : field;
+        return element.children().isEmpty() && element.repetition() == 1 ? Type.arrayOf(ofLeaf(element.schema())) : Type.JSONB;
+    }
+
+    static Type ofLeaf(SchemaElement schema) {
+        return switch (Meaning.of(schema)) {
+            case Meaning.Simple.AS_STORED -> asStored(schema);
+            case Meaning.Simple.UNSIGNED -> schema.getType() == org.apache.parquet.format.Type.INT32 ? Type.BIGINT : Type.decimal(20, 0);
+            case Meaning.Simple.HALF_FLOAT -> Type.REAL;
+            case Meaning.Simple.DATE -> Type.DATE;
+            case Meaning.Simple.INTERVAL -> Type.INTERVAL;
+            case Meaning.Simple.UUID -> Type.UUID;
+            case Meaning.Decimal(int scale) -> {
+                int precision = schema.getLogicalType() instanceof LogicalType type && type.isSetDECIMAL()
+                        ? Objects.requireNonNull(type.getDECIMAL()).getPrecision()
+                        : schema.getPrecision();
+                yield precision > 0 && precision <= Type.MAX_PRECISION && scale >= 0 && scale <= precision ? Type.decimal(precision, scale) : Type.TEXT;
+            }
+            case Meaning.TimeOfDay _ -> Type.TIME;
+            case Meaning.Timestamp timestamp -> timestamp.isInstant() ? Type.TIMESTAMPTZ : Type.TIMESTAMP;
+            // Reading it fails, unless it has only NULLs.
+            case Meaning.Unsupported _ -> Type.TEXT;
+        };
+    }
+
+    private static Type asStored(SchemaElement schema) {
+        return switch (Objects.requireNonNull(schema.getType(), "a column has no type")) {
+            case BOOLEAN -> Type.BOOLEAN;
+            case INT32 -> Type.INTEGER;
+            case INT64 -> Type.BIGINT;
+            case INT96 -> Type.TIMESTAMPTZ;
+            case FLOAT -> Type.REAL;
+            case DOUBLE -> Type.DOUBLE;
+            case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
+                boolean isJson = schema.getConverted_type() == ConvertedType.JSON || (schema.getLogicalType() instanceof LogicalType type && type.isSetJSON());
+                yield isJson ? Type.JSONB : schema.isSetLogicalType() || schema.isSetConverted_type() ? Type.TEXT : Type.BYTEA;
+            }
+        };
+    }
+}

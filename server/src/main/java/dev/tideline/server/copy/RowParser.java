@@ -1,0 +1,16 @@
+package dev.tideline.server.copy;
+
+import dev.tideline.columns.Batch;
+import java.util.function.Consumer;
+import java.io.IOException;
+/** Turns the data of a COPY into batches. Reading that data may call back, between two rows, to end a batch. */
+sealed interface RowParser permits RecordBatches, BinaryRows {
+    /** @param betweenBatches runs while no rows are held here, so it may wait */
+    void readAll(Consumer<Batch> out, Runnable betweenBatches) throws IOException;
+
+    /** Hands over the whole rows so far, if there are any. */
+    void endBatch(Consumer<Batch> out);
+
+    /** What it holds of a row that has not all come, if that is much. */
+    long longRowBytes();
+}
