@@ -120,7 +120,9 @@ public enum Function {
     /** A timestamp, then a literal pattern. */
     TO_CHAR(evaluatedBy(TimeKernel.TO_CHAR).fails(FailureRule.UNLESS_SORTABLE_PATTERN)),
 
-    /** A text, then a literal pattern. */
+    /** A number, an interval or a moment, then a literal pattern and a zone. */
+    OTHER_TO_CHAR(evaluatedBy(TimeKernel.OTHER_TO_CHAR).givesNull(NullRule.ANY_TIME)),
+    /** A text, a literal pattern and a zone. Gives a date or a moment. */
     TO_TIMESTAMP(evaluatedBy(TimeKernel.TO_TIMESTAMP)),
     /** Months, days and microseconds, as BIGINTs or as doubles. A fraction passes down to the next part. */
     MAKE_INTERVAL(evaluatedBy(IntervalKernel.MAKE)),

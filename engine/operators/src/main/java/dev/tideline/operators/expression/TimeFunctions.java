@@ -1,5 +1,7 @@
 package dev.tideline.operators.expression;
 
+import dev.tideline.plan.function.Implementation;
+import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression.Call;
@@ -27,11 +29,12 @@ final class TimeFunctions {
             case EXTRACT -> extract(literal(call, 0), arguments.get(1), call.type());
             case TO_CHAR -> {
                 TimePattern pattern = new TimePattern(Objects.requireNonNullElse(literal(call, 1), ""));
-                yield new RowByRow(Type.TEXT, arguments, values -> pattern.format((long) values[0]));
+                yield new RowByRow(Type.TEXT, arguments, values -> pattern.format((long) values[0], null));
             }
+            case OTHER_TO_CHAR -> RowByRow.of(call, arguments, formatter(call), false);
             case TO_TIMESTAMP -> {
                 TimeReader reader = new TimeReader(Objects.requireNonNullElse(literal(call, 1), ""));
-                yield new RowByRow(Type.TIMESTAMP, arguments, values -> reader.read((String) values[0]));
+                yield RowByRow.of(call, arguments, in -> call.type().equals(Type.DATE) ? reader.read(in.text(0)).date() : reader.read(in.text(0)).moment(in.zone()), false);
             }
             case ADD_MONTHS ->
                 new RowByRow(Type.TIMESTAMP, arguments, values -> addMonths((long) values[0], (long) values[1]));
@@ -39,6 +42,17 @@ final class TimeFunctions {
                 new RowByRow(
                         Type.DATE, arguments, values -> makeDate((long) values[0], (long) values[1], (long) values[2]));
         };
+    }
+
+    private static Implementation.OfValues formatter(Call call) {
+        String written = Objects.requireNonNullElse(literal(call, 1), "");
+        Type type = call.arguments().getFirst().type();
+        if (!type.equals(Type.INTERVAL) && !type.equals(Type.TIMESTAMPTZ)) {
+            NumberPattern pattern = new NumberPattern(written);
+            return in -> pattern.format(in.value(0), type);
+        }
+        TimePattern pattern = new TimePattern(written);
+        return in -> type.equals(Type.INTERVAL) ? pattern.format(Interval.unpack(in.value(0))) : pattern.format(in.integer(0), in.zone());
     }
 
     private static String literal(Call call, int index) {

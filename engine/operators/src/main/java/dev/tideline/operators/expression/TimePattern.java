@@ -1,100 +1,186 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.columns.Cancellation;
+import dev.tideline.columns.Interval;
+import java.util.List;
+import java.time.LocalDate;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.plan.function.TextFunctions;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
+import dev.tideline.columns.Zone;
 import java.time.temporal.IsoFields;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Locale;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.ToLongFunction;
 
-/** The common parts of to_char's patterns for times. */
+/** to_char of a time or of an interval. */
 final class TimePattern {
-    private static final int MOST_CHARACTERS = 20_000;
+    static final List<String> ROMAN_MONTHS = List.of("I II III IV V VI VII VIII IX X XI XII".split(" "));
 
-    /** To PostgreSQL, these are other fields if their case is mixed. */
-    private static final String NUMBERS = "YYYY|IYYY|YY|MM|DDD|DD|HH24|HH12|HH|MI|SS(?!SS)|MS|US|IW|Q";
+    /** The Julian day of 1970-01-01. */
+    static final int JULIAN_EPOCH = 2_440_588;
 
-    private static final Pattern PART = Pattern.compile(NUMBERS + "|" + NUMBERS.toLowerCase(Locale.ROOT)
-            + "|Month|Mon|Day|Dy|AM|PM|\"[^\"\\\\]*\"|[^A-Za-z\"\\\\]+");
+    private static final int LONGEST_NAME = 9;
 
-    private final List<Function<LocalDateTime, String>> parts = new ArrayList<>();
+    /**
+     * What is shown. The year counts from 1 BC as zero.
+     *
+     * @param day null for an interval, whose hours may be any number
+     * @param zone null unless it is a moment
+     */
+    private record Reading(long year, long month, long dayOfMonth, long micros, @Nullable LocalDate day, @Nullable Zone zone, long moment) {
+        LocalDate date() {
+            if (day == null) {
+                throw new SqlException(SqlState.INVALID_DATETIME, "invalid format specification for an interval value");
+            }
+            return day;
+        }
+
+        long ofEra(long counted) {
+            return day == null || counted > 0 ? counted : 1 - counted;
+        }
+
+        long dayOfYear() {
+            return day == null ? (year * 12 + month) * 30 + dayOfMonth : day.getDayOfYear();
+        }
+
+        long hour() {
+            return micros / Interval.HOUR;
+        }
+
+        long offsetMinutes() {
+            date();
+            return zone == null ? 0 : zone.localTimes().amountAt(moment) / Interval.MINUTE;
+        }
+    }
+
+    private final List<Function<Reading, String>> parts;
 
     TimePattern(String pattern) {
-        checkLength(pattern);
-        Matcher part = PART.matcher(pattern);
-        for (int at = 0; at < pattern.length(); at = part.end()) {
-            if (!part.region(at, pattern.length()).lookingAt()) {
-                throw SqlException.notSupported("The to_char pattern \"" + pattern.substring(at) + "\"");
-            }
-            parts.add(writer(part.group()));
-        }
+        parts = TimePatternPart.split(pattern).stream().map(TimePattern::writer).toList();
     }
 
-    /** Patterns are compiled on every worker, where nothing is charged for it. */
-    static void checkLength(String pattern) {
-        Cancellation.check();
-        if (pattern.length() > MOST_CHARACTERS) {
-            throw new SqlException(
-                    SqlState.RESOURCE_LIMIT,
-                    "A pattern for times may have at most %,d characters.".formatted(MOST_CHARACTERS));
-        }
+    /** As in PostgreSQL, an empty pattern gives NULL. The zone is null unless the time is a moment. */
+    String format(long time, @Nullable Zone zone) {
+        long local = zone == null ? time : zone.toLocal(time);
+        LocalDate day = LocalDate.ofEpochDay(Math.floorDiv(local, Interval.DAY));
+        return format(new Reading(day.getYear(), day.getMonthValue(), day.getDayOfMonth(), Math.floorMod(local, Interval.DAY), day, zone, time));
     }
 
-    private static Function<LocalDateTime, String> writer(String part) {
-        return switch (part.toUpperCase(Locale.ROOT)) {
-            case "YYYY" -> time -> digits(ofEra(time.getYear()), 4);
-            case "IYYY" -> time -> digits(ofEra(time.get(IsoFields.WEEK_BASED_YEAR)), 4);
-            case "YY" -> time -> digits(ofEra(time.getYear()) % 100, 2);
-            case "Q" -> time -> digits(time.get(IsoFields.QUARTER_OF_YEAR), 1);
-            case "MM" -> time -> digits(time.getMonthValue(), 2);
-            case "MON" -> time -> name(time.getMonth(), 3);
-            case "MONTH" -> time -> name(time.getMonth(), 9);
-            case "IW" -> time -> digits(time.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR), 2);
-            case "DDD" -> time -> digits(time.getDayOfYear(), 3);
-            case "DD" -> time -> digits(time.getDayOfMonth(), 2);
-            case "DY" -> time -> name(time.getDayOfWeek(), 3);
-            case "DAY" -> time -> name(time.getDayOfWeek(), 9);
-            case "HH24" -> time -> digits(time.getHour(), 2);
-            case "HH12", "HH" -> time -> digits((time.getHour() + 11) % 12 + 1, 2);
-            case "AM", "PM" -> time -> time.getHour() < 12 ? "AM" : "PM";
-            case "MI" -> time -> digits(time.getMinute(), 2);
-            case "SS" -> time -> digits(time.getSecond(), 2);
-            case "MS" -> time -> digits(time.getNano() / 1_000_000, 3);
-            case "US" -> time -> digits(time.getNano() / 1000, 6);
+    String format(Interval interval) {
+        return format(new Reading(interval.months() / 12, interval.months() % 12, interval.days(), interval.micros(), null, null, 0));
+    }
+
+    private String format(Reading time) {
+        StringBuilder text = new StringBuilder();
+        parts.forEach(part -> text.append(part.apply(time)));
+        return parts.isEmpty() ? null : text.toString();
+    }
+
+    private static Function<Reading, String> writer(TimePatternPart part) {
+        if (part.kind() != TimePatternPart.Kind.FIELD) {
+            return _ -> part.written();
+        }
+        String name = part.name();
+        String dot = name.contains(".") ? "." : "";
+        return switch (name) {
+            case "FX" -> _ -> "";
+            case "AM", "PM", "A.M.", "P.M." -> time -> part.inItsCase((time.hour() % 24 >= 12 ? "P" : "A") + dot + "M" + dot);
+            case "AD", "BC", "A.D.", "B.C." -> time -> part.inItsCase(time.date().getYear() > 0 ? "A" + dot + "D" + dot : "B" + dot + "C" + dot);
+            case "MONTH" -> time -> padded(part, time.date().getMonth().name(), LONGEST_NAME);
+            case "MON" -> time -> part.inItsCase(time.date().getMonth().name().substring(0, 3));
+            case "DAY" -> time -> padded(part, time.date().getDayOfWeek().name(), LONGEST_NAME);
+            case "DY" -> time -> part.inItsCase(time.date().getDayOfWeek().name().substring(0, 3));
+            case "RM" -> time -> padded(part, ROMAN_MONTHS.get(calendar(time).getMonthValue() - 1), 4);
+            case "TZ" -> time -> time.offsetMinutes() == 0 && time.zone() == null ? "" : abbreviation(part, time);
+            case "TZH" -> time -> (time.offsetMinutes() < 0 ? "-" : "+") + digits(Math.abs(time.offsetMinutes()) / 60, 2);
+            case "TZM" -> time -> digits(Math.abs(time.offsetMinutes()) % 60, 2);
+            case "OF" -> time -> offset(time.offsetMinutes(), part.fills());
+            case "Q" -> time -> time.month() == 0 ? "" : withSuffix(part, digits((time.month() - 1) / 3 + 1, 1));
+            case "Y,YYY" -> time -> withSuffix(part, time.ofEra(time.year()) / 1000 + "," + digits(time.ofEra(time.year()) % 1000, 3));
+            case "MS" -> fraction(part, 3);
+            case "US" -> fraction(part, 6);
+            case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> fraction(part, name.charAt(2) - '0');
+            default -> number(part);
+        };
+    }
+
+    private static Function<Reading, String> number(TimePatternPart part) {
+        String name = part.name();
+        return switch (name) {
+            case "HH24" -> signed(part, 2, Reading::hour, Reading::hour);
+            case "HH12", "HH" -> signed(part, 2, time -> time.hour() % 12 == 0 ? 12 : time.hour() % 12, Reading::hour);
+            case "MI" -> signed(part, 2, time -> time.micros() / Interval.MINUTE % 60);
+            case "SS" -> signed(part, 2, time -> time.micros() / Interval.SECOND % 60);
+            case "SSSS", "SSSSS" -> plain(part, 1, time -> time.micros() / Interval.SECOND);
+            case "MM" -> signed(part, 2, Reading::month);
+            case "DD" -> plain(part, 2, Reading::dayOfMonth);
+            case "DDD" -> plain(part, 3, Reading::dayOfYear);
+            case "WW" -> plain(part, 2, time -> (time.dayOfYear() - 1) / 7 + 1);
+            case "W" -> plain(part, 1, time -> (time.dayOfMonth() - 1) / 7 + 1);
+            case "D" -> plain(part, 1, time -> time.date().getDayOfWeek().getValue() % 7 + 1);
+            case "ID" -> plain(part, 1, time -> time.date().getDayOfWeek().getValue());
+            case "IW" -> plain(part, 2, time -> calendar(time).get(IsoFields.WEEK_OF_WEEK_BASED_YEAR));
+            case "IDDD" -> plain(part, 3, time -> (calendar(time).get(IsoFields.WEEK_OF_WEEK_BASED_YEAR) - 1) * 7L + time.date().getDayOfWeek().getValue());
+            case "J" -> plain(part, 1, time -> calendar(time).toEpochDay() + JULIAN_EPOCH);
+            case "CC" -> signed(part, 2, time -> time.day() == null ? time.year() / 100 : time.year() > 0 ? (time.year() - 1) / 100 + 1 : time.year() / 100 - 1);
             default -> {
-                String text = part.replace("\"", "");
-                yield _ -> text;
+                ToLongFunction<Reading> year = name.startsWith("I") ? time -> time.ofEra(calendar(time).get(IsoFields.WEEK_BASED_YEAR)) : time -> time.ofEra(time.year());
+                long modulus = name.length() == 4 ? Long.MAX_VALUE : Exact.powerOfTen(name.length());
+                yield signed(part, name.length(), time -> year.applyAsLong(time) % modulus, name.length() == 1 ? _ -> 0 : year);
             }
         };
     }
 
-    /** The year before 1 is 1 BC. */
-    private static int ofEra(int year) {
-        return year > 0 ? year : 1 - year;
+    /** PostgreSQL takes an interval for a date here, which means nothing. */
+    private static LocalDate calendar(Reading time) {
+        if (time.day() == null) {
+            throw SqlException.notSupported("An ISO week or year, a Julian day or a Roman month of an interval");
+        }
+        return time.date();
     }
 
-    private static String digits(int value, int least) {
-        String text = Integer.toString(value);
-        return text.length() < least ? "0".repeat(least - text.length()) + text : text;
+    private static Function<Reading, String> plain(TimePatternPart part, int width, ToLongFunction<Reading> value) {
+        return signed(part, width, value, _ -> 0);
     }
 
-    private static String name(Enum<?> constant, int width) {
-        return (TextFunctions.capitalize(constant.name()) + " ".repeat(width)).substring(0, width);
+    private static Function<Reading, String> signed(TimePatternPart part, int width, ToLongFunction<Reading> value) {
+        return signed(part, width, value, value);
     }
 
-    /** As in PostgreSQL, an empty pattern gives NULL. */
-    String format(long micros) {
-        LocalDateTime time = LocalDateTime.ofEpochSecond(0, 0, ZoneOffset.UTC).plus(micros, ChronoUnit.MICROS);
-        StringBuilder text = new StringBuilder();
-        parts.forEach(part -> text.append(part.apply(time)));
-        return parts.isEmpty() ? null : text.toString();
+    /** @param sign if this is negative, there is room for a minus as well as the width */
+    private static Function<Reading, String> signed(TimePatternPart part, int width, ToLongFunction<Reading> value, ToLongFunction<Reading> sign) {
+        return time -> withSuffix(part, digits(value.applyAsLong(time), !part.fills() ? 0 : sign.applyAsLong(time) < 0 ? width + 1 : width));
+    }
+
+    private static Function<Reading, String> fraction(TimePatternPart part, int width) {
+        return time -> withSuffix(part, digits(time.micros() % Interval.SECOND / Exact.powerOfTen(6 - width), width));
+    }
+
+    private static String abbreviation(TimePatternPart part, Reading time) {
+        String written = Objects.requireNonNull(time.zone()).abbreviationAt(time.moment());
+        return part.written().equals("tz") ? written.toLowerCase(Locale.ROOT) : written;
+    }
+
+    private static String offset(long minutes, boolean fills) {
+        return (minutes < 0 ? "-" : "+") + digits(Math.abs(minutes) / 60, fills ? 2 : 0) + (minutes % 60 == 0 ? "" : ":" + digits(Math.abs(minutes) % 60, 2));
+    }
+
+    private static String withSuffix(TimePatternPart part, String digits) {
+        if (part.ordinal().isEmpty()) {
+            return digits;
+        }
+        String suffix = TimePatternPart.ordinalSuffix(digits);
+        return digits + (part.ordinal().equals("th") ? suffix.toLowerCase(Locale.ROOT) : suffix);
+    }
+
+    /** A minus counts towards the width. */
+    private static String digits(long value, int width) {
+        String text = Long.toString(Math.abs(value));
+        return (value < 0 ? "-" : "") + "0".repeat(Math.max(0, width - text.length() - (value < 0 ? 1 : 0))) + text;
+    }
+
+    private static String padded(TimePatternPart part, String capitals, int width) {
+        return part.inItsCase(capitals) + (part.fills() ? " ".repeat(width - capitals.length()) : "");
     }
 }

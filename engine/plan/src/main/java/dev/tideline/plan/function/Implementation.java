@@ -82,6 +82,7 @@ public sealed interface Implementation {
         ADD_MONTHS,
         MAKE_DATE,
         TO_CHAR,
+        OTHER_TO_CHAR,
         TO_TIMESTAMP
     }
 

@@ -38,7 +38,8 @@ public final class Times {
     private static final Set<String> OTHER_FIELDS =
             Set.of("dow", "isodow", "doy", "isoyear", "epoch", "timezone", "timezone_hour", "timezone_minute");
 
-    private static final Pattern CLOCK_FIELDS = Pattern.compile("(?i)HH|MI");
+    private static final Pattern CLOCK_FIELDS = Pattern.compile("(?i)HH|MI|SSSS");
+    private static final Pattern ZONE_FIELDS = Pattern.compile("TZ|tz|OF|of");
     /** The units of make_interval's arguments. */
     private static final List<Interval> UNITS = Stream.of("year", "month", "week", "day", "hour", "minute", "second")
             .map(unit -> IntervalText.parse("1 " + unit))
@@ -89,14 +90,9 @@ public final class Times {
                 truncate(first, TypedExpression.of(as(Type.TIMESTAMPTZ, name, arguments.get(1))), zone(last));
             case "extract/2" -> extract(first, last);
             case "date_part/2" -> extract(first, last).map(field -> Coercions.cast(field, Type.DOUBLE));
-            case "to_char/2" -> {
-                if (!Arithmetic.isTime(first)) {
-                    throw SqlException.notSupported("to_char of anything but a date or a timestamp");
-                }
-                yield TypedExpression.of(format(first, literal(last, name)));
-            }
-            case "to_date/2" -> read(name, first, last).map(time -> Coercions.cast(time, Type.DATE));
-            case "to_timestamp/2" -> read(name, first, last).map(Moments.inSession()::toMoment);
+            case "to_char/2" -> TypedExpression.of(format(Intervals.insteadOfTime(first), literal(last, name)));
+            case "to_date/2" -> read(name, first, last, Type.DATE);
+            case "to_timestamp/2" -> read(name, first, last, Type.TIMESTAMPTZ);
             case "to_timestamp/1" ->
                 plusUnits(TypedExpression.of(new Literal(0L, Type.TIMESTAMP)), arguments, List.of(UNITS.getLast()))
                         .map(Moments.IN_UTC::toMoment);
@@ -161,17 +157,23 @@ public final class Times {
 
     /** A date stands for its first moment, which is not always midnight. That shows only in the hours and minutes. */
     private static Expression format(TypedExpression time, Literal pattern) {
+        boolean showsZone = pattern.value() instanceof String text && ZONE_FIELDS.matcher(text).find();
+        if (!Arithmetic.isTime(time) || showsZone && !time.is(Type.Kind.TIMESTAMP)) {
+            Expression value = Arithmetic.isTime(time) ? time("to_char", time) : Coercions.typed(time, Type.numeric(0));
+            if (!Types.isNumber(value.type()) && !value.type().isTime() && !Intervals.is(time)) {
+                throw Coercions.undefined("to_char", List.of(time, TypedExpression.of(pattern)));
+            }
+            return new Call(Function.OTHER_TO_CHAR, List.of(value, pattern, Moments.zoneFor(List.of(value))), Type.TEXT);
+        }
         boolean showsClock = pattern.value() instanceof String text
                 && CLOCK_FIELDS.matcher(text).find();
         Expression shown = showsClock ? time("to_char", time) : time.value();
         return new Call(Function.TO_CHAR, List.of(Coercions.cast(shown, Type.TIMESTAMP), pattern), Type.TEXT);
     }
 
-    private TypedExpression read(String function, TypedExpression text, TypedExpression pattern) {
-        return TypedExpression.of(new Call(
-                Function.TO_TIMESTAMP,
-                List.of(as(Type.TEXT, function, text), literal(pattern, function)),
-                Type.TIMESTAMP));
+    private TypedExpression read(String function, TypedExpression text, TypedExpression pattern, Type type) {
+        Expression zone = (type.equals(Type.DATE) ? Moments.IN_UTC : Moments.inSession()).zone();
+        return TypedExpression.of(new Call(Function.TO_TIMESTAMP, List.of(as(Type.TEXT, function, text), literal(pattern, function), zone), type));
     }
 
     private TypedExpression today() {
