@@ -2,6 +2,9 @@ package dev.tideline.storage;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.ErasureBound;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
 import dev.tideline.columns.kept.KeptStates;
 import dev.tideline.columns.kept.StateFiles;
 import dev.tideline.columns.segment.ChunkCache;
@@ -38,10 +41,13 @@ import dev.tideline.storage.upkeep.FreshUpkeep;
 import dev.tideline.storage.upkeep.Maintenance;
 import dev.tideline.storage.upkeep.Mover;
 import dev.tideline.storage.upkeep.Preloader;
+import dev.tideline.storage.upkeep.PurgePolicy;
+import dev.tideline.storage.upkeep.Purger;
 import dev.tideline.storage.upkeep.Reconciler;
 import dev.tideline.storage.upkeep.Rollbacks;
 import dev.tideline.storage.upkeep.Salvage;
 import dev.tideline.storage.upkeep.Scrubber;
+import dev.tideline.storage.upkeep.SegmentCopier;
 import dev.tideline.storage.upkeep.SegmentRewriter;
 import dev.tideline.storage.upkeep.SpareCapacity;
 import dev.tideline.storage.upkeep.Survey;
@@ -141,7 +147,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 () -> new Staging(catalog, uploads, replicator, replicas, memory));
         background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
         background.everyBeat("staged", whenServing(stagedFiles::repair));
-        background.everyBeat("watch", peers::beat, leases::endIfOver, spare::sample);
+        background.everyBeat("watch", peers::beat, pins::noteTime, leases::endIfOver, spare::sample);
         background.everyBeat("scrub", scrubber::scrub);
         background.everyBeat("preload", whenServing(new Preloader(catalog, store, cache)::preload));
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
@@ -153,12 +159,13 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("steward", whenServing(maintenance::tend));
         background.everyBeat(
                 "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory, scratch)::search));
+        SegmentCopier copier = new SegmentCopier(catalog, store, replicator, memory, scratch);
+        Purger purger = new Purger(catalog, peers, pins, uploads, copier, rewrites);
+        background.everyBeat("purge", whenServing(purger::tend));
+        background.everyBeat("clock", whenServing(purger::windClock));
         background.everyBeat("tiler", whenServing(tiler::tend));
         background.everyBeat(
-                "rewriter",
-                whenServing(
-                        new SegmentRewriter(catalog, peers, uploads, store, replicator, memory, scratch, rewrites)
-                                ::tend));
+                "rewriter", whenServing(new SegmentRewriter(catalog, peers, uploads, copier, rewrites)::tend));
     }
 
     /** Whether there are segment files in a folder, before a storage is started on it. */
@@ -209,6 +216,18 @@ public final class Storage implements SegmentSource, AutoCloseable {
         } catch (RuntimeException failure) {
             pin.release();
             throw failure;
+        }
+    }
+
+    /** Fails with 72000 if a snapshot of this version may no longer be read, pinned or not. */
+    public void requireRecent(long version) {
+        if (version < pins.oldestAllowed()) {
+            throw new SqlException(
+                    SqlState.SNAPSHOT_TOO_OLD,
+                    "snapshot too old: it has been out of date for over %d seconds, which is half of erase_within. Start the query or transaction again."
+                            .formatted(ErasureBound.of(catalog.local())
+                                    .ofSnapshots()
+                                    .toSeconds()));
         }
     }
 
@@ -264,6 +283,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 survey.merges().stream()
                                 .mapToInt(merge -> merge.segments().size())
                                 .sum()
+                        + new PurgePolicy(table, state).due().size()
                         + toTile
                         + (int) SegmentRewriter.due(table, peers::isUp).count()
                         + table.pages(Segment.FRESH).stream()

@@ -47,6 +47,9 @@ final class Snapshots implements AutoCloseable {
             }
             repeated = first;
         }
+        if (repeated != null) {
+            storage.requireRecent(repeated.state().version());
+        }
         return new StatementSnapshot(
                 catalog,
                 storage,

@@ -8,6 +8,7 @@ import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
 import dev.tideline.server.session.Session;
 import dev.tideline.sql.Planner.Parameter;
+import dev.tideline.sql.Statement;
 import java.util.List;
 import java.util.Optional;
 
@@ -19,6 +20,9 @@ final class Portal implements AutoCloseable {
     private final BlockScope scope;
     private Optional<Rows> rows = Optional.empty();
     private boolean hasRun;
+
+    /** Of a write whose RETURNING is being sent. */
+    private Optional<String> tag = Optional.empty();
 
     Portal(Prepared prepared, List<Parameter> parameters, FormatCodes formats, BlockScope scope) {
         this.scope = scope;
@@ -68,12 +72,27 @@ final class Portal implements AutoCloseable {
 
     /** What a RowDescription says of its rows. It opens them. */
     Optional<List<Column>> describe(Session session) {
+        if (request.statement() instanceof Statement.Correct correct && correct.returnsRows()) {
+            Optional<List<Column>> columns = session.describe(request).columns();
+            columns.ifPresent(prepared::checkResult);
+            return columns.map(prepared::asDescribed);
+        }
         return open(session).map(opened -> prepared.asDescribed(opened.columns()));
     }
 
     /** Empty until it is opened. */
     Optional<Rows> rows() {
         return rows;
+    }
+
+    /** From here on it is read like a query. */
+    void wrote(String commandTag, Rows returned) {
+        tag = Optional.of(commandTag);
+        rows = Optional.of(returned);
+    }
+
+    Optional<String> tagOfWrite() {
+        return tag;
     }
 
     /** A second Execute must not write a second time. */

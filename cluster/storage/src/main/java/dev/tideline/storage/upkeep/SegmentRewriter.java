@@ -3,27 +3,15 @@ package dev.tideline.storage.upkeep;
 import static dev.tideline.storage.placement.Placement.COPIES;
 
 import dev.tideline.catalog.Catalog;
-import dev.tideline.columns.Batch;
-import dev.tideline.columns.Column;
-import dev.tideline.columns.segment.SegmentFormat;
-import dev.tideline.columns.segment.SegmentReader;
-import dev.tideline.columns.segment.SegmentWriter;
 import dev.tideline.columns.table.ColumnStatistics;
-import dev.tideline.columns.table.OlderRows;
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
 import dev.tideline.storage.cluster.Uploads;
 import dev.tideline.storage.deletes.Rewrites;
-import dev.tideline.storage.disk.SegmentStore;
-import dev.tideline.storage.ingest.LoadMemory;
-import dev.tideline.storage.shipping.ReplicationFile;
-import dev.tideline.storage.shipping.Replicator;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -42,36 +30,23 @@ public final class SegmentRewriter {
     private static final int BEATS_AFTER_FAILURE = 60;
     private static final int MOST_SEGMENTS_IN_TURN = 64;
 
-    /** The old file stays until no snapshot needs it, and the catalog's log and new writes need room meanwhile. */
-    private static final long SPARE_DISK_BYTES = 512 << 20;
+    /** Nothing waits for this, so it rests for as long as it works. */
+    private static final double REST_SHARE = 1;
 
     private final Catalog catalog;
     private final PeerHealth peers;
     private final Uploads uploads;
-    private final SegmentStore store;
-    private final Replicator replicator;
-    private final LoadMemory memory;
-    private final Path scratch;
+    private final SegmentCopier copier;
     private final Rewrites rewrites;
     private long resumeAtBeat;
 
     public SegmentRewriter(
-            Catalog catalog,
-            PeerHealth peers,
-            Uploads uploads,
-            SegmentStore store,
-            Replicator replicator,
-            LoadMemory memory,
-            Path scratch,
-            Rewrites rewrites) {
-        this.rewrites = rewrites;
+            Catalog catalog, PeerHealth peers, Uploads uploads, SegmentCopier copier, Rewrites rewrites) {
         this.catalog = catalog;
         this.peers = peers;
         this.uploads = uploads;
-        this.store = store;
-        this.replicator = replicator;
-        this.memory = memory;
-        this.scratch = scratch;
+        this.copier = copier;
+        this.rewrites = rewrites;
     }
 
     /** The segments that can be rewritten now. Those that wait for repair are left until they have had it. */
@@ -103,9 +78,9 @@ public final class SegmentRewriter {
                     .toList();
             for (Segment segment : own) {
                 try {
-                    progressed |= catalog.local().segment(segment.id()).isPresent()
-                            && hasDiskFor(segment)
-                            && rewrite(content.table(), segment);
+                    progressed |=
+                            catalog.local().segment(segment.id()).isPresent() && rewrite(content.table(), segment);
+
                 } catch (IOException | RuntimeException failure) {
                     LOG.warn(
                             "Postponed rewriting a segment of {}: {}",
@@ -124,58 +99,14 @@ public final class SegmentRewriter {
                         .anyMatch(column -> !statistics.apply(column).has(ColumnStatistics.INDEXED));
     }
 
-    private boolean hasDiskFor(Segment segment) throws IOException {
-        return Files.createDirectories(scratch).toFile().getUsableSpace() >= 3 * segment.bytes() + SPARE_DISK_BYTES;
-    }
-
     private boolean rewrite(Table table, Segment old) throws IOException, InterruptedException {
-        try (ScratchFile chunks = new ScratchFile(scratch)) {
-            SegmentWriter.Head head = encode(table, store.open(old.id(), old.checksum()), chunks);
-            try (Uploads.Ticket ticket = uploads.begin()) {
-                Segment made = new Segment(
-                        ticket.nextSegmentId(),
-                        head.checksum(),
-                        old.partition(),
-                        old.rows(),
-                        (long) head.directory().length + chunks.size(),
-                        head.statistics(),
-                        List.of());
-                ReplicationFile.Targets sameNodes = (count, holders, usable) -> old.replicas().stream()
-                        .filter(node -> !holders.contains(node) && usable.test(node))
-                        .limit(count)
-                        .toList();
-                var file =
-                        new ReplicationFile(made, LargeMerge.join(head.directory(), chunks.bytes()), COPIES, sameNodes);
-                Segment shipped =
-                        replicator.ship(ticket.upload(), List.of(file)).getFirst();
-                if (shipped.replicas().size() < COPIES) {
-                    return false;
-                }
-                rewrites.merge(
-                        ticket.upload(), table.id(), List.of(new Rewrites.Rewrite(List.of(old), List.of(shipped))));
-                return catalog.local().segment(old.id()).isEmpty();
-            }
+        try (Uploads.Ticket ticket = uploads.begin()) {
+            List<Rewrites.Rewrite> made =
+                    copier.copy(table, old, RowSet.EMPTY, ticket.upload(), ticket.nextSegmentId(), REST_SHARE).stream()
+                            .map(copy -> new Rewrites.Rewrite(List.of(old), List.of(copy)))
+                            .toList();
+            return rewrites.merge(ticket.upload(), table.id(), made)
+                    && catalog.local().segment(old.id()).isEmpty();
         }
-    }
-
-    /** Rests for as long as it worked, since nothing waits for this. */
-    private SegmentWriter.Head encode(Table table, SegmentReader old, ScratchFile chunks) throws InterruptedException {
-        SegmentWriter writer = new SegmentWriter(
-                table.columns().stream().map(Column::type).toList(),
-                old.tiles(),
-                old.isNumbered(),
-                SegmentFormat.of(table),
-                chunks::append);
-        for (int stripe = 0; stripe < old.stripes(); stripe++) {
-            long startNanos;
-            try (LoadMemory.Room _ = memory.awaitSegmentRoom(memory.segmentBytes())) {
-                startNanos = System.nanoTime();
-                for (Batch batch : old.isNumbered() ? old.readNumbered(stripe) : old.readStripe(stripe)) {
-                    writer.add(OlderRows.complete(table, batch, old.columns()));
-                }
-            }
-            Thread.sleep(Duration.ofNanos(Math.min(System.nanoTime() - startNanos, 1_000_000_000)));
-        }
-        return writer.finish();
     }
 }

@@ -77,7 +77,7 @@ public record Table(
     private List<Index> indexesAfter(Alteration change) {
         return switch (change) {
             case Alteration.Added _ -> indexes;
-            case Alteration.Dropped(int column) ->
+            case Alteration.Dropped(int column, long _) ->
                 indexes.stream()
                         .filter(index -> !index.columns().contains(column))
                         .toList();
@@ -123,6 +123,20 @@ public record Table(
                 : Stream.concat(partitionKey.stream(), indexes.stream().flatMap(index -> index.columns().stream()))
                         .distinct()
                         .toList();
+    }
+
+    /** This, and the table as files have it that were written before each column that it gained. The widest comes first. */
+    public List<Table> shapes() {
+        return Stream.concat(
+                        Stream.of(this),
+                        alterations.reversed().stream()
+                                .filter(alteration -> !(alteration instanceof Alteration.Dropped))
+                                .map(gain -> with(
+                                                name,
+                                                columns.subList(0, gain.column()),
+                                                alterations.subList(0, alterations.indexOf(gain)))
+                                        .withIndexes(List.of())))
+                .toList();
     }
 
     /** What made a column; null if the table has always had it. */

@@ -6,11 +6,13 @@ import dev.tideline.columns.RowHash;
 import dev.tideline.columns.segment.EncodedSegment;
 import dev.tideline.columns.segment.SegmentReader;
 import dev.tideline.columns.segment.SegmentWriter;
+import dev.tideline.columns.table.RowSet;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Snapshot;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -72,10 +74,7 @@ public final class Dataset {
             int files = 1 + random.nextInt(4);
             Map<Integer, List<List<Object>>> fresh = new TreeMap<>();
             for (int index = 0; index < segments.size(); index++) {
-                List<List<Object>> rows = new ArrayList<>();
-                for (Batch batch : reader(segments.get(index).id()).readAll()) {
-                    IntStream.range(0, batch.size()).mapToObj(batch::row).forEach(rows::add);
-                }
+                List<List<Object>> rows = rowsOf(segments.get(index));
                 if (random.nextDouble() < share) {
                     fresh.computeIfAbsent(index * files / segments.size(), _ -> new ArrayList<>())
                             .addAll(rows);
@@ -95,6 +94,40 @@ public final class Dataset {
         return copy;
     }
 
+    /** The same rows, among others that have been deleted. Those are copies of rows from anywhere in the same partition. */
+    public Dataset withDeletedRows(RandomGenerator random) {
+        Dataset copy = new Dataset();
+        tables.forEach((table, segments) -> {
+            copy.load(table, List.of());
+            Map<Integer, List<List<Object>>> decoys = new TreeMap<>();
+            segments.forEach(segment -> decoys.computeIfAbsent(segment.partition(), _ -> new ArrayList<>())
+                    .addAll(rowsOf(segment)));
+            for (Segment segment : segments) {
+                List<List<Object>> others = decoys.get(segment.partition());
+                double share = List.of(0.0, 0.05, 0.4, 0.7).get(random.nextInt(4));
+                List<List<Object>> rows = new ArrayList<>();
+                BitSet deleted = new BitSet();
+                for (List<Object> row : rowsOf(segment)) {
+                    while (random.nextDouble() < share) {
+                        deleted.set(rows.size());
+                        rows.add(others.get(random.nextInt(others.size())));
+                    }
+                    rows.add(row);
+                }
+                copy.addSegment(table, segment.partition(), rows);
+                List<Segment> added = copy.tables.get(table);
+                added.add(added.removeLast().without(RowSet.of(deleted), 0));
+            }
+        });
+        return copy;
+    }
+
+    private List<List<Object>> rowsOf(Segment segment) {
+        return reader(segment.id()).readAll().stream()
+                .flatMap(batch -> IntStream.range(0, batch.size()).mapToObj(batch::row))
+                .toList();
+    }
+
     public Optional<Table> table(String name) {
         return tables.keySet().stream()
                 .filter(table -> table.name().equals(name))
@@ -108,14 +141,7 @@ public final class Dataset {
                 new TableSnapshot(
                         table,
                         segments.stream()
-                                .map(segment -> new Segment(
-                                        segment.id(),
-                                        segment.checksum(),
-                                        segment.partition(),
-                                        segment.rows(),
-                                        segment.bytes(),
-                                        segment.statistics(),
-                                        replicas.apply(segment)))
+                                .map(segment -> segment.withReplicas(replicas.apply(segment)))
                                 .toList())));
         return new Snapshot(1, placed);
     }

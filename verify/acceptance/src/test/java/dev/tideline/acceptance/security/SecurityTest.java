@@ -75,7 +75,7 @@ class SecurityTest extends SecuredCluster {
                 List.of(
                         "INSERT INTO kept VALUES (2)",
                         "CREATE TABLE made (x INTEGER)",
-                        "DROP TABLE made",
+                        "CREATE TABLE brief (x INTEGER); DROP TABLE brief",
                         "CREATE TABLE copied AS SELECT * FROM kept",
                         "DROP AGGREGATE IF EXISTS none"),
                 List.of(
