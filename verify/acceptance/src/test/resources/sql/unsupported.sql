@@ -47,8 +47,6 @@ SELECT corr(i, s) FILTER (WHERE p) FROM c
 SELECT regexp_replace('abc', 'b', 'x', 1)
 SELECT regexp_replace('abcb', 'b', 'x', 1, 2)
 SELECT regexp_replace('abcb', 'b', 'x', 1, 2, 'i')
-SELECT to_char(now(), 'TZ')
-SELECT to_char(ts - ts, 'HH') FROM c
 SELECT float8(1), int4(1.5), text(1)
 SELECT 'a'::char
 SELECT 'abc'::"char"

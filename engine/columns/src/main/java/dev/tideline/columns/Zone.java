@@ -49,6 +49,7 @@ public final class Zone {
             .collect(Collectors.toUnmodifiableMap(pair -> pair.group(1), pair -> Integer.valueOf(pair.group(2))));
 
     private final String name;
+    private final DateTimeZone rules;
     private final boolean isUtc;
     private final ZoneConversion toLocal;
     private final ZoneConversion toMoment;
@@ -59,6 +60,7 @@ public final class Zone {
                 .map(moment -> rules.getOffset(moment / MILLISECOND) * MILLISECOND)
                 .toArray();
         this.name = name;
+        this.rules = rules;
         this.isUtc = changes.length == 0 && offsets[0] == 0;
         this.toLocal = new ZoneConversion(changes, offsets);
         // A new offset counts from the first local time that shows it.
@@ -114,6 +116,15 @@ public final class Zone {
     /** Whether its clocks have always shown UTC. */
     public boolean isUtc() {
         return isUtc;
+    }
+
+    /** Such as CEST, or +04 where a region has no letters for it. */
+    public String abbreviationAt(long moment) {
+        if (!REGION_NAMES.containsKey(name.toUpperCase(Locale.ROOT))) {
+            throw SqlException.notSupported("The abbreviation of a zone that is not a region");
+        }
+        String letters = rules.getNameKey(Math.floorDiv(moment, MILLISECOND));
+        return letters != null && letters.matches("[A-Za-z]{3,}") ? letters : TimeText.formatOffset(toLocal.amountAt(moment) / Interval.SECOND).replace(":", "");
     }
 
     /** What its clocks showed at a moment. */

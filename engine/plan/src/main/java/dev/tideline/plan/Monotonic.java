@@ -17,10 +17,9 @@ public final class Monotonic {
     /** The other fields wrap round. */
     private static final Set<String> RISING_FIELDS = Set.of("epoch", "year", "isoyear", "decade", "century");
 
-    /** Fields of a fixed width, from the year down with none left out. */
+    /** Fields of a fixed width, from the year down with none left out. In a mixture of cases, they are other fields. */
     private static final Pattern SORTABLE = Pattern.compile(
-            "YYYY(~Q|~MM(~DD(~HH24(~MI(~SS)?)?)?)?)?".replace("~", "(?:[-/:. _]|\"[A-Z]\")*"),
-            Pattern.CASE_INSENSITIVE);
+            "(YYYY|yyyy)(~[Qq]|~(MM|mm)(~(DD|dd)(~(HH|hh)24(~(MI|mi)(~(SS|ss))?)?)?)?)?".replace("~", "(?:[-/:. _]|\"[A-Za-z]\")*"));
 
     /**
      * How a call follows its one argument that is not a constant.

@@ -60,7 +60,13 @@ public final class Planner {
             Instant now,
             Instant statementStart,
             long seed,
-            Zone timeZone) {
+            Zone timeZone,
+            int backendPid) {
+        /** Where no client is connected. */
+        public Context(Namespace names, java.util.function.Function<String, Optional<Defined>> aggregates, List<Parameter> parameters, String user, Instant now, Instant statementStart, long seed, Zone timeZone) {
+            this(names, aggregates, parameters, user, now, statementStart, seed, timeZone, 0);
+        }
+
         /** Where no views or aggregates have been created. */
         public Context(
                 java.util.function.Function<String, Optional<Table>> tables, List<Parameter> parameters, Instant now) {
@@ -267,7 +273,7 @@ public final class Planner {
                 lookups,
                 parameters,
                 purpose,
-                new Library(context.user(), context.now(), context.statementStart(), folder, scales),
+                new Library(context.user(), context.backendPid(), context.now(), context.statementStart(), folder, scales),
                 context.seed(),
                 natural,
                 folder);

@@ -1,5 +1,6 @@
 package dev.tideline.server.gateway;
 
+import dev.tideline.server.access.Backends;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.columns.Column;
@@ -49,6 +50,7 @@ public final class Gateway implements Database {
     private final HeldCatalogs held = new HeldCatalogs(Runtime.getRuntime().maxMemory() / 4);
     private final Catalog catalog;
     private final Storage storage;
+    private final Backends backends;
     private final MemoryBudget memory;
     private final Queries queries;
     private final Writes writes;
@@ -64,10 +66,16 @@ public final class Gateway implements Database {
             SpillSpace disk) {
         this.catalog = catalog;
         this.storage = storage;
+        this.backends = log.backends();
         this.memory = memory;
         this.queries = new Queries(engine, storage, system, log, queue);
         this.writes = new Writes(catalog, planner, queries, log, memory, disk);
     }
+
+    @Override
+    public Backends backends() {
+ return backends;
+ }
 
     @Override
     public Transaction begin(Instant now) {

@@ -40,6 +40,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final Rights rights;
     private final WriteSet changes;
     private final Zone timeZone;
+    private final int backendPid;
     private final Instant now;
     /** Whether its transaction took one a moment ago. */
     private final boolean followsASnapshot;
@@ -65,6 +66,7 @@ final class StatementSnapshot implements AutoCloseable {
         this.rights = rights;
         this.holding = holding;
         this.now = now;
+        this.backendPid = caller.settings().backendPid();
         this.changes = changes;
         this.committed = committed;
         this.catalog = catalog;
@@ -99,7 +101,7 @@ final class StatementSnapshot implements AutoCloseable {
                 now,
                 interruption.statementStart(),
                 ThreadLocalRandom.current().nextLong(),
-                timeZone);
+                timeZone, backendPid);
     }
 
     StatementNames names() {

@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import dev.tideline.server.access.Backends;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.server.access.Account;
 import dev.tideline.storage.WriteSet;
@@ -30,4 +31,6 @@ public interface Database {
      * @param now what now() gives in it
      */
     Transaction begin(Instant now);
+
+    Backends backends();
 }

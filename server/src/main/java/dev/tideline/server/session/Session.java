@@ -85,6 +85,9 @@ public final class Session implements AutoCloseable {
 
     public Signature describe(Request request) {
         beginStatement(request.statement());
+        if (BackendSignal.of(request.statement()).orElse(null) instanceof BackendSignal signal) {
+            return describe(request.part(signal.pids())).returning(Optional.of(signal.columns()));
+        }
         return switch (request.statement()) {
             case Statement.Query _, Statement.Explain _, Statement.Insert _, Statement.Correct _ ->
                 block.describe(request);
@@ -106,6 +109,9 @@ public final class Session implements AutoCloseable {
     /** Starts a statement that returns rows. Any other is left for {@link #execute}. */
     public Optional<Rows> open(Request request) {
         beginStatement(request.statement());
+        if (BackendSignal.of(request.statement()).orElse(null) instanceof BackendSignal signal) {
+            return Optional.of(signal.send(block.read(request.part(signal.pids())), database.backends(), caller.account()));
+        }
         return switch (request.statement()) {
             case Statement.Query _, Statement.Explain _ -> Optional.of(block.read(request));
             case Statement.Fetch(String cursor, long count) ->

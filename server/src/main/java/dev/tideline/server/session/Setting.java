@@ -93,6 +93,8 @@ enum Setting {
 
     SEARCH_PATH("search_path", "\"$user\", public", Setting::checkSearchPath),
 
+    /** What pg_backend_pid() gives. It is a setting so that it goes wherever a read of the session does. It grants nothing. */
+    BACKEND_PID("tideline.backend_pid", "0", value -> Integer.toString(Integer.parseInt(value))),
     // Drivers set or read these. Each either changes nothing here, or is held to the one value that is true.
     CLIENT_MIN_MESSAGES("client_min_messages", "notice", UnaryOperator.identity()),
     EXTRA_FLOAT_DIGITS("extra_float_digits", "1", oneOf("1", "2", "3")),

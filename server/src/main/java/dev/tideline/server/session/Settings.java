@@ -51,6 +51,16 @@ public final class Settings {
         initial.putAll(values);
     }
 
+    /** Before the first statement. */
+    public void identify(int backendPid) {
+        values.put(Setting.BACKEND_PID, Integer.toString(backendPid));
+        initial.put(Setting.BACKEND_PID, Integer.toString(backendPid));
+    }
+
+    public int backendPid() {
+        return Integer.parseInt(values.get(Setting.BACKEND_PID));
+    }
+
     public Duration partitionDeadline() {
         return Setting.duration(values.get(Setting.PARTITION_DEADLINE));
     }

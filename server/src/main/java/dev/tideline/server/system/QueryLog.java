@@ -1,5 +1,6 @@
 package dev.tideline.server.system;
 
+import dev.tideline.server.access.Backends;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.state.Member;
@@ -52,6 +53,7 @@ public final class QueryLog {
     private record Ended(QuerySummary summary, long startNanos) {}
 
     private final Catalog catalog;
+    private final Backends backends;
     private final Calls calls;
     private final Calls cancels;
     private final Map<Long, Running> running = new HashMap<>();
@@ -61,6 +63,7 @@ public final class QueryLog {
 
     public QueryLog(Catalog catalog, Transport transport) {
         this.catalog = catalog;
+        this.backends = new Backends(catalog, transport);
         this.cancels = new Calls(
                 transport,
                 CANCELS,
@@ -72,6 +75,11 @@ public final class QueryLog {
                 (_, request) ->
                         CompletableFuture.supplyAsync(() -> CODEC.encode(new Page(local(WANTED.decode(request))))));
     }
+
+    /** The connections that its queries come from. */
+    public Backends backends() {
+ return backends;
+ }
 
     public int node() {
         return catalog.self();

@@ -1,5 +1,7 @@
 package dev.tideline.server.system;
 
+import dev.tideline.server.access.Backends;
+import dev.tideline.columns.Type;
 import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.DOUBLE;
@@ -115,6 +117,11 @@ public final class SystemTables {
                                             Math.min(allowance.all().seats(), allowance.of(Limit.Kind.RUNNING_QUERIES)))
                             .column("queued_queries", INTEGER, allowance -> allowance.of(Limit.Kind.QUEUED_QUERIES))
                             .ownedBy(allowance -> allowance.user().id()),
+                    new SystemTable<Backends.Backend>("system.connections", (system, viewer) -> system.log.backends().everywhere(viewer.account()))
+                            .column("pid", INTEGER, Backends.Backend::pid)
+                            .column("node", INTEGER, Backends.Backend::node)
+                            .column("user_name", TEXT, Backends.Backend::user)
+                            .column("started_at", Type.TIMESTAMPTZ, Backends.Backend::startedMicros),
                     new SystemTable<Activity.Usage>("system.activity", (system, _) -> system.activity.everywhere())
                             .column("node", INTEGER, Activity.Usage::node)
                             .column("messages", BIGINT, Activity.Usage::messages)

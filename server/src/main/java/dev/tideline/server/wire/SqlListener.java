@@ -261,7 +261,6 @@ public final class SqlListener implements AutoCloseable {
             throw new SqlException(SqlState.RESOURCE_LIMIT, "You have too many connections to this node. Try another.");
         }
         startup.remove("database");
-        long key = random.nextLong() >>> 1;
         try (ConnectionHandler connectionHandler = new ConnectionHandler(
                         streams.in(),
                         streams.out(),
@@ -270,11 +269,20 @@ public final class SqlListener implements AutoCloseable {
                         startup,
                         new ConnectionMemory(clientMemory, account.id()));
                 var _ = stalled.watch(connectionHandler, account.id(), hangUp)) {
-            sessionsByKey.put(key, connectionHandler.session());
-            streams.out().begin('K').int64(key).end();
-            connectionHandler.run(turnstile);
+            Session session = connectionHandler.session();
+            int pid = database.backends().add(account, session.interruption()::cancel, hangUp);
+            // As in PostgreSQL, the second half is the secret.
+            long key = (long) pid << Integer.SIZE | Integer.toUnsignedLong(random.nextInt());
+            try {
+                session.settings().identify(pid);
+                sessionsByKey.put(key, session);
+                streams.out().begin('K').int64(key).end();
+                connectionHandler.run(turnstile);
+            } finally {
+                sessionsByKey.remove(key);
+                database.backends().remove(pid);
+            }
         } finally {
-            sessionsByKey.remove(key);
             sessions.giveBack(account.id(), 1);
         }
     }

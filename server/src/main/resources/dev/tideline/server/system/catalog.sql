@@ -99,6 +99,9 @@ SELECT oid, short_name AS typname, 11 AS typnamespace, bytes AS typlen, 'b' AS t
     CASE WHEN category = 'A' THEN 'array_in' ELSE short_name || 'in' END AS typinput, false AS typnotnull, 0 AS typbasetype, -1 AS typtypmod
 FROM system.types;
 
+CREATE VIEW pg_catalog.pg_stat_activity AS
+SELECT current_database() AS datname, pid, user_name AS usename, started_at AS backend_start, 'client backend' AS backend_type FROM system.connections;
+
 CREATE VIEW pg_catalog.pg_tables AS
 SELECT schema_name AS schemaname, relation_name AS tablename, owner AS tableowner FROM system.relations WHERE NOT is_view;
 

@@ -1,5 +1,6 @@
 package dev.tideline.server.session;
 
+import dev.tideline.server.access.Backends;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.state.CatalogState;
@@ -75,6 +76,11 @@ final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
                     .state();
         }
     }
+
+    @Override
+    public Backends backends() {
+ throw new UnsupportedOperationException();
+ }
 
     @Override
     public Transaction begin(Instant now) {

@@ -59,6 +59,9 @@ final class NumberPattern {
         marks.stream().filter(REFUSED::contains).findFirst().ifPresent(mark -> {
             throw SqlException.notSupported(mark + " in a pattern for numbers");
         });
+        if (marks.contains("TH") && wholePlaces + fractionPlaces == 0) {
+ throw SqlException.notSupported("TH without digits");
+ }
         long kindsOfSign = Stream.of(marks.contains("S"), marks.contains("PR"), hasSignInPlace()).filter(has -> has).count();
         boolean digitFollowsBracket = marks.contains("PR") && marks.indexOf("PR") < Math.max(marks.lastIndexOf("9"), marks.lastIndexOf("0"));
         if (Collections.frequency(marks, ".") > 1 || Collections.frequency(marks, "S") > 1 || kindsOfSign > 1 || digitFollowsBracket) {
@@ -138,7 +141,7 @@ final class NumberPattern {
                 case "MI" -> negative ? "-" : blank;
                 case "PL" -> negative ? blank : "+";
                 case "SG" -> sign();
-                case "TH" -> negative || hasPoint || digits.startsWith("#") || digits.startsWith(".") ? "" : part.inItsCase(TimePatternPart.ordinalSuffix(digits));
+                case "TH" -> negative || hasPoint || digits.startsWith("#") ? "" : part.inItsCase(TimePatternPart.ordinalSuffix(digits));
                 default -> "";
             };
         }

@@ -55,9 +55,10 @@ final class TimeFields {
         set(Field.HOUR, hour);
     }
 
-    void setYear(long year, int digits) {
+    void setYear(long written, long meant, int digits) {
         yearDigits = digits;
-        set(Field.YEAR, year);
+        set(Field.YEAR, written);
+        values[Field.YEAR.ordinal()] = meant;
     }
 
     void setMicros(long micros, int digitsKept) {

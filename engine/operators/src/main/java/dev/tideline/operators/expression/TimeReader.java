@@ -16,7 +16,7 @@ import dev.tideline.operators.expression.TimeFields.Field;
  * and any separator stands for any other. The text may end before the pattern, or go on after it.
  */
 final class TimeReader {
-    private static final Pattern NOT_DIGITS = Pattern.compile("[ABP].*|DAY|DY|MON.*|RM|F.*|OF|TZ|TZH");
+    private static final Pattern NOT_DIGITS = Pattern.compile("[ABP].*|DAY|DY|MON.*|RM|FX|OF|TZ|TZH");
     private static final Pattern ISO = Pattern.compile("I.*");
     private static final Pattern GREGORIAN = Pattern.compile("D|DD|DDD|MM|MON|MONTH|RM|W|WW|Y.*");
     private static final List<String> MONTHS = Stream.of(Month.values()).map(Month::name).toList();
@@ -31,6 +31,9 @@ final class TimeReader {
     TimeReader(String pattern) {
         written = pattern;
         List<TimePatternPart> parts = TimePatternPart.split(pattern);
+        if (parts.stream().filter(part -> part.kind() == TimePatternPart.Kind.FIELD && part.name().matches("D|ID|DY|DAY")).count() > 1) {
+            throw SqlException.notSupported("Reading the day of the week twice");
+        }
         for (int index = 0; index < parts.size(); index++) {
             TimePatternPart part = parts.get(index);
             boolean digitsFollow = index + 1 < parts.size() && startsWithDigit(parts.get(index + 1));
@@ -127,7 +130,7 @@ final class TimeReader {
                 case "Y,YYY" -> throw SqlException.notSupported("Reading the field Y,YYY");
                 default -> {
                     long year = number(step, name.length());
-                    fields.setYear(name.length() < 4 && at - start < 4 ? nearest2020(year) : year, name.length());
+                    fields.setYear(year, name.length() < 4 && at - start < 4 ? nearest2020(year) : year, name.length());
                 }
             }
         }

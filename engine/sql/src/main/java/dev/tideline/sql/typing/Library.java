@@ -23,9 +23,10 @@ public final class Library {
     private static final Set<String> NAMES = Set.of("""
             nullif mod abs sign floor ceil round trunc ceiling radians degrees + - || & | # ~ ~* !~ !~* position \
             quote_literal quote_nullable btrim trim substring date coalesce greatest least concat concat_ws pi version current_schema \
-            current_database current_catalog current_user session_user""".split(" "));
+            current_database current_catalog current_user session_user pg_backend_pid""".split(" "));
 
     private final String user;
+    private final int backendPid;
 
     private final Times times;
     private final UnaryOperator<Expression> folder;
@@ -34,11 +35,13 @@ public final class Library {
     /** @param scales if the plan is made only for this to read */
     public Library(
             String user,
+            int backendPid,
             Instant now,
             Instant statementStart,
             UnaryOperator<Expression> folder,
             Optional<DeclaredScales> scales) {
         this.user = user;
+        this.backendPid = backendPid;
         this.folder = folder;
         this.times = new Times(now, statementStart, folder);
         this.scales = scales;
@@ -160,6 +163,7 @@ public final class Library {
             case "version" -> text("PostgreSQL 15.0 (Tideline)");
 
             case "current_database", "current_catalog" -> text("tideline");
+            case "pg_backend_pid" -> TypedExpression.of(new Literal((long) backendPid, Type.INTEGER));
             case "current_user", "session_user" -> text(user);
             default -> Signatures.call(name);
         };

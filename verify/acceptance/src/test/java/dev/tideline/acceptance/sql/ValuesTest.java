@@ -135,7 +135,7 @@ class ValuesTest {
 
     @Test
     void rareFormsThatWouldBeWrongAreRefused() {
-        assertThat(Stream.of("to_char(now(), 'Yyyy')", "to_char(now(), 'Dd')", "to_date('1', 'Dd')")
+        assertThat(Stream.of("to_char(1, 'RN')", "to_char(interval '1 day', 'IW')", "to_date('CET', 'TZ')")
                         .map(call -> error("SELECT " + call)))
                 .containsOnly("0A000");
     }

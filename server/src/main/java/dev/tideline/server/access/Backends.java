@@ -1,0 +1,112 @@
+package dev.tideline.server.access;
+
+import dev.tideline.transport.Calls;
+import dev.tideline.catalog.Catalog;
+import dev.tideline.transport.Channel;
+import dev.tideline.columns.wire.Codec;
+import java.time.Duration;
+import dev.tideline.catalog.state.User.Role;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import dev.tideline.catalog.state.Member;
+import java.util.Optional;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import java.util.stream.Stream;
+import dev.tideline.transport.Transport;
+import java.time.temporal.ChronoUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The connections to the SQL port, by the numbers that PostgreSQL's tools take for process ids. A number says which node
+ * has the connection, so a signal goes to that node alone.
+ */
+public final class Backends {
+    private static final Channel CHANNEL = Channel.urgent(47);
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+    private static final int OWN_BITS = 18;
+    private static final Codec<Inquiry> INQUIRIES = Codec.of(Inquiry.class);
+    private static final Codec<Found> FOUND = Codec.of(Found.class);
+
+    /** A row of {@code system.connections}. */
+    public record Backend(int pid, int node, long userId, String user, long startedMicros) {}
+
+    /** Asks for all of a node's connections if the pid is zero, and otherwise signals that one. */
+    private record Inquiry(int pid, boolean terminates, long userId, boolean byAdmin) {}
+
+    private record Found(List<Backend> backends) {}
+
+    private record Open(Backend backend, Runnable cancel, Runnable hangUp) {}
+
+    private final Catalog catalog;
+    private final Calls calls;
+    private final Map<Integer, Open> open = new ConcurrentHashMap<>();
+
+    /** It starts anywhere, so that a number from before a restart is unlikely to name a new connection. */
+    private final AtomicInteger last = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+
+    public Backends(Catalog catalog, Transport transport) {
+        this.catalog = catalog;
+        this.calls = new Calls(transport, CHANNEL, (_, request) -> CompletableFuture.supplyAsync(() -> FOUND.encode(new Found(answer(INQUIRIES.decode(request))))));
+    }
+
+    /** Gives the connection its number, which it keeps until {@link #remove}. Both actions may be run by any thread. */
+    public int add(Account account, Runnable cancel, Runnable hangUp) {
+        long now = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        while (true) {
+            int pid = (catalog.self() + 1) << OWN_BITS | (last.incrementAndGet() & ((1 << OWN_BITS) - 1));
+            if (open.putIfAbsent(pid, new Open(new Backend(pid, catalog.self(), account.id(), account.name(), now), cancel, hangUp)) == null) {
+                return pid;
+            }
+        }
+    }
+
+    public void remove(int pid) {
+        open.remove(pid);
+    }
+
+    /** Whether there is such a connection. Another user's is, to all but an admin, as if it were not there. */
+    public boolean signal(int pid, boolean terminates, Account by) {
+        int node = (pid >> OWN_BITS) - 1;
+        if (node < 0 || node >= catalog.local().members().size()) {
+            return false;
+        }
+        return !ask(node, new Inquiry(pid, terminates, by.id(), by.has(Role.ADMIN)))
+                .join()
+                .orElseThrow(() -> new SqlException(SqlState.UNREACHABLE, "Node " + node + " did not answer."))
+                .isEmpty();
+    }
+
+    /** A node that does not answer is left out. */
+    public Stream<Backend> everywhere(Account by) {
+        List<CompletableFuture<Optional<List<Backend>>>> answers = catalog.local().members().stream()
+                .map(Member::number)
+                .filter(node -> node == catalog.self() || catalog.isUp(node))
+                .map(node -> ask(node, new Inquiry(0, false, by.id(), by.has(Role.ADMIN))))
+                .toList();
+        return answers.stream().flatMap(answer -> answer.join().orElse(List.of()).stream());
+    }
+
+    private CompletableFuture<Optional<List<Backend>>> ask(int node, Inquiry inquiry) {
+        return node == catalog.self()
+                ? CompletableFuture.completedFuture(Optional.of(answer(inquiry)))
+                : calls.call(node, INQUIRIES.encode(inquiry), PATIENCE).thenApply(bytes -> Optional.of(FOUND.decode(bytes).backends())).exceptionally(_ -> Optional.empty());
+    }
+
+    private List<Backend> answer(Inquiry inquiry) {
+        List<Open> found = (inquiry.pid() == 0 ? open.values().stream() : Stream.ofNullable(open.get(inquiry.pid())))
+                .filter(connection -> inquiry.byAdmin() || connection.backend().userId() == inquiry.userId())
+                .toList();
+        if (inquiry.pid() != 0 && !found.isEmpty()) {
+            found.getFirst().cancel().run();
+            if (inquiry.terminates()) {
+                found.getFirst().hangUp().run();
+            }
+        }
+        return found.stream().map(Open::backend).toList();
+    }
+}

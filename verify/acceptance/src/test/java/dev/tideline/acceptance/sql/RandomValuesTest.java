@@ -1,0 +1,66 @@
+package dev.tideline.acceptance.sql;
+
+import java.util.ArrayList;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.Function;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Compares {@link RandomValues} with PostgreSQL. For a longer hunt, set {@code -Dfuzz.count} and {@code -Dfuzz.firstSeed}. */
+class RandomValuesTest {
+    private static final int COUNT = Integer.getInteger("fuzz.count", 2500);
+    private static final long FIRST_SEED = Long.getLong("fuzz.firstSeed", 0);
+
+    @AutoClose
+    private static Postgres postgres;
+
+    private static Twins twins;
+
+    @BeforeAll
+    @Timeout(300)
+    static void start() throws Exception {
+        postgres = new Postgres();
+        twins = new Twins(postgres.connect(), new InProcessCluster().connect());
+        twins.execute("SET TIME ZONE 'America/St_Johns'");
+        twins.execute(RandomValues.TABLE);
+        twins.execute(new RandomValues(FIRST_SEED).rows());
+    }
+
+    @Test
+    @Timeout(900)
+    void valuesAnswerAsInPostgres() {
+        compare(RandomValues::query);
+    }
+
+    @Test
+    @Timeout(900)
+    void patternsAnswerAsInPostgres() {
+        compare(RandomValues::patternQuery);
+    }
+
+    /** Where a query has two faults, either may be found first. PostgreSQL also spares an operand beside a constant NULL, so a few may fail only here. */
+    private static void compare(Function<RandomValues, String> queries) {
+        List<String> differences = new ArrayList<>();
+        List<String> failOnlyHere = new ArrayList<>();
+        int answered = 0;
+        for (long seed = FIRST_SEED; seed < FIRST_SEED + COUNT; seed++) {
+            String query = queries.apply(new RandomValues(seed * 7919));
+            Answer expected = Answer.of(twins.postgres(), query);
+            Answer ours = Answer.of(twins.tideline(), query);
+            answered += ours.error() == null ? 1 : 0;
+            boolean bothFail = expected.error() != null && ours.error() != null && !ours.error().startsWith("XX");
+            if (expected.error() == null && ours.error() != null && ours.error().startsWith("22")) {
+                failOnlyHere.add(query + "\n    " + ours.message());
+            } else if (!bothFail && !"0A000".equals(ours.error())) {
+                expected.difference(ours, Twins.isOrdered(query)).ifPresent(how -> differences.add(query + "\n    " + how));
+            }
+        }
+        assertThat(differences).isEmpty();
+        assertThat(failOnlyHere).hasSizeLessThan(COUNT / 200);
+        assertThat(answered).isGreaterThan(COUNT / 2);
+    }
+}
