@@ -4,6 +4,7 @@ import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.control.MembersCommand;
 import dev.tideline.bench.control.SegmentsCommand;
 import dev.tideline.bench.day.DayCommand;
+import dev.tideline.bench.gateway.GatewayCommand;
 import dev.tideline.bench.kernels.KernelsCommand;
 import dev.tideline.bench.large.LargeCommand;
 import dev.tideline.bench.report.Scorecard;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Option;
         name = "bench",
         subcommands = {
             DayCommand.class,
+            GatewayCommand.class,
             KernelsCommand.class,
             LargeCommand.class,
             MembersCommand.class,
