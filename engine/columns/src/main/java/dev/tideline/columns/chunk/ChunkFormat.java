@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class ChunkFormat {
-    /** @param textBytes what its strings take once they have been read */
+    /** A chunk, and what its strings take once they have been read. */
     public record Encoded(PartsWriter.Written parts, long textBytes) {}
 
     /** More rows than this need nearly every page of a dictionary. */

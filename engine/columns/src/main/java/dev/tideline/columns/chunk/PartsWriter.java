@@ -8,6 +8,7 @@ import java.util.List;
 /** Makes what {@link Parts} reads. */
 public final class PartsWriter {
     /** The head, and then the parts. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     public record Written(byte[] bytes, int headLength) {}
 
     private final WireWriter description = new WireWriter();

@@ -34,6 +34,10 @@ record SegmentDirectory(
         boolean inBlocks, Shape shape, Pages pages, List<Section> sections, long firstChunk, long padding) {
     static final long MAGIC = 0x47_45_53_45_44_49_54L;
     static final int PREFIX_BYTES = 2 * Long.BYTES;
+    /** Their places here are stored. */
+    private static final List<Type.Layout> LAYOUTS =
+            List.of(Type.Layout.LONG, Type.Layout.DOUBLE, Type.Layout.WIDE, Type.Layout.TEXT);
+
     private static final long VERSION = 2;
     private static final int IDENTITY_AT = PREFIX_BYTES + Long.BYTES;
 
@@ -44,13 +48,13 @@ record SegmentDirectory(
         void writeColumns(WireWriter out) {
             out.writeUnsigned(tiles.rows());
             out.writeUnsigned(layouts.size());
-            layouts.forEach(layout -> out.writeByte(layout.ordinal()));
+            layouts.forEach(layout -> out.writeByte(LAYOUTS.indexOf(layout)));
         }
 
         static List<Type.Layout> readLayouts(WireReader in) {
             Type.Layout[] layouts = new Type.Layout[in.readBelow(in.remaining() + 1)];
             for (int column = 0; column < layouts.length; column++) {
-                layouts[column] = Type.Layout.values()[in.readBelow(Type.Layout.values().length)];
+                layouts[column] = LAYOUTS.get(in.readBelow(LAYOUTS.size()));
             }
             return List.of(layouts);
         }
@@ -68,6 +72,7 @@ record SegmentDirectory(
     record Section(int kind, int column, int fromRow, int rows, Extent extent) {}
 
     /** The bytes before the first chunk, and the segment's checksum. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Encoded(byte[] bytes, long checksum) {}
 
     /** Offsets count from the first chunk. */
