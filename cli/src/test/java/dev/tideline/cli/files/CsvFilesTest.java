@@ -113,7 +113,7 @@ class CsvFilesTest {
         assertThatThrownBy(() -> NOTES.rows(file("BZh91AY&SYé".getBytes(ISO_8859_1))))
                 .hasMessageContaining("bzip2");
         assertRefused(NOTES, "PK\3\4", "zip archive");
-        assertRefused(DEPOTS, "{\"a\":\"x\",\"b\":\"y\"}\n", "JSON");
+        assertThat(CODES.rows(file("{\"code\":\"x\"}\n"))).containsExactly("x");
         assertThat(CODES.rows(file("ORCHARD\nPAR1\n"), "--no-header")).containsExactly("ORCHARD", "PAR1");
     }
 

@@ -26,20 +26,32 @@ record TestTable(List<Column> columns) {
     }
 
     private static Type type(String name) {
+        if (name.endsWith("[]")) {
+            return Type.arrayOf(type(name.substring(0, name.length() - 2)));
+        }
         String[] parts = name.split("[(,)]", -1);
         return parts.length > 1
                 ? Type.decimal(Integer.parseInt(parts[1]), Integer.parseInt(parts[2]))
                 : Type.of(Type.Kind.valueOf(name.toUpperCase(Locale.ROOT)), 0, 0);
     }
 
-    void read(Path file, Consumer<List<Object>> rows, String... options) throws IOException {
+    /** The table that {@code --create} makes. */
+    static TestTable madeFor(Path file, String... options) throws IOException {
+        return new TestTable(NewTable.columns(List.of(file), parse(options)));
+    }
+
+    private static ReadOptions parse(String... options) {
         ReadOptions parsed = new ReadOptions();
         new CommandLine(parsed).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(options);
+        return parsed;
+    }
+
+    void read(Path file, Consumer<List<Object>> rows, String... options) throws IOException {
         DataFiles.read(
                 file,
                 "t",
                 columns,
-                parsed,
+                parse(options),
                 _ -> {},
                 batch -> IntStream.range(0, batch.size()).forEach(row -> rows.accept(batch.row(row))));
     }

@@ -26,7 +26,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * has the connection, so a signal goes to that node alone.
  */
 public final class Backends {
-    private static final Channel CHANNEL = Channel.urgent(47);
+    private static final Channel CHANNEL = Channel.urgent(59);
     private static final Duration PATIENCE = Duration.ofSeconds(2);
     private static final int OWN_BITS = 18;
     private static final Codec<Inquiry> INQUIRIES = Codec.of(Inquiry.class);

@@ -30,12 +30,12 @@ import dev.tideline.sql.tree.QueryNode.Select;
  *
  * @param pids the query, with the function's argument in the place of its call
  */
-record BackendSignal(Statement.Query pids, String column, boolean terminates) {
+public record BackendSignal(Statement.Query pids, String column, boolean terminates) {
     private static final int MAX_SIGNALS = 10_000;
     private static final Set<String> NAMES = Set.of("pg_cancel_backend", "pg_terminate_backend");
 
     /** Empty unless such a call is the statement's only output. */
-    static Optional<BackendSignal> of(Statement statement) {
+    public static Optional<BackendSignal> of(Statement statement) {
         if (!(statement instanceof Statement.Query query
                 && query.tree() instanceof Select select
                 && select.items().size() == 1

@@ -21,6 +21,11 @@ public record Request(String text, Statement statement, List<Parameter> paramete
         return new Request(text, inner, parameters, binary.map(_ -> List.of()));
     }
 
+    /** The same, where this node must have the rows' values, or encode them itself. */
+    public Request partHere(Statement inner) {
+        return new Request(text, inner, parameters);
+    }
+
     public Request inFormats(List<Boolean> wanted) {
         return new Request(text, statement, parameters, Optional.of(wanted));
     }

@@ -110,7 +110,7 @@ public final class Session implements AutoCloseable {
     public Optional<Rows> open(Request request) {
         beginStatement(request.statement());
         if (BackendSignal.of(request.statement()).orElse(null) instanceof BackendSignal signal) {
-            return Optional.of(signal.send(block.read(request.part(signal.pids())), database.backends(), caller.account()));
+            return Optional.of(signal.send(block.read(request.partHere(signal.pids())), database.backends(), caller.account()));
         }
         return switch (request.statement()) {
             case Statement.Query _, Statement.Explain _ -> Optional.of(block.read(request));
@@ -165,7 +165,7 @@ public final class Session implements AutoCloseable {
                 yield "DISCARD TEMP";
             }
             case Statement.CopyTo(Statement.Query query, Statement.CopyFormat format) -> {
-                try (Rows rows = block.read(request.part(query))) {
+                try (Rows rows = block.read(format.binary() ? request.partHere(query) : request.part(query))) {
                     yield "COPY " + caller.client().copyOut(rows, format);
                 }
             }

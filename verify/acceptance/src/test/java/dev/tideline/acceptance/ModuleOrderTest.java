@@ -126,7 +126,7 @@ class ModuleOrderTest {
                                         .lookingAt()))
                         .map(type -> type.getSimpleName()))
                 .containsExactlyInAnyOrder(
-                        "Activity", "RetentionEnforcer", "Canvass", "Execution", "Interruption", "Slot", "WarmUp");
+                        "Activity", "Backends", "RetentionEnforcer", "Canvass", "Execution", "Interruption", "Slot", "WarmUp");
     }
 
     private static void forbid(String name, String... packages) {

@@ -62,6 +62,9 @@ final class TimeFields {
     }
 
     void setMicros(long micros, int digitsKept) {
+        if (get(Field.MICROS) != 0) {
+            throw new SqlException(SqlState.INVALID_DATETIME, "the formatting string has two fractions of a second");
+        }
         fractionDigits = digitsKept;
         set(Field.MICROS, micros);
     }

@@ -56,7 +56,10 @@ final class TimePattern {
 
     private final List<Function<Reading, String>> parts;
 
+    private final boolean isEmpty;
+
     TimePattern(String pattern) {
+        isEmpty = pattern.isEmpty();
         parts = TimePatternPart.split(pattern).stream().map(TimePattern::writer).toList();
     }
 
@@ -74,7 +77,7 @@ final class TimePattern {
     private String format(Reading time) {
         StringBuilder text = new StringBuilder();
         parts.forEach(part -> text.append(part.apply(time)));
-        return parts.isEmpty() ? null : text.toString();
+        return isEmpty ? null : text.toString();
     }
 
     private static Function<Reading, String> writer(TimePatternPart part) {
