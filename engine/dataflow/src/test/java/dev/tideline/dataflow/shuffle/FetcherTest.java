@@ -10,6 +10,7 @@ import dev.tideline.columns.table.Snapshot;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.Memory;
 import dev.tideline.dataflow.host.Sizes;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Message.Fetched.Part;
 import dev.tideline.dataflow.protocol.Outbox;
@@ -91,7 +92,7 @@ class FetcherTest {
         private final ArrayDeque<Runnable> due = new ArrayDeque<>();
         private final SimulatedDisk disk = new SimulatedDisk();
         private final FetchRequests requests =
-                new FetchRequests(new Outbox(this, _ -> {}, (_, failure) -> failed(failure)));
+                new FetchRequests(new Outbox(this, _ -> {}, (_, failure) -> failed(failure)), () -> Tempo.ONE_CELL);
         private final Sizes sizes;
         private final TaskInput input;
         private final Fetcher fetcher;

@@ -7,6 +7,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.Values;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.WideVector;
+import dev.tideline.operators.state.Crew;
 import dev.tideline.operators.state.Room;
 import java.util.Arrays;
 import java.util.List;
@@ -50,8 +51,14 @@ final class WordKeys implements GroupHashTable {
     }
 
     @Override
-    public void expect(int keys) {
-        table.expect(keys);
+    public void insertAll(List<Vector> keys, int count, int[] groups, Crew crew) {
+        Finder[] textInserters = new Finder[texts.length];
+        Arrays.setAll(
+                textInserters,
+                column -> texts[column] == null
+                        ? null
+                        : (text, rows, numbers) -> texts[column].insertAll(text, rows, numbers, crew));
+        table.insertAll(new Encoder(textInserters).encode(keys, count, groups), count, groups, crew);
     }
 
     @Override

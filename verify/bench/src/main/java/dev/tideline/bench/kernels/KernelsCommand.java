@@ -7,13 +7,16 @@ import dev.tideline.bench.run.Timing;
 import dev.tideline.bench.run.Timings;
 import dev.tideline.bench.run.Venue;
 import dev.tideline.bench.workload.Kernels;
+import dev.tideline.bench.workload.Shop;
 import dev.tideline.bench.workload.Template;
+import dev.tideline.bench.workload.Tpch;
 import dev.tideline.bench.workload.Workload;
 import dev.tideline.cli.client.StreamingClient;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -33,6 +36,12 @@ import picocli.CommandLine.Option;
                     + " geometric mean of our processor time over DuckDB's."
         })
 public final class KernelsCommand implements Callable<Integer> {
+    private enum Schema {
+        KERNELS,
+        SHOP,
+        TPCH
+    }
+
     /** In milliseconds. */
     private record Cost(double wall, double processor) {}
 
@@ -40,6 +49,9 @@ public final class KernelsCommand implements Callable<Integer> {
 
     @Mixin
     private Venue venue = new Venue("2g");
+
+    @Option(names = "--workload", description = "${COMPLETION-CANDIDATES}. Parameters are drawn once, from the seed.")
+    private Schema schema = Schema.KERNELS;
 
     @Option(names = "--rows", description = "Rows in the largest table.")
     private long rows = 10_000_000;
@@ -61,12 +73,20 @@ public final class KernelsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        Workload workload = Kernels.workload(rows, seed)
-                .only((Template query) ->
-                        query.name().matches(only) || query.kind().matches(only));
+        Workload whole = switch (schema) {
+            case KERNELS -> Kernels.workload(rows, seed);
+            case SHOP -> Shop.workload(rows, seed);
+            case TPCH -> Tpch.workload(rows);
+        };
+        Workload workload = whole.only(
+                (Template query) -> query.name().matches(only) || query.kind().matches(only));
         try (var _ = venue.open();
                 Reference reference = new Reference(
-                        workload, venue.directory().resolve("reference-kernels-%d-%d.duckdb".formatted(rows, seed)))) {
+                        workload,
+                        venue.directory()
+                                .resolve("reference-%s-%d-%d.duckdb"
+                                        .formatted(schema, rows, seed)
+                                        .toLowerCase(Locale.ROOT)))) {
             Runner runner = new Runner(venue, reference, new Runner.Severity(0, 0), new Random(seed));
             runner.prepare(workload);
             List<Template.Instance> queries = workload.drawRounds(1, new Random(seed));
