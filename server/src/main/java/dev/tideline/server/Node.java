@@ -239,6 +239,11 @@ public final class Node {
         }
 
         @Override
+        public boolean isConnecting(int node) {
+            return transport.isConnecting(node, DATAFLOW) && catalog.isUp(node);
+        }
+
+        @Override
         public long lagNanos() {
             return transport.lag().meanNanos();
         }
