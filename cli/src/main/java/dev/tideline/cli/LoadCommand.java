@@ -1,9 +1,9 @@
 package dev.tideline.cli;
 
-import dev.tideline.cli.files.NewTable;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.files.DataFiles;
 import dev.tideline.cli.files.DataFolders;
+import dev.tideline.cli.files.NewTable;
 import dev.tideline.cli.files.ReadOptions;
 import dev.tideline.cli.output.LiveLine;
 import dev.tideline.columns.Batch;

@@ -1,12 +1,11 @@
 package dev.tideline.cli;
 
-import java.util.stream.Collectors;
-import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
+import dev.tideline.plan.function.QuotingFunctions;
 import dev.tideline.server.copy.BatchFrames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;

@@ -1,7 +1,7 @@
 package dev.tideline.cli.client;
 
-import dev.tideline.server.session.BackendSignal;
 import dev.tideline.columns.SqlException;
+import dev.tideline.server.session.BackendSignal;
 import dev.tideline.server.wire.WireMessage;
 import dev.tideline.sql.Statement;
 import dev.tideline.sql.Statements;

@@ -104,8 +104,8 @@ final class CsvStart {
         List<Column> inOrder = columns.inOrder(line.fields().size());
         return IntStream.range(0, Math.min(inOrder.size(), line.fields().size()))
                 .filter(field -> inOrder.get(field).type().kind() != Type.Kind.TEXT)
- // Any word spells some bytes.
- .filter(field -> inOrder.get(field).type().kind() != Type.Kind.BYTEA)
+                // Any word spells some bytes.
+                .filter(field -> inOrder.get(field).type().kind() != Type.Kind.BYTEA)
                 .anyMatch(field -> new TextValues(inOrder.get(field), options)
                         .accepts(line.fields().get(field)));
     }

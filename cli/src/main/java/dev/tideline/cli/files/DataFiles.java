@@ -24,8 +24,8 @@ public final class DataFiles {
     }
 
     interface Reader {
- void read(FileFormat format, Content content) throws IOException;
- }
+        void read(FileFormat format, Content content) throws IOException;
+    }
 
     private DataFiles() {}
 
@@ -59,8 +59,8 @@ public final class DataFiles {
         // The name counts too, so that a file whose start is damaged or missing is not taken for CSV.
         String name = file.toString().toLowerCase(Locale.ROOT);
         if (format == FileFormat.PARQUET || name.endsWith(".parquet")) {
-reader.read(FileFormat.PARQUET, content);
- return;
+            reader.read(FileFormat.PARQUET, content);
+            return;
         }
         try {
             if (format == FileFormat.GZIP || name.endsWith(".gz")) {
@@ -77,7 +77,8 @@ reader.read(FileFormat.PARQUET, content);
 
     private static void requireText(Path file, FileFormat format, ReadOptions options) {
         if (format == FileFormat.PARQUET || format == FileFormat.GZIP) {
-            throw new SqlException(SqlState.NOT_SUPPORTED, file + " is gzip with no CSV or JSON inside. Unpack it first.");
+            throw new SqlException(
+                    SqlState.NOT_SUPPORTED, file + " is gzip with no CSV or JSON inside. Unpack it first.");
         }
         if (format == FileFormat.MARKED_UTF8 && !options.encoding.equals(StandardCharsets.UTF_8)) {
             throw new SqlException(

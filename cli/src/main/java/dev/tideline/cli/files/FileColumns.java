@@ -96,7 +96,11 @@ final class FileColumns {
 
     Reading byPosition(int fields, Consumer<Batch> out) {
         if (!options.skipColumns.isEmpty() || !options.onlyColumns.isEmpty()) {
-            throw new SqlException(SqlState.BAD_COPY_FORMAT, file + " has no header, which %s needs.".formatted(options.onlyColumns.isEmpty() ? "--skip-columns" : "--columns"));
+            throw new SqlException(
+                    SqlState.BAD_COPY_FORMAT,
+                    file
+                            + " has no header, which %s needs."
+                                    .formatted(options.onlyColumns.isEmpty() ? "--skip-columns" : "--columns"));
         }
         List<Column> given = inOrder(fields);
         return reading(given, IntStream.range(0, given.size()).boxed().toList(), out);
@@ -119,8 +123,11 @@ final class FileColumns {
             }
         }
         for (String wanted : options.onlyColumns) {
-            if (names.stream().noneMatch(name -> means(wanted, name, names)) && !find(wanted).map(inFolders::containsKey).orElse(false)) {
-                throw new SqlException(SqlState.UNDEFINED_COLUMN, "%s has no column \"%s\", which --columns names.".formatted(file, wanted));
+            if (names.stream().noneMatch(name -> means(wanted, name, names))
+                    && !find(wanted).map(inFolders::containsKey).orElse(false)) {
+                throw new SqlException(
+                        SqlState.UNDEFINED_COLUMN,
+                        "%s has no column \"%s\", which --columns names.".formatted(file, wanted));
             }
         }
         // While a column is missing, the index may be that column.
@@ -151,7 +158,8 @@ final class FileColumns {
     /** Whether the options leave in this one of the file's names. */
     boolean isWanted(String name, List<String> names) {
         return options.skipColumns.stream().noneMatch(skipped -> means(skipped, name, names))
-                && (options.onlyColumns.isEmpty() || options.onlyColumns.stream().anyMatch(wanted -> means(wanted, name, names)));
+                && (options.onlyColumns.isEmpty()
+                        || options.onlyColumns.stream().anyMatch(wanted -> means(wanted, name, names)));
     }
 
     /** Whether a name in an option means this one of the file's names. {@code _id} never means the table's {@code id}. */

@@ -1,24 +1,25 @@
 package dev.tideline.cli.files;
 
 import dev.tideline.columns.Batch;
-import java.util.function.BiConsumer;
 import dev.tideline.columns.Column;
-import dev.tideline.server.copy.ColumnMapping;
-import java.util.function.Consumer;
-import java.util.HashMap;
-import java.io.IOException;
 import dev.tideline.columns.JsonCursor;
 import dev.tideline.columns.JsonKind;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.tideline.server.copy.ParsedRows;
-import java.nio.file.Path;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.VectorBuilder;
+import dev.tideline.server.copy.ColumnMapping;
+import dev.tideline.server.copy.ParsedRows;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Turns a JSON file's objects into rows. Its columns are all the keys that any of them has, so it is read twice. */
 final class JsonFiles {
     /** Beyond this, the keys are data, such as ids. */
@@ -26,7 +27,9 @@ final class JsonFiles {
 
     private JsonFiles() {}
 
-    static void read(Path file, DataFiles.Content content, FileColumns columns, ReadOptions options, Consumer<Batch> out) throws IOException {
+    static void read(
+            Path file, DataFiles.Content content, FileColumns columns, ReadOptions options, Consumer<Batch> out)
+            throws IOException {
         List<String> keys = keys(file, content, (_, _) -> {});
         if (keys.isEmpty()) {
             JsonObjects.read(file, content, _ -> {
@@ -36,7 +39,8 @@ final class JsonFiles {
         }
         FileColumns.Reading reading = columns.byName(keys, out);
         List<Column> given = reading.mapping().given();
-        List<JsonValues> conversions = given.stream().map(column -> new JsonValues(column, options)).toList();
+        List<JsonValues> conversions =
+                given.stream().map(column -> new JsonValues(column, options)).toList();
         Map<Utf8Span, Integer> places = new HashMap<>();
         reading.fields().forEach(field -> places.put(Utf8Span.of(keys.get(field)), places.size()));
         ParsedRows pending = new ParsedRows(reading.mapping());
@@ -59,7 +63,8 @@ final class JsonFiles {
     }
 
     /** Every key, in the order in which they first come. Each value is shown to the visitor. */
-    static List<String> keys(Path file, DataFiles.Content content, BiConsumer<String, Utf8Span> visitor) throws IOException {
+    static List<String> keys(Path file, DataFiles.Content content, BiConsumer<String, Utf8Span> visitor)
+            throws IOException {
         Map<Utf8Span, String> keys = new LinkedHashMap<>();
         JsonObjects.read(file, content, object -> {
             for (JsonCursor cursor = new JsonCursor(object); cursor.next(); ) {
@@ -69,7 +74,8 @@ final class JsonFiles {
                     keys.put(Utf8Span.of(name), name);
                 }
                 if (keys.size() > MAX_KEYS) {
-                    throw new SqlException(SqlState.RESOURCE_LIMIT, "the rows have more than %,d different keys".formatted(MAX_KEYS));
+                    throw new SqlException(
+                            SqlState.RESOURCE_LIMIT, "the rows have more than %,d different keys".formatted(MAX_KEYS));
                 }
                 visitor.accept(name, cursor.value());
             }

@@ -1,15 +1,15 @@
 package dev.tideline.cli.files;
 
 import dev.tideline.columns.ByteBuilder;
-import java.util.function.Consumer;
-import java.io.IOException;
-import java.io.InputStream;
 import dev.tideline.columns.JsonNormalizer;
-import java.nio.file.Path;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Utf8;
 import dev.tideline.columns.Utf8Span;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.apache.commons.io.input.BOMInputStream;
 
 /** Cuts a JSON file into its rows: objects that follow each other, as in JSON lines, or the objects of one array. */
@@ -30,12 +30,14 @@ final class JsonObjects {
 
     /** @param out is given sound objects, each of which lasts until the next. Its errors are placed in the file. */
     static void read(Path file, DataFiles.Content content, Consumer<Utf8Span> out) throws IOException {
-        try (InputStream in = BOMInputStream.builder().setInputStream(content.open()).get()) {
+        try (InputStream in =
+                BOMInputStream.builder().setInputStream(content.open()).get()) {
             JsonObjects objects = new JsonObjects(in);
             try {
                 objects.readAll(out);
             } catch (SqlException e) {
-                throw new SqlException(e.state(), "%s, line %d: %s".formatted(file, objects.firstLine, e.getMessage()), e);
+                throw new SqlException(
+                        e.state(), "%s, line %d: %s".formatted(file, objects.firstLine, e.getMessage()), e);
             }
         }
     }
@@ -59,7 +61,8 @@ final class JsonObjects {
 
     private Utf8Span readObject() throws IOException {
         if (peek() != '{') {
-            throw new SqlException(SqlState.BAD_COPY_FORMAT, "each row must be a JSON object, in UTF-8, whose keys name columns");
+            throw new SqlException(
+                    SqlState.BAD_COPY_FORMAT, "each row must be a JSON object, in UTF-8, whose keys name columns");
         }
         object.truncate(0);
         int depth = 0;

@@ -4,13 +4,14 @@ import dev.tideline.columns.Column;
 import dev.tideline.columns.JsonCursor;
 import dev.tideline.columns.JsonKind;
 import dev.tideline.columns.JsonStrings;
-import org.jspecify.annotations.Nullable;
 import dev.tideline.columns.PackedArray;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.VectorBuilder;
+import org.jspecify.annotations.Nullable;
+
 /** Reads one column's values from JSON. A string is read as a field of CSV would be. */
 final class JsonValues {
     private final Type type;
@@ -24,7 +25,8 @@ final class JsonValues {
         this.type = column.type();
         this.strings = new TextValues(column, options);
         this.others = new TextValues(column, new ReadOptions());
-        this.elements = type.isArray() ? new JsonValues(new Column(column.name(), type.element(), true), options) : null;
+        this.elements =
+                type.isArray() ? new JsonValues(new Column(column.name(), type.element(), true), options) : null;
     }
 
     /** JSON's null is SQL's. */
@@ -41,10 +43,14 @@ final class JsonValues {
                 elements.add(cursor.value(), values);
             }
             out.add(PackedArray.of(values.build(), 0, values.size()));
-        } else if (type.isJson() || type.equals(Type.TEXT) || (kind.isScalar() && !type.isArray() && !type.equals(Type.BYTEA))) {
+        } else if (type.isJson()
+                || type.equals(Type.TEXT)
+                || (kind.isScalar() && !type.isArray() && !type.equals(Type.BYTEA))) {
             others.add(json.bytes(), json.from(), json.to(), out);
         } else {
-            throw new SqlException(SqlState.TYPE_MISMATCH, "a JSON %s cannot be a value of %s. A JSONB column takes any.".formatted(kind, type));
+            throw new SqlException(
+                    SqlState.TYPE_MISMATCH,
+                    "a JSON %s cannot be a value of %s. A JSONB column takes any.".formatted(kind, type));
         }
     }
 }

@@ -1,21 +1,21 @@
 package dev.tideline.cli.files;
 
-import java.util.ArrayList;
+import dev.tideline.cli.parquet.ParquetFile;
+import dev.tideline.cli.parquet.ParquetFile.Field;
 import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.Column;
-import java.io.IOException;
-import java.util.function.IntConsumer;
-import dev.tideline.plan.function.JsonBuilding;
 import dev.tideline.columns.JsonKind;
 import dev.tideline.columns.JsonStrings;
-import java.util.List;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.columns.Zone;
-import dev.tideline.cli.parquet.ParquetFile;
-import dev.tideline.cli.parquet.ParquetFile.Field;
+import dev.tideline.plan.function.JsonBuilding;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
 import org.apache.parquet.format.RowGroup;
 
 /** A list, a map or a struct. Each row is put together as JSON, and then loaded as that of a JSON file would be. */
@@ -37,21 +37,26 @@ final class NestedParquetColumn implements ParquetColumn {
     private final ByteBuilder text = new ByteBuilder();
     private final List<Utf8Span> documents = new ArrayList<>();
 
-    NestedParquetColumn(ParquetFile file, RowGroup group, Field root, Column target, ReadOptions options) throws IOException {
+    NestedParquetColumn(ParquetFile file, RowGroup group, Field root, Column target, ReadOptions options)
+            throws IOException {
         this.root = root;
         this.conversion = new JsonValues(target, options);
         refuseEmptyStructs(root);
         for (Field leaf : root.leaves().toList()) {
             Type own = ParquetTypes.ofLeaf(leaf.schema());
             // Some writers do not mark their texts.
-            Type type = own.equals(Type.BYTEA) && target.type().equals(Type.TEXT_ARRAY) ? Type.TEXT : own.equals(Type.JSONB) ? Type.JSON : own;
-            leaves.add(new Leaf(new Flat(file, leaf, file.values(group, leaf), new Column(target.name(), type, true), options)));
+            Type type = own.equals(Type.BYTEA) && target.type().equals(Type.TEXT_ARRAY)
+                    ? Type.TEXT
+                    : own.equals(Type.JSONB) ? Type.JSON : own;
+            leaves.add(new Leaf(
+                    new Flat(file, leaf, file.values(group, leaf), new Column(target.name(), type, true), options)));
         }
     }
 
     private static void refuseEmptyStructs(Field field) {
         if (field.children().isEmpty() && !field.schema().isSetType()) {
-            throw new UnsupportedOperationException("column \"" + String.join(".", field.path()) + "\" is a struct with no fields");
+            throw new UnsupportedOperationException(
+                    "column \"" + String.join(".", field.path()) + "\" is a struct with no fields");
         }
         field.children().forEach(NestedParquetColumn::refuseEmptyStructs);
     }
@@ -115,12 +120,21 @@ final class NestedParquetColumn implements ParquetColumn {
             JsonBuilding.add(leaf.values.get(leaf.next++), leaf.column.target().type(), Zone.UTC, text);
         } else if (field.isList()) {
             Field element = field.element();
-            writeEach(field.children().getFirst(), '[', element.isRepeated() ? () -> writePresent(element) : () -> write(element), ']');
+            writeEach(
+                    field.children().getFirst(),
+                    '[',
+                    element.isRepeated() ? () -> writePresent(element) : () -> write(element),
+                    ']');
         } else if (field.isMap()) {
-            writeEach(field.children().getFirst(), '{', () -> writeMember(field.children().getFirst().children()), '}');
+            writeEach(
+                    field.children().getFirst(),
+                    '{',
+                    () -> writeMember(field.children().getFirst().children()),
+                    '}');
         } else {
             for (int index = 0; index < field.children().size(); index++) {
-                JsonStrings.quote(Utf8Span.of(field.children().get(index).name()), text.int8(index == 0 ? '{' : ',')).int8(':');
+                JsonStrings.quote(Utf8Span.of(field.children().get(index).name()), text.int8(index == 0 ? '{' : ','))
+                        .int8(':');
                 write(field.children().get(index));
             }
             text.int8('}');

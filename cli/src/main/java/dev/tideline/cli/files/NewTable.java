@@ -1,20 +1,21 @@
 package dev.tideline.cli.files;
 
-import java.util.ArrayList;
 import dev.tideline.columns.Column;
-import java.util.HashMap;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.nio.file.Path;
-import dev.tideline.server.copy.RecordReader;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
+import dev.tideline.server.copy.RecordReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
 /** The columns of a table for some files. Parquet says its types. CSV and JSON are read whole to find theirs. */
 public final class NewTable {
     private final ReadOptions options;
@@ -32,8 +33,14 @@ public final class NewTable {
         for (Path file : files) {
             DataFiles.open(file, options, (format, content) -> {
                 switch (format) {
-                    case PARQUET -> ParquetFiles.describe(file, (name, type) -> table.guess(name).see(type));
-                    case JSON -> JsonFiles.keys(file, content, (name, value) -> table.guess(name).seeJson(value));
+                    case PARQUET ->
+                        ParquetFiles.describe(
+                                file, (name, type) -> table.guess(name).see(type));
+                    case JSON ->
+                        JsonFiles.keys(
+                                file,
+                                content,
+                                (name, value) -> table.guess(name).seeJson(value));
                     default -> table.readCsv(file, content);
                 }
             });
@@ -42,7 +49,8 @@ public final class NewTable {
         List<String> all = List.copyOf(table.names.values());
         FileColumns choice = new FileColumns(files.getFirst(), "", List.of(), options, _ -> {});
         List<Column> columns = all.stream()
-                .filter(name -> choice.isWanted(name, all) && !FileColumns.PANDAS_INDEX.matcher(name).matches())
+                .filter(name -> choice.isWanted(name, all)
+                        && !FileColumns.PANDAS_INDEX.matcher(name).matches())
                 .map(name -> new Column(forSql(name), table.guess(name).type(), true))
                 .toList();
         if (columns.isEmpty()) {
@@ -60,7 +68,10 @@ public final class NewTable {
 
     /** In lower case with underscores, so that it needs no quotes. Loading still takes it for the same name. */
     private static String forSql(String name) {
-        String simple = name.strip().toLowerCase(Locale.ROOT).replaceAll("[\\s\\p{P}&&[^%_]]+", "_").replaceAll("(?<=[^_])_$", "");
+        String simple = name.strip()
+                .toLowerCase(Locale.ROOT)
+                .replaceAll("[\\s\\p{P}&&[^%_]]+", "_")
+                .replaceAll("(?<=[^_])_$", "");
         return FileColumns.plain(simple).equals(FileColumns.plain(name)) ? simple : name;
     }
 
@@ -78,7 +89,9 @@ public final class NewTable {
                     TypeGuess name = new TypeGuess();
                     name.seeField(record.text(field));
                     if (!name.type().equals(Type.TEXT) && options.header == null) {
-                        throw records.malformed("\"%s\" looks like data, and --create needs a header. If it is one, give --header.".formatted(record.text(field)));
+                        throw records.malformed(
+                                "\"%s\" looks like data, and --create needs a header. If it is one, give --header."
+                                        .formatted(record.text(field)));
                     }
                     columns.add(guess(record.text(field)));
                 }
@@ -99,7 +112,9 @@ public final class NewTable {
             return field.contains(".") ? "" : field.replace(',', '.');
         }
         DatePattern pattern = options.datePattern;
-        return pattern == null ? field : Tentative.value(() -> pattern.toIso(field)).orElse(field.matches("\\d{4}-.*") ? "" : field);
+        return pattern == null
+                ? field
+                : Tentative.value(() -> pattern.toIso(field)).orElse(field.matches("\\d{4}-.*") ? "" : field);
     }
 
     private char commonestDelimiter(Path file, DataFiles.Content content) throws IOException {
@@ -107,7 +122,8 @@ public final class NewTable {
         int mostFields = 0;
         for (int index = 0; index < CsvStart.USUAL_DELIMITERS.length(); index++) {
             try (InputStream in = content.open()) {
-                CsvRecords records = new CsvRecords(file, in, options, CsvStart.USUAL_DELIMITERS.charAt(index), RecordReader.Dialect.FILE);
+                CsvRecords records = new CsvRecords(
+                        file, in, options, CsvStart.USUAL_DELIMITERS.charAt(index), RecordReader.Dialect.FILE);
                 if (records.next() && records.current().fields() > mostFields) {
                     best = CsvStart.USUAL_DELIMITERS.charAt(index);
                     mostFields = records.current().fields();

@@ -1,17 +1,18 @@
 package dev.tideline.cli.files;
 
-import dev.tideline.columns.Column;
 import dev.tideline.cli.parquet.ColumnValues;
+import dev.tideline.cli.parquet.ParquetFile;
+import dev.tideline.cli.parquet.ParquetFile.Field;
+import dev.tideline.columns.Column;
+import dev.tideline.columns.VectorBuilder;
 import java.io.IOException;
 import java.util.function.IntConsumer;
-import dev.tideline.columns.VectorBuilder;
-import dev.tideline.cli.parquet.ParquetFile.Field;
-import dev.tideline.cli.parquet.ParquetFile;
 import org.apache.parquet.format.RowGroup;
 
 /** One column of a row group, some rows at a time. */
 sealed interface ParquetColumn permits ParquetColumn.Flat, NestedParquetColumn {
-    static ParquetColumn of(ParquetFile file, RowGroup group, Field field, Column target, ReadOptions options) throws IOException {
+    static ParquetColumn of(ParquetFile file, RowGroup group, Field field, Column target, ReadOptions options)
+            throws IOException {
         return field.isNested()
                 ? new NestedParquetColumn(file, group, field, target, options)
                 : new Flat(file, field, file.values(group, field), target, options);
@@ -27,7 +28,8 @@ sealed interface ParquetColumn permits ParquetColumn.Flat, NestedParquetColumn {
     /** Returns what adds the value of a row, which must not be NULL. */
     IntConsumer copier(VectorBuilder out);
 
-    record Flat(ParquetFile file, Field field, ColumnValues values, Column target, ReadOptions options) implements ParquetColumn {
+    record Flat(ParquetFile file, Field field, ColumnValues values, Column target, ReadOptions options)
+            implements ParquetColumn {
         @Override
         public void advance(int rows) {
             values.advance(rows);

@@ -1,17 +1,15 @@
 package dev.tideline.cli.files;
 
-import java.util.function.BiConsumer;
-import dev.tideline.columns.Type;
 import static dev.tideline.server.copy.ParsedRows.BATCH_BYTES;
 import static dev.tideline.server.copy.ParsedRows.BATCH_ROWS;
 
-import dev.tideline.cli.parquet.ColumnValues;
 import dev.tideline.cli.parquet.ParquetFile;
 import dev.tideline.cli.parquet.ParquetFile.Field;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.Vector;
 import dev.tideline.columns.VectorBuilder;
 import dev.tideline.server.copy.ColumnMapping;
@@ -21,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -74,7 +73,14 @@ final class ParquetFiles {
 
     private void readGroup(RowGroup group) {
         List<ParquetColumn> columns = IntStream.range(0, fields.size())
-                .mapToObj(index -> reading(file, () -> ParquetColumn.of(parquet, group, fields.get(index), target.mapping().given().get(index), options)))
+                .mapToObj(index -> reading(
+                        file,
+                        () -> ParquetColumn.of(
+                                parquet,
+                                group,
+                                fields.get(index),
+                                target.mapping().given().get(index),
+                                options)))
                 .toList();
         // Only a guess, since pages may use a dictionary and rows may differ.
         int rowsAtOnce =
@@ -114,10 +120,10 @@ final class ParquetFiles {
         long[] bytes = new long[rows];
         Arrays.fill(bytes, (long) target.mapping().table().size() * Long.BYTES);
         for (ParquetColumn column : columns) {
- for (int row = 0; row < rows; row++) {
- bytes[row] += column.bytes(row);
- }
- }
+            for (int row = 0; row < rows; row++) {
+                bytes[row] += column.bytes(row);
+            }
+        }
         List<Range> ranges = new ArrayList<>();
         for (int from = 0, to = 0; from < rows; from = to) {
             for (long taken = 0; to < rows && taken < BATCH_BYTES; to++) {

@@ -1,9 +1,9 @@
 package dev.tideline.cli.files;
 
 import dev.tideline.cli.parquet.Meaning;
-import java.util.Objects;
-import dev.tideline.columns.Type;
 import dev.tideline.cli.parquet.ParquetFile.Field;
+import dev.tideline.columns.Type;
+import java.util.Objects;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
@@ -18,13 +18,16 @@ final class ParquetTypes {
             return ofLeaf(field.schema());
         }
         Field element = field.isList() ? field.element() : field;
-        return element.children().isEmpty() && element.repetition() == 1 ? Type.arrayOf(ofLeaf(element.schema())) : Type.JSONB;
+        return element.children().isEmpty() && element.repetition() == 1
+                ? Type.arrayOf(ofLeaf(element.schema()))
+                : Type.JSONB;
     }
 
     static Type ofLeaf(SchemaElement schema) {
         return switch (Meaning.of(schema)) {
             case Meaning.Simple.AS_STORED -> asStored(schema);
-            case Meaning.Simple.UNSIGNED -> schema.getType() == org.apache.parquet.format.Type.INT32 ? Type.BIGINT : Type.decimal(20, 0);
+            case Meaning.Simple.UNSIGNED ->
+                schema.getType() == org.apache.parquet.format.Type.INT32 ? Type.BIGINT : Type.decimal(20, 0);
             case Meaning.Simple.HALF_FLOAT -> Type.REAL;
             case Meaning.Simple.DATE -> Type.DATE;
             case Meaning.Simple.INTERVAL -> Type.INTERVAL;
@@ -33,7 +36,9 @@ final class ParquetTypes {
                 int precision = schema.getLogicalType() instanceof LogicalType type && type.isSetDECIMAL()
                         ? Objects.requireNonNull(type.getDECIMAL()).getPrecision()
                         : schema.getPrecision();
-                yield precision > 0 && precision <= Type.MAX_PRECISION && scale >= 0 && scale <= precision ? Type.decimal(precision, scale) : Type.TEXT;
+                yield precision > 0 && precision <= Type.MAX_PRECISION && scale >= 0 && scale <= precision
+                        ? Type.decimal(precision, scale)
+                        : Type.TEXT;
             }
             case Meaning.TimeOfDay _ -> Type.TIME;
             case Meaning.Timestamp timestamp -> timestamp.isInstant() ? Type.TIMESTAMPTZ : Type.TIMESTAMP;
@@ -51,8 +56,11 @@ final class ParquetTypes {
             case FLOAT -> Type.REAL;
             case DOUBLE -> Type.DOUBLE;
             case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
-                boolean isJson = schema.getConverted_type() == ConvertedType.JSON || (schema.getLogicalType() instanceof LogicalType type && type.isSetJSON());
-                yield isJson ? Type.JSONB : schema.isSetLogicalType() || schema.isSetConverted_type() ? Type.TEXT : Type.BYTEA;
+                boolean isJson = schema.getConverted_type() == ConvertedType.JSON
+                        || (schema.getLogicalType() instanceof LogicalType type && type.isSetJSON());
+                yield isJson
+                        ? Type.JSONB
+                        : schema.isSetLogicalType() || schema.isSetConverted_type() ? Type.TEXT : Type.BYTEA;
             }
         };
     }

@@ -1,11 +1,11 @@
 package dev.tideline.cli.files;
 
-import dev.tideline.columns.ByteStrings;
 import static java.util.Objects.requireNonNull;
 
 import dev.tideline.cli.parquet.ColumnValues;
 import dev.tideline.cli.parquet.Meaning;
 import dev.tideline.cli.parquet.ParquetFile;
+import dev.tideline.columns.ByteStrings;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;

@@ -38,7 +38,11 @@ public final class ReadOptions {
             description = "Columns of the files to leave out.")
     List<String> skipColumns = new ArrayList<>();
 
-    @Option(names = "--columns", paramLabel = "NAME", split = ",", description = "The only columns of the files to read.")
+    @Option(
+            names = "--columns",
+            paramLabel = "NAME",
+            split = ",",
+            description = "The only columns of the files to read.")
     List<String> onlyColumns = new ArrayList<>();
 
     @Option(

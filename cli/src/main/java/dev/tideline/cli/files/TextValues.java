@@ -68,7 +68,8 @@ final class TextValues {
     }
 
     private void addPlain(byte[] bytes, int from, int to, VectorBuilder out) {
-        ValueText.parse(column, bytes, from, (isInteger ? endOfWholeNumber(bytes, from, to) : to) - from, out, options.zone());
+        ValueText.parse(
+                column, bytes, from, (isInteger ? endOfWholeNumber(bytes, from, to) : to) - from, out, options.zone());
     }
 
     /** Leaves out a fraction of zeros. pandas writes 12 as 12.0 if another value in its column is missing. */

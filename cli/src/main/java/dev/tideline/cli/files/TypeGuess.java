@@ -1,27 +1,29 @@
 package dev.tideline.cli.files;
 
-import java.math.BigDecimal;
 import dev.tideline.columns.JsonCursor;
 import dev.tideline.columns.JsonKind;
 import dev.tideline.columns.JsonStrings;
-import java.util.List;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import dev.tideline.columns.Tentative;
 import dev.tideline.columns.Type;
-import dev.tideline.sql.typing.Types;
 import dev.tideline.columns.Utf8Span;
 import dev.tideline.columns.text.ValueText;
+import dev.tideline.sql.typing.Types;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** The narrowest type that holds, as they are written, all the values of a column that it has been shown. */
 final class TypeGuess {
     /** No zero comes first, since that would be lost from a code such as 007. */
     private static final Pattern INTEGER = Pattern.compile("0|-?[1-9]\\d{0,17}");
 
     private static final Pattern NUMBER = Pattern.compile("-?(0|[1-9]\\d{0,14})(\\.\\d{1,20})?([eE][+-]?\\d{1,2})?");
-    private static final Pattern TIME = Pattern.compile("\\d{4}-\\d\\d-\\d\\d(?<clock>[ T]\\d\\d:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?(?<zone>Z|[+-]\\d\\d(:?\\d\\d)?)?)?");
+    private static final Pattern TIME = Pattern.compile(
+            "\\d{4}-\\d\\d-\\d\\d(?<clock>[ T]\\d\\d:\\d\\d(:\\d\\d(\\.\\d{1,6})?)?(?<zone>Z|[+-]\\d\\d(:?\\d\\d)?)?)?");
     private static final int DOUBLE_DIGITS = 15;
     private static final int MOST_PRINTED_DIGITS = 17;
 
@@ -48,13 +50,18 @@ final class TypeGuess {
 
     void seeField(String text) {
         if (!Type.TEXT.equals(type)) {
-            see(text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false") ? Type.BOOLEAN : ofNumber(text).orElseGet(() -> ofString(text)));
+            see(
+                    text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")
+                            ? Type.BOOLEAN
+                            : ofNumber(text).orElseGet(() -> ofString(text)));
         }
     }
 
     void seeJson(Utf8Span json) {
         if (JsonKind.of(json) == JsonKind.ARRAY) {
-            List<Utf8Span> elements = JsonCursor.values(json).stream().filter(element -> JsonKind.of(element) != JsonKind.NULL).toList();
+            List<Utf8Span> elements = JsonCursor.values(json).stream()
+                    .filter(element -> JsonKind.of(element) != JsonKind.NULL)
+                    .toList();
             hasEmptyArray |= elements.isEmpty();
             elements.stream().map(this::ofJson).forEach(own -> see(own.isJson() ? own : Type.arrayOf(own)));
         } else if (JsonKind.of(json) != JsonKind.NULL) {
@@ -76,7 +83,8 @@ final class TypeGuess {
             hasLongInteger |= text.length() > DOUBLE_DIGITS;
             return Optional.of(Type.BIGINT);
         }
-        return NUMBER.matcher(text).matches() && new BigDecimal(text).stripTrailingZeros().precision() <= MOST_PRINTED_DIGITS
+        return NUMBER.matcher(text).matches()
+                        && new BigDecimal(text).stripTrailingZeros().precision() <= MOST_PRINTED_DIGITS
                 ? Optional.of(Type.DOUBLE)
                 : Optional.empty();
     }
@@ -86,7 +94,9 @@ final class TypeGuess {
         if (!time.matches()) {
             return Type.TEXT;
         }
-        Type type = time.group("zone") != null ? Type.TIMESTAMPTZ : time.group("clock") != null ? Type.TIMESTAMP : Type.DATE;
+        Type type = time.group("zone") != null
+                ? Type.TIMESTAMPTZ
+                : time.group("clock") != null ? Type.TIMESTAMP : Type.DATE;
         return Tentative.value(() -> ValueText.parse(type, text)).isPresent() ? type : Type.TEXT;
     }
 }

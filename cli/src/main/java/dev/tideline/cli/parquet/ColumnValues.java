@@ -1,14 +1,13 @@
 package dev.tideline.cli.parquet;
 
-import java.util.Arrays;
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
+import java.util.Objects;
 import org.apache.parquet.VersionParser;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
-import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.io.api.Binary;
@@ -65,7 +64,8 @@ public final class ColumnValues {
             int first = size;
             do {
                 if (size - first == MAX_ENTRIES) {
-                    throw new UnsupportedOperationException("a row has more than %,d values in one column".formatted(MAX_ENTRIES));
+                    throw new UnsupportedOperationException(
+                            "a row has more than %,d values in one column".formatted(MAX_ENTRIES));
                 }
                 take(size++);
             } while (--entriesLeft > 0 && reader.getCurrentRepetitionLevel() > 0);

@@ -1,12 +1,9 @@
 package dev.tideline.cli.parquet;
 
-import java.util.Iterator;
-import dev.tideline.columns.JsonNormalizer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import dev.tideline.columns.JsonNormalizer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,14 +11,17 @@ import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.RowGroup;
@@ -39,10 +39,13 @@ public final class ParquetFile {
      * @param definition how many steps of its path may be absent
      * @param repetition how many of them may repeat
      */
-    public record Field(SchemaElement schema, List<String> path, int chunk, int definition, int repetition, List<Field> children) {
+    public record Field(
+            SchemaElement schema, List<String> path, int chunk, int definition, int repetition, List<Field> children) {
         /** The parts that have values, in the order of their chunks. */
         public Stream<Field> leaves() {
-            return children.isEmpty() ? Stream.of(this).filter(_ -> schema.isSetType()) : children.stream().flatMap(Field::leaves);
+            return children.isEmpty()
+                    ? Stream.of(this).filter(_ -> schema.isSetType())
+                    : children.stream().flatMap(Field::leaves);
         }
 
         public boolean isRepeated() {
@@ -54,14 +57,17 @@ public final class ParquetFile {
         }
 
         public boolean isMap() {
-            return (wrapsRepeats(ConvertedType.MAP, LogicalType::isSetMAP) || wrapsRepeats(ConvertedType.MAP_KEY_VALUE, _ -> false))
+            return (wrapsRepeats(ConvertedType.MAP, LogicalType::isSetMAP)
+                            || wrapsRepeats(ConvertedType.MAP_KEY_VALUE, _ -> false))
                     && children.getFirst().children.size() == 2;
         }
 
         /** Of a list. In the older forms, that is the repeated part itself. */
         public Field element() {
             Field repeated = children.getFirst();
-            return repeated.children.size() != 1 || repeated.children.getFirst().isRepeated() || List.of("array", name() + "_tuple").contains(repeated.name())
+            return repeated.children.size() != 1
+                            || repeated.children.getFirst().isRepeated()
+                            || List.of("array", name() + "_tuple").contains(repeated.name())
                     ? repeated
                     : repeated.children.getFirst();
         }
@@ -69,7 +75,8 @@ public final class ParquetFile {
         private boolean wrapsRepeats(ConvertedType older, Predicate<LogicalType> newer) {
             return children.size() == 1
                     && children.getFirst().isRepeated()
-                    && (schema.getConverted_type() == older || (schema.getLogicalType() instanceof LogicalType type && newer.test(type)));
+                    && (schema.getConverted_type() == older
+                            || (schema.getLogicalType() instanceof LogicalType type && newer.test(type)));
         }
 
         public String name() {
@@ -113,13 +120,15 @@ public final class ParquetFile {
     /** Gives the number of the chunk that comes after it. */
     private static int addChild(Field parent, int chunk, Iterator<SchemaElement> rest) {
         if (parent.path().size() > JsonNormalizer.MAX_DEPTH) {
-            throw new UnsupportedOperationException("a column is nested more than %d deep".formatted(JsonNormalizer.MAX_DEPTH));
+            throw new UnsupportedOperationException(
+                    "a column is nested more than %d deep".formatted(JsonNormalizer.MAX_DEPTH));
         }
         SchemaElement element = rest.next();
         FieldRepetitionType repetition = element.getRepetition_type();
         Field field = new Field(
                 element,
-                Stream.concat(parent.path().stream(), Stream.of(element.getName())).toList(),
+                Stream.concat(parent.path().stream(), Stream.of(element.getName()))
+                        .toList(),
                 chunk,
                 parent.definition() + (repetition == FieldRepetitionType.REQUIRED ? 0 : 1),
                 parent.repetition() + (repetition == FieldRepetitionType.REPEATED ? 1 : 0),
@@ -156,12 +165,16 @@ public final class ParquetFile {
             throw new UnsupportedOperationException("column \"" + field.name() + "\" is encrypted");
         }
         ColumnMetaData column = requireNonNull(chunk.getMeta_data(), "a column is not described");
-        require(field.repetition() > 0 ? column.getNum_values() >= group.getNum_rows() : column.getNum_values() == group.getNum_rows(), "a column has the wrong number of rows");
         require(
-                column.getType() == field.schema().getType()
-                        && field.path().equals(column.getPath_in_schema()),
+                field.repetition() > 0
+                        ? column.getNum_values() >= group.getNum_rows()
+                        : column.getNum_values() == group.getNum_rows(),
+                "a column has the wrong number of rows");
+        require(
+                column.getType() == field.schema().getType() && field.path().equals(column.getPath_in_schema()),
                 "a column does not match the schema");
-        return new ColumnValues(field.schema(), field.definition(), field.repetition(), new ChunkPages(channel, column), writer());
+        return new ColumnValues(
+                field.schema(), field.definition(), field.repetition(), new ChunkPages(channel, column), writer());
     }
 
     static void require(boolean condition, String otherwise) throws IOException {

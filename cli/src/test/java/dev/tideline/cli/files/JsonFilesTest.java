@@ -1,12 +1,13 @@
 package dev.tideline.cli.files;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import dev.tideline.columns.SqlException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tideline.columns.SqlException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,7 +53,8 @@ class JsonFilesTest {
                 {"Scan Id": 2, "kg": 2.5, "day": "2026-01-03", "tags": [1, null], "mixed": "x", "detail": 7}
                 """);
         assertThat(TestTable.madeFor(json))
-                .isEqualTo(TestTable.of("scan_id bigint, kg double, day date, tags bigint[], mixed text, none text, detail jsonb"));
+                .isEqualTo(TestTable.of(
+                        "scan_id bigint, kg double, day date, tags bigint[], mixed text, none text, detail jsonb"));
         assertThat(TestTable.madeFor(json).rows(json))
                 .containsExactly("1|2|2026-01-02|{}|1|NULL|{\"a\": 1}", "2|2.5|2026-01-03|{1,NULL}|x|NULL|7");
 

@@ -1,10 +1,10 @@
 package dev.tideline.cli.files;
 
-import dev.tideline.columns.SqlException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tideline.columns.SqlException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -111,13 +111,16 @@ class ParquetFilesTest {
     void generatedListsAndStructsGiveTheJsonThatDuckDbReads() throws Exception {
         TestTable nested = TestTable.of("a bigint[], t text[], s jsonb, d jsonb, m jsonb");
         for (int seed = 0; seed < 12; seed++) {
-            Path parquet = write("""
+            Path parquet = write(
+                    """
                     SELECT a, list_transform(a, lambda x: 'é"' || x) t, CASE WHEN h %% 7 > 0 THEN {x: nullif(h %% 3, 0), l: a} END s,
                         list_transform(a, lambda x: CASE WHEN x %% 4 > 0 THEN {k: [a, NULL, []], b: x %% 2 = 0} END) d,
                         CASE WHEN h %% 5 > 0 THEN MAP {'k' || h %% 3: a} END m
                     FROM (SELECT h, CASE WHEN h %% 9 > 0 THEN list_transform(range(h %% 6), lambda x: nullif((h + x) %% 11, 0)) END a
                         FROM (SELECT (hash(k, %d) >> 8)::BIGINT h FROM range(%d) r(k)))
-                    """.formatted(seed, seed == 0 ? 30_000 : 1 + 150 * seed), "nested.parquet", "PARQUET_VERSION V" + (1 + seed % 2));
+                    """.formatted(seed, seed == 0 ? 30_000 : 1 + 150 * seed),
+                    "nested.parquet",
+                    "PARQUET_VERSION V" + (1 + seed % 2));
             Path json = write("FROM '" + parquet + "'", "nested.json", "FORMAT json, ARRAY " + (seed % 3 == 0));
             assertThat(nested.rows(parquet)).as("seed %d", seed).isNotEmpty().isEqualTo(nested.rows(json));
         }

@@ -124,7 +124,10 @@ public final class Zone {
             throw SqlException.notSupported("The abbreviation of a zone that is not a region");
         }
         String letters = rules.getNameKey(Math.floorDiv(moment, MILLISECOND));
-        return letters != null && letters.matches("[A-Za-z]{3,}") ? letters : TimeText.formatOffset(toLocal.amountAt(moment) / Interval.SECOND).replace(":", "");
+        return letters != null && letters.matches("[A-Za-z]{3,}")
+                ? letters
+                : TimeText.formatOffset(toLocal.amountAt(moment) / Interval.SECOND)
+                        .replace(":", "");
     }
 
     /** What its clocks showed at a moment. */

@@ -18,8 +18,9 @@ public final class Monotonic {
     private static final Set<String> RISING_FIELDS = Set.of("epoch", "year", "isoyear", "decade", "century");
 
     /** Fields of a fixed width, from the year down with none left out. In a mixture of cases, they are other fields. */
-    private static final Pattern SORTABLE = Pattern.compile(
-            "(YYYY|yyyy)(~[Qq]|~(MM|mm)(~(DD|dd)(~(HH|hh)24(~(MI|mi)(~(SS|ss))?)?)?)?)?".replace("~", "(?:[-/:. _]|\"[A-Za-z]\")*"));
+    private static final Pattern SORTABLE =
+            Pattern.compile("(YYYY|yyyy)(~[Qq]|~(MM|mm)(~(DD|dd)(~(HH|hh)24(~(MI|mi)(~(SS|ss))?)?)?)?)?"
+                    .replace("~", "(?:[-/:. _]|\"[A-Za-z]\")*"));
 
     /**
      * How a call follows its one argument that is not a constant.

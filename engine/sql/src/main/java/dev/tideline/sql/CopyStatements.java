@@ -90,7 +90,8 @@ final class CopyStatements {
                 orElse(options, "escape", quote.value()).character(),
                 encoding(orElse(options, "encoding", "UTF8").value()),
                 matchHeader,
-                List.copyOf(forceNull), false));
+                List.copyOf(forceNull),
+                false));
     }
 
     /** As in PostgreSQL, ASCII must keep its bytes, so that each row can be converted by itself. */

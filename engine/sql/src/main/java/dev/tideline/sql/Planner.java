@@ -63,7 +63,15 @@ public final class Planner {
             Zone timeZone,
             int backendPid) {
         /** Where no client is connected. */
-        public Context(Namespace names, java.util.function.Function<String, Optional<Defined>> aggregates, List<Parameter> parameters, String user, Instant now, Instant statementStart, long seed, Zone timeZone) {
+        public Context(
+                Namespace names,
+                java.util.function.Function<String, Optional<Defined>> aggregates,
+                List<Parameter> parameters,
+                String user,
+                Instant now,
+                Instant statementStart,
+                long seed,
+                Zone timeZone) {
             this(names, aggregates, parameters, user, now, statementStart, seed, timeZone, 0);
         }
 
@@ -273,7 +281,8 @@ public final class Planner {
                 lookups,
                 parameters,
                 purpose,
-                new Library(context.user(), context.backendPid(), context.now(), context.statementStart(), folder, scales),
+                new Library(
+                        context.user(), context.backendPid(), context.now(), context.statementStart(), folder, scales),
                 context.seed(),
                 natural,
                 folder);

@@ -155,7 +155,8 @@ public sealed interface Statement permits Statement.ReturnsRows, Statement.Sessi
             boolean matchHeader,
             List<String> forceNull,
             boolean binary) {
-        public static final CopyFormat BINARY = new CopyFormat(false, false, '\t', "", '"', '"', StandardCharsets.UTF_8, false, List.of(), true);
+        public static final CopyFormat BINARY =
+                new CopyFormat(false, false, '\t', "", '"', '"', StandardCharsets.UTF_8, false, List.of(), true);
 
         public CopyFormat(boolean csv, boolean header, char delimiter, String nullText, char quote, char escape) {
             this(csv, header, delimiter, nullText, quote, escape, StandardCharsets.UTF_8, false, List.of(), false);

@@ -1,25 +1,25 @@
 package dev.tideline.server.access;
 
-import dev.tideline.transport.Calls;
 import dev.tideline.catalog.Catalog;
-import dev.tideline.transport.Channel;
-import dev.tideline.columns.wire.Codec;
-import java.time.Duration;
-import dev.tideline.catalog.state.User.Role;
-import java.time.Instant;
-import java.util.List;
-import java.util.Map;
 import dev.tideline.catalog.state.Member;
-import java.util.Optional;
+import dev.tideline.catalog.state.User.Role;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import java.util.stream.Stream;
+import dev.tideline.columns.wire.Codec;
+import dev.tideline.transport.Calls;
+import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /**
  * The connections to the SQL port, by the numbers that PostgreSQL's tools take for process ids. A number says which node
@@ -47,11 +47,16 @@ public final class Backends {
     private final Map<Integer, Open> open = new ConcurrentHashMap<>();
 
     /** It starts anywhere, so that a number from before a restart is unlikely to name a new connection. */
-    private final AtomicInteger last = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+    private final AtomicInteger last =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt());
 
     public Backends(Catalog catalog, Transport transport) {
         this.catalog = catalog;
-        this.calls = new Calls(transport, CHANNEL, (_, request) -> CompletableFuture.supplyAsync(() -> FOUND.encode(new Found(answer(INQUIRIES.decode(request))))));
+        this.calls = new Calls(
+                transport,
+                CHANNEL,
+                (_, request) -> CompletableFuture.supplyAsync(
+                        () -> FOUND.encode(new Found(answer(INQUIRIES.decode(request))))));
     }
 
     /** Gives the connection its number, which it keeps until {@link #remove}. Both actions may be run by any thread. */
@@ -59,7 +64,13 @@ public final class Backends {
         long now = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
         while (true) {
             int pid = (catalog.self() + 1) << OWN_BITS | (last.incrementAndGet() & ((1 << OWN_BITS) - 1));
-            if (open.putIfAbsent(pid, new Open(new Backend(pid, catalog.self(), account.id(), account.name(), now), cancel, hangUp)) == null) {
+            if (open.putIfAbsent(
+                            pid,
+                            new Open(
+                                    new Backend(pid, catalog.self(), account.id(), account.name(), now),
+                                    cancel,
+                                    hangUp))
+                    == null) {
                 return pid;
             }
         }
@@ -94,7 +105,9 @@ public final class Backends {
     private CompletableFuture<Optional<List<Backend>>> ask(int node, Inquiry inquiry) {
         return node == catalog.self()
                 ? CompletableFuture.completedFuture(Optional.of(answer(inquiry)))
-                : calls.call(node, INQUIRIES.encode(inquiry), PATIENCE).thenApply(bytes -> Optional.of(FOUND.decode(bytes).backends())).exceptionally(_ -> Optional.empty());
+                : calls.call(node, INQUIRIES.encode(inquiry), PATIENCE)
+                        .thenApply(bytes -> Optional.of(FOUND.decode(bytes).backends()))
+                        .exceptionally(_ -> Optional.empty());
     }
 
     private List<Backend> answer(Inquiry inquiry) {

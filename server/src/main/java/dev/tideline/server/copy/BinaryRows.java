@@ -3,19 +3,20 @@ package dev.tideline.server.copy;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.BinaryDecimals;
 import dev.tideline.columns.BinarySink;
-import java.nio.ByteBuffer;
 import dev.tideline.columns.ByteBuilder;
 import dev.tideline.columns.Column;
-import java.util.function.Consumer;
 import dev.tideline.columns.Headroom;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
 import dev.tideline.columns.NumberText;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import java.nio.charset.StandardCharsets;
 import dev.tideline.columns.VectorBuilder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+
 /** PostgreSQL's binary COPY: a header, then for each row a count of fields and each field after its length, then a count of -1. */
 public final class BinaryRows implements RowParser {
     private static final byte[] SIGNATURE = "PGCOPY\n\377\r\n\0".getBytes(StandardCharsets.ISO_8859_1);
@@ -101,7 +102,8 @@ public final class BinaryRows implements RowParser {
     }
 
     private void readHeader() throws IOException {
-        if (!has(SIGNATURE.length + 2 * Integer.BYTES) || !buffer.slice(0, SIGNATURE.length).equals(ByteBuffer.wrap(SIGNATURE))) {
+        if (!has(SIGNATURE.length + 2 * Integer.BYTES)
+                || !buffer.slice(0, SIGNATURE.length).equals(ByteBuffer.wrap(SIGNATURE))) {
             throw malformed("the signature of a binary COPY is missing");
         }
         int flags = buffer.position(SIGNATURE.length).getInt();
@@ -145,7 +147,8 @@ public final class BinaryRows implements RowParser {
                 throw ColumnMapping.nullNotAllowed();
             }
             if (length != NULL && column.refusesRounding()) {
-                NumberText.checkUnrounded(BinaryDecimals.read(buffer.slice(from, length)), column.type(), column.name());
+                NumberText.checkUnrounded(
+                        BinaryDecimals.read(buffer.slice(from, length)), column.type(), column.name());
             }
             out.add(length == NULL ? null : column.type().readBinary(buffer.array(), from, length));
         } catch (SqlException e) {
@@ -157,7 +160,9 @@ public final class BinaryRows implements RowParser {
 
     private void require(long bytes) throws IOException {
         if (bytes > ByteBuilder.MAX_BYTES) {
-            throw new SqlException(SqlState.RESOURCE_LIMIT, "%s, row %d: a row may take at most %d MB.".formatted(source, row, ByteBuilder.MAX_BYTES >> 20));
+            throw new SqlException(
+                    SqlState.RESOURCE_LIMIT,
+                    "%s, row %d: a row may take at most %d MB.".formatted(source, row, ByteBuilder.MAX_BYTES >> 20));
         }
         if (!has((int) bytes)) {
             throw malformed("the data ends too soon");
@@ -170,7 +175,8 @@ public final class BinaryRows implements RowParser {
             if (buffer.limit() == buffer.capacity()) {
                 makeRoom();
             }
-            int count = in.read(buffer.array(), buffer.limit(), Math.min(BUFFER_BYTES, buffer.capacity() - buffer.limit()));
+            int count =
+                    in.read(buffer.array(), buffer.limit(), Math.min(BUFFER_BYTES, buffer.capacity() - buffer.limit()));
             if (count < 0) {
                 return false;
             }

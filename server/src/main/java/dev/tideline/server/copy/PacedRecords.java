@@ -28,7 +28,14 @@ public final class PacedRecords {
             throws IOException {
         this.grant = grant;
         this.out = out;
-this.batches = format.binary() ? new BinaryRows(new Paced(data), mapping, source, grant::awaitHugeRow) : new RecordBatches(new RecordReader(new Paced(data), format, RecordReader.Dialect.COPY, grant::awaitHugeRow), format, mapping, source, zone);
+        this.batches = format.binary()
+                ? new BinaryRows(new Paced(data), mapping, source, grant::awaitHugeRow)
+                : new RecordBatches(
+                        new RecordReader(new Paced(data), format, RecordReader.Dialect.COPY, grant::awaitHugeRow),
+                        format,
+                        mapping,
+                        source,
+                        zone);
     }
 
     public void readAll() throws IOException {

@@ -61,8 +61,8 @@ final class RecordBatches implements RowParser {
 
     @Override
     public long longRowBytes() {
- return records.longRecordBytes();
- }
+        return records.longRecordBytes();
+    }
 
     @Override
     public void endBatch(Consumer<Batch> out) {

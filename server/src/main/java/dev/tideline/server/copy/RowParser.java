@@ -1,8 +1,9 @@
 package dev.tideline.server.copy;
 
 import dev.tideline.columns.Batch;
-import java.util.function.Consumer;
 import java.io.IOException;
+import java.util.function.Consumer;
+
 /** Turns the data of a COPY into batches. Reading that data may call back, between two rows, to end a batch. */
 sealed interface RowParser permits RecordBatches, BinaryRows {
     /** @param betweenBatches runs while no rows are held here, so it may wait */

@@ -1,6 +1,5 @@
 package dev.tideline.server.gateway;
 
-import dev.tideline.server.access.Backends;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Outcome;
@@ -20,6 +19,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.explain.Explain;
 import dev.tideline.plan.explain.Hints;
+import dev.tideline.server.access.Backends;
 import dev.tideline.server.handover.Handover;
 import dev.tideline.server.handover.OwnRun;
 import dev.tideline.server.queue.QueryQueue;
@@ -82,8 +82,8 @@ public final class Gateway implements Database {
 
     @Override
     public Backends backends() {
- return backends;
- }
+        return backends;
+    }
 
     @Override
     public Transaction begin(Instant now) {

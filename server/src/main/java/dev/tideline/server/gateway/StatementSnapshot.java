@@ -100,7 +100,8 @@ final class StatementSnapshot implements AutoCloseable {
                 basis.now(),
                 basis.statementStart(),
                 basis.seed(),
- timeZone, backendPid);
+                timeZone,
+                backendPid);
     }
 
     StatementNames names() {

@@ -1,27 +1,27 @@
 package dev.tideline.server.session;
 
-import dev.tideline.server.access.Account;
-import java.util.ArrayList;
-import dev.tideline.server.access.Backends;
-import java.util.Collections;
 import dev.tideline.columns.Column;
-import dev.tideline.sql.tree.ExpressionNode;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Optional;
-import dev.tideline.sql.tree.SelectItem;
-import java.util.Set;
-import dev.tideline.sql.tree.Span;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import dev.tideline.sql.Statement;
 import dev.tideline.columns.Type;
+import dev.tideline.server.access.Account;
+import dev.tideline.server.access.Backends;
+import dev.tideline.sql.Statement;
 import dev.tideline.sql.syntax.TypeName;
-import dev.tideline.sql.tree.TypeNode;
+import dev.tideline.sql.tree.ExpressionNode;
 import dev.tideline.sql.tree.ExpressionNode.FunctionCall;
 import dev.tideline.sql.tree.QueryNode.Select;
+import dev.tideline.sql.tree.SelectItem;
+import dev.tideline.sql.tree.Span;
+import dev.tideline.sql.tree.TypeNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code SELECT pg_cancel_backend(pid) FROM ...}, or pg_terminate_backend. An expression may be worked out twice, or for a
@@ -48,8 +48,19 @@ public record BackendSignal(Statement.Query pids, String column, boolean termina
             return Optional.empty();
         }
         Span span = call.span();
-        ExpressionNode pid = new ExpressionNode.Cast(call.arguments().getFirst(), new TypeNode(new TypeName("int4", List.of()), "", 0, span), span);
-        Select pids = new Select(false, select.distinctOn(), List.of(new SelectItem(pid, null, span)), select.from(), select.where(), select.groupBy(), select.distinctSets(), select.having(), select.windows(), select.span());
+        ExpressionNode pid = new ExpressionNode.Cast(
+                call.arguments().getFirst(), new TypeNode(new TypeName("int4", List.of()), "", 0, span), span);
+        Select pids = new Select(
+                false,
+                select.distinctOn(),
+                List.of(new SelectItem(pid, null, span)),
+                select.from(),
+                select.where(),
+                select.groupBy(),
+                select.distinctSets(),
+                select.having(),
+                select.windows(),
+                select.span());
         return Optional.of(new BackendSignal(
                 new Statement.Query(pids, query.parameters()),
                 Objects.requireNonNullElse(select.items().getFirst().alias(), call.name()),
@@ -66,13 +77,21 @@ public record BackendSignal(Statement.Query pids, String column, boolean termina
         try (rows) {
             rows.deliver(Long.MAX_VALUE, batch -> {
                 if (numbers.size() + batch.size() > MAX_SIGNALS) {
-                    throw new SqlException(SqlState.RESOURCE_LIMIT, "One statement may signal at most %,d connections.".formatted(MAX_SIGNALS));
+                    throw new SqlException(
+                            SqlState.RESOURCE_LIMIT,
+                            "One statement may signal at most %,d connections.".formatted(MAX_SIGNALS));
                 }
-                IntStream.range(0, batch.size()).forEach(row -> numbers.add(batch.column(0).get(row)));
+                IntStream.range(0, batch.size())
+                        .forEach(row -> numbers.add(batch.column(0).get(row)));
             });
         }
-        return Rows.of(columns(), numbers.stream()
-                .map(pid -> Collections.singletonList(pid instanceof Long number ? Long.valueOf(backends.signal(number.intValue(), terminates, by) ? 1 : 0) : null))
-                .toList());
+        return Rows.of(
+                columns(),
+                numbers.stream()
+                        .map(pid -> Collections.singletonList(
+                                pid instanceof Long number
+                                        ? Long.valueOf(backends.signal(number.intValue(), terminates, by) ? 1 : 0)
+                                        : null))
+                        .toList());
     }
 }

@@ -1,8 +1,8 @@
 package dev.tideline.server.session;
 
-import dev.tideline.server.access.Backends;
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.access.Backends;
 import dev.tideline.storage.WriteSet;
 import java.time.Duration;
 import java.time.Instant;

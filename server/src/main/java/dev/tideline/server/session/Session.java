@@ -110,7 +110,8 @@ public final class Session implements AutoCloseable {
     public Optional<Rows> open(Request request) {
         beginStatement(request.statement());
         if (BackendSignal.of(request.statement()).orElse(null) instanceof BackendSignal signal) {
-            return Optional.of(signal.send(block.read(request.partHere(signal.pids())), database.backends(), caller.account()));
+            return Optional.of(
+                    signal.send(block.read(request.partHere(signal.pids())), database.backends(), caller.account()));
         }
         return switch (request.statement()) {
             case Statement.Query _, Statement.Explain _ -> Optional.of(block.read(request));

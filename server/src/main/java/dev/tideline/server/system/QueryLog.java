@@ -1,6 +1,5 @@
 package dev.tideline.server.system;
 
-import dev.tideline.server.access.Backends;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.ErasureBound;
 import dev.tideline.catalog.state.Member;
@@ -10,6 +9,7 @@ import dev.tideline.columns.SqlState;
 import dev.tideline.columns.wire.Codec;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.access.Backends;
 import dev.tideline.transport.Calls;
 import dev.tideline.transport.Channel;
 import dev.tideline.transport.Transport;
@@ -78,8 +78,8 @@ public final class QueryLog {
 
     /** The connections that its queries come from. */
     public Backends backends() {
- return backends;
- }
+        return backends;
+    }
 
     public int node() {
         return catalog.self();

@@ -1,7 +1,5 @@
 package dev.tideline.server.system;
 
-import dev.tideline.server.access.Backends;
-import dev.tideline.columns.Type;
 import static dev.tideline.columns.Type.BIGINT;
 import static dev.tideline.columns.Type.BOOLEAN;
 import static dev.tideline.columns.Type.DOUBLE;
@@ -16,12 +14,14 @@ import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.User;
 import dev.tideline.catalog.state.Users;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.access.Backends;
 import dev.tideline.sql.upgrade.ViewUpgrade;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.TableHealth;
@@ -117,7 +117,9 @@ public final class SystemTables {
                                             Math.min(allowance.all().seats(), allowance.of(Limit.Kind.RUNNING_QUERIES)))
                             .column("queued_queries", INTEGER, allowance -> allowance.of(Limit.Kind.QUEUED_QUERIES))
                             .ownedBy(allowance -> allowance.user().id()),
-                    new SystemTable<Backends.Backend>("system.connections", (system, viewer) -> system.log.backends().everywhere(viewer.account()))
+                    new SystemTable<Backends.Backend>(
+                                    "system.connections",
+                                    (system, viewer) -> system.log.backends().everywhere(viewer.account()))
                             .column("pid", INTEGER, Backends.Backend::pid)
                             .column("node", INTEGER, Backends.Backend::node)
                             .column("user_name", TEXT, Backends.Backend::user)

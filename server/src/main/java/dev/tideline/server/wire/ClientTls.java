@@ -1,10 +1,10 @@
 package dev.tideline.server.wire;
 
-import java.io.InputStream;
 import com.ongres.scram.common.util.TlsServerEndpoint;
 import dev.tideline.transport.tls.Credentials;
 import dev.tideline.transport.tls.Identity;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;

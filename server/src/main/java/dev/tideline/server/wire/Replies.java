@@ -1,11 +1,11 @@
 package dev.tideline.server.wire;
 
-import dev.tideline.server.copy.BinaryRows;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Cancellation;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
+import dev.tideline.server.copy.BinaryRows;
 import dev.tideline.server.copy.RecordWriter;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.Recurrence;

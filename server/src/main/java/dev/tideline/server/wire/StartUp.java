@@ -1,9 +1,9 @@
 package dev.tideline.server.wire;
 
-import java.io.InputStream;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.tideline.server.session;
 
-import dev.tideline.server.access.Backends;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.copy.RecentDeletions;
 import dev.tideline.catalog.state.CatalogState;
@@ -15,6 +14,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Table;
+import dev.tideline.server.access.Backends;
 import dev.tideline.sql.Statement;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.StorageOptions;
@@ -79,8 +79,8 @@ final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
 
     @Override
     public Backends backends() {
- throw new UnsupportedOperationException();
- }
+        throw new UnsupportedOperationException();
+    }
 
     @Override
     public Transaction begin(Instant now) {

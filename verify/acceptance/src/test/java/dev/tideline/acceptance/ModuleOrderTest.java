@@ -126,7 +126,14 @@ class ModuleOrderTest {
                                         .lookingAt()))
                         .map(type -> type.getSimpleName()))
                 .containsExactlyInAnyOrder(
-                        "Activity", "Backends", "RetentionEnforcer", "Canvass", "Execution", "Interruption", "Slot", "WarmUp");
+                        "Activity",
+                        "Backends",
+                        "RetentionEnforcer",
+                        "Canvass",
+                        "Execution",
+                        "Interruption",
+                        "Slot",
+                        "WarmUp");
     }
 
     private static void forbid(String name, String... packages) {

@@ -1,22 +1,24 @@
 package dev.tideline.operators.expression;
 
-import java.util.ArrayList;
-import java.math.BigDecimal;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.regex.Matcher;
 import dev.tideline.columns.Numerics;
-import java.util.regex.Pattern;
-import java.math.RoundingMode;
-import java.util.Set;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import java.util.stream.Stream;
 import dev.tideline.columns.Type;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** to_char of a number, in PostgreSQL's C locale. */
 final class NumberPattern {
-    private static final Pattern MARK = Pattern.compile("EEEE|FM|MI|PL|PR|RN|SG|SP|TH|eeee|fm|mi|pl|pr|rn|sg|sp|th|[09.,BCDGLSVbcdglsv]");
+    private static final Pattern MARK =
+            Pattern.compile("EEEE|FM|MI|PL|PR|RN|SG|SP|TH|eeee|fm|mi|pl|pr|rn|sg|sp|th|[09.,BCDGLSVbcdglsv]");
     private static final Set<String> PLACES = Set.of("9", "0", ".", "D");
     private static final Set<String> REFUSED = Set.of("EEEE", "RN", "V", "B", "C", "SP");
 
@@ -49,9 +51,14 @@ final class NumberPattern {
         wholePlaces = hasPoint ? places.indexOf('.') : places.length();
         fractionPlaces = hasPoint ? places.length() - wholePlaces - 1 : 0;
         fills = !marks.contains("FM");
-        firstZero = places.indexOf('0') >= 0 && places.indexOf('0') < wholePlaces ? places.indexOf('0') : Integer.MAX_VALUE;
+        firstZero =
+                places.indexOf('0') >= 0 && places.indexOf('0') < wholePlaces ? places.indexOf('0') : Integer.MAX_VALUE;
         afterLastZero = places.replace(".", "").lastIndexOf('0') + 1;
-        signLeads = marks.contains("S") && marks.subList(0, marks.indexOf("S")).stream().filter(PLACES::contains).count() < wholePlaces;
+        signLeads = marks.contains("S")
+                && marks.subList(0, marks.indexOf("S")).stream()
+                                .filter(PLACES::contains)
+                                .count()
+                        < wholePlaces;
         check();
     }
 
@@ -60,12 +67,20 @@ final class NumberPattern {
             throw SqlException.notSupported(mark + " in a pattern for numbers");
         });
         if (marks.contains("TH") && wholePlaces + fractionPlaces == 0) {
- throw SqlException.notSupported("TH without digits");
- }
-        long kindsOfSign = Stream.of(marks.contains("S"), marks.contains("PR"), hasSignInPlace()).filter(has -> has).count();
-        boolean digitFollowsBracket = marks.contains("PR") && marks.indexOf("PR") < Math.max(marks.lastIndexOf("9"), marks.lastIndexOf("0"));
-        if (Collections.frequency(marks, ".") > 1 || Collections.frequency(marks, "S") > 1 || kindsOfSign > 1 || digitFollowsBracket) {
-            throw new SqlException(SqlState.SYNTAX_ERROR, "a pattern for numbers may have one decimal point and one kind of sign, and PR must follow its digits");
+            throw SqlException.notSupported("TH without digits");
+        }
+        long kindsOfSign = Stream.of(marks.contains("S"), marks.contains("PR"), hasSignInPlace())
+                .filter(has -> has)
+                .count();
+        boolean digitFollowsBracket =
+                marks.contains("PR") && marks.indexOf("PR") < Math.max(marks.lastIndexOf("9"), marks.lastIndexOf("0"));
+        if (Collections.frequency(marks, ".") > 1
+                || Collections.frequency(marks, "S") > 1
+                || kindsOfSign > 1
+                || digitFollowsBracket) {
+            throw new SqlException(
+                    SqlState.SYNTAX_ERROR,
+                    "a pattern for numbers may have one decimal point and one kind of sign, and PR must follow its digits");
         }
     }
 
@@ -83,9 +98,14 @@ final class NumberPattern {
         }
         // No more digits are shown than the type is sure of.
         BigDecimal size = new BigDecimal(Math.abs(number));
-        int wholeDigits = size.setScale(0, RoundingMode.HALF_EVEN).toPlainString().length();
+        int wholeDigits =
+                size.setScale(0, RoundingMode.HALF_EVEN).toPlainString().length();
         int scale = Math.clamp((type.equals(Type.REAL) ? 6 : 15) - wholeDigits, 0, fractionPlaces);
-        return new Writing(size.setScale(scale, RoundingMode.HALF_EVEN).toPlainString(), Math.copySign(1, number) < 0, scale).all();
+        return new Writing(
+                        size.setScale(scale, RoundingMode.HALF_EVEN).toPlainString(),
+                        Math.copySign(1, number) < 0,
+                        scale)
+                .all();
     }
 
     private final class Writing {
@@ -113,7 +133,9 @@ final class NumberPattern {
             digits = whole > wholePlaces ? "#".repeat(wholePlaces) + "." + "#".repeat(scale) : plain;
             blanks = Math.max(0, wholePlaces - whole);
             hasBrackets = marks.contains("PR") && (negative || fills);
-            signed = hasSignInPlace() ? marks.contains("MI") || marks.contains("SG") : !negative && !fills && !marks.contains("S");
+            signed = hasSignInPlace()
+                    ? marks.contains("MI") || marks.contains("SG")
+                    : !negative && !fills && !marks.contains("S");
             lastShown = fills || !hasPoint || !digits.contains(".") ? -1 : lastNeeded();
             lastPlace = wholePlaces + scale - 2 + (!signed || blanks > 0 ? 1 : 0) + (hasPoint ? 1 : 0);
         }
@@ -123,7 +145,9 @@ final class NumberPattern {
             while (digits.charAt(last) == '0') {
                 last--;
             }
-            return afterLastZero > blanks ? Math.max(last, Math.min(digits.length() - 1, afterLastZero - blanks)) : last;
+            return afterLastZero > blanks
+                    ? Math.max(last, Math.min(digits.length() - 1, afterLastZero - blanks))
+                    : last;
         }
 
         String all() {
@@ -141,13 +165,19 @@ final class NumberPattern {
                 case "MI" -> negative ? "-" : blank;
                 case "PL" -> negative ? blank : "+";
                 case "SG" -> sign();
-                case "TH" -> negative || hasPoint || digits.startsWith("#") ? "" : part.inItsCase(TimePatternPart.ordinalSuffix(digits));
+                case "TH" ->
+                    negative || hasPoint || digits.startsWith("#")
+                            ? ""
+                            : part.inItsCase(TimePatternPart.ordinalSuffix(digits));
                 default -> "";
             };
         }
 
         private String signBefore() {
-            if (signed || (place < blanks && place != firstZero) || (isLoneZero() && !endsAtPoint()) || (marks.contains("S") && !signLeads)) {
+            if (signed
+                    || (place < blanks && place != firstZero)
+                    || (isLoneZero() && !endsAtPoint())
+                    || (marks.contains("S") && !signLeads)) {
                 return "";
             }
             signed = true;
@@ -175,7 +205,9 @@ final class NumberPattern {
         private String signAfter() {
             boolean isLast = lastShown != next && place == lastPlace;
             place++;
-            return !isLast ? "" : signed && hasBrackets ? (negative ? ">" : " ") : marks.contains("S") && !signLeads ? sign() : "";
+            return !isLast
+                    ? ""
+                    : signed && hasBrackets ? (negative ? ">" : " ") : marks.contains("S") && !signLeads ? sign() : "";
         }
 
         /** The zero before a point is not shown, unless the pattern asks for zeros. */

@@ -1,22 +1,37 @@
 package dev.tideline.operators.expression;
 
-import java.time.DateTimeException;
-import java.time.DayOfWeek;
 import dev.tideline.columns.Interval;
-import java.time.LocalDate;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Type;
 import dev.tideline.columns.Zone;
-import java.time.temporal.IsoFields;
+import java.time.DateTimeException;
+import java.time.DayOfWeek;
+import java.time.LocalDate;
 
 /** What a {@link TimeReader} found, and the time that it adds up to. As in PostgreSQL, a field of zero counts as missing. */
 final class TimeFields {
     enum Field {
-        BEFORE_CHRIST, CENTURY, YEAR, MONTH, WEEK, WEEK_OF_MONTH, JULIAN_DAY, DAY_OF_YEAR, DAY,
+        BEFORE_CHRIST,
+        CENTURY,
+        YEAR,
+        MONTH,
+        WEEK,
+        WEEK_OF_MONTH,
+        JULIAN_DAY,
+        DAY_OF_YEAR,
+        DAY,
         /** From Monday as 1. */
         WEEKDAY,
-        AFTERNOON, HOUR, MINUTE, SECOND, SECOND_OF_DAY, MILLIS, MICROS, ZONE_HOURS, ZONE_MINUTES
+        AFTERNOON,
+        HOUR,
+        MINUTE,
+        SECOND,
+        SECOND_OF_DAY,
+        MILLIS,
+        MICROS,
+        ZONE_HOURS,
+        ZONE_MINUTES
     }
 
     private static final int FIELDS = Field.values().length;
@@ -32,7 +47,8 @@ final class TimeFields {
 
     void set(Field field, long value) {
         if (get(field) != 0 && get(field) != value) {
-            throw new SqlException(SqlState.INVALID_DATETIME, "conflicting values for a field in the formatting string");
+            throw new SqlException(
+                    SqlState.INVALID_DATETIME, "conflicting values for a field in the formatting string");
         }
         values[field.ordinal()] = value;
     }
@@ -41,7 +57,9 @@ final class TimeFields {
         isIso |= iso;
         isGregorian |= gregorian;
         if (isIso && isGregorian) {
-            throw new SqlException(SqlState.INVALID_DATETIME, "invalid combination of date conventions: do not mix Gregorian and ISO week fields");
+            throw new SqlException(
+                    SqlState.INVALID_DATETIME,
+                    "invalid combination of date conventions: do not mix Gregorian and ISO week fields");
         }
     }
 
@@ -94,7 +112,8 @@ final class TimeFields {
         // PostgreSQL rounds halves away from the start of 2000.
         long unit = Exact.powerOfTen(6 - fractionDigits);
         boolean isEarly = moment < LocalDate.of(2000, 1, 1).toEpochDay() * Interval.DAY;
-        return Exact.checked(Math.floorDiv(moment + (isEarly ? (unit - 1) / 2 : unit / 2), unit) * unit, Type.TIMESTAMPTZ);
+        return Exact.checked(
+                Math.floorDiv(moment + (isEarly ? (unit - 1) / 2 : unit / 2), unit) * unit, Type.TIMESTAMPTZ);
     }
 
     private long day() {
@@ -106,7 +125,9 @@ final class TimeFields {
     }
 
     private LocalDate calendarDay() {
-        LocalDate start = get(Field.JULIAN_DAY) != 0 ? LocalDate.ofEpochDay(get(Field.JULIAN_DAY) - TimePattern.JULIAN_EPOCH) : LocalDate.of(Math.toIntExact(year()), 1, 1);
+        LocalDate start = get(Field.JULIAN_DAY) != 0
+                ? LocalDate.ofEpochDay(get(Field.JULIAN_DAY) - TimePattern.JULIAN_EPOCH)
+                : LocalDate.of(Math.toIntExact(year()), 1, 1);
         long dayOfYear = get(Field.DAY_OF_YEAR);
         if (get(Field.WEEK) != 0 && isIso) {
             start = firstIsoDay(start.getYear()).plusWeeks(get(Field.WEEK) - 1).plusDays(or(Field.WEEKDAY, 1) - 1);
@@ -114,10 +135,13 @@ final class TimeFields {
             dayOfYear = (get(Field.WEEK) - 1) * 7 + 1;
         }
         long month = or(Field.MONTH, start.getMonthValue());
-        long day = get(Field.WEEK_OF_MONTH) != 0 ? (get(Field.WEEK_OF_MONTH) - 1) * 7 + 1 : or(Field.DAY, start.getDayOfMonth());
+        long day = get(Field.WEEK_OF_MONTH) != 0
+                ? (get(Field.WEEK_OF_MONTH) - 1) * 7 + 1
+                : or(Field.DAY, start.getDayOfMonth());
         if (dayOfYear != 0 && (month <= 1 || day <= 1)) {
             if (start.getYear() == 0 && get(Field.BEFORE_CHRIST) == 0) {
-                throw new SqlException(SqlState.INVALID_DATETIME, "cannot calculate day of year without year information");
+                throw new SqlException(
+                        SqlState.INVALID_DATETIME, "cannot calculate day of year without year information");
             }
             if (isIso) {
                 return firstIsoDay(start.getYear()).plusDays(dayOfYear - 1);
@@ -153,7 +177,8 @@ final class TimeFields {
         long micros = get(Field.MILLIS) * 1000 + get(Field.MICROS);
         if (hasTwelveHours) {
             if (hour < 1 || hour > 12) {
-                throw new SqlException(SqlState.INVALID_DATETIME, "hour \"" + hour + "\" is invalid for the 12-hour clock");
+                throw new SqlException(
+                        SqlState.INVALID_DATETIME, "hour \"" + hour + "\" is invalid for the 12-hour clock");
             }
             hour = hour % 12 + 12 * get(Field.AFTERNOON);
         }

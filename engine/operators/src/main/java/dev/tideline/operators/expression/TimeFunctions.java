@@ -1,11 +1,11 @@
 package dev.tideline.operators.expression;
 
-import dev.tideline.plan.function.Implementation;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Type;
 import dev.tideline.plan.Expression.Call;
 import dev.tideline.plan.Expression.Literal;
+import dev.tideline.plan.function.Implementation;
 import dev.tideline.plan.function.Implementation.TimeKernel;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -34,7 +34,13 @@ final class TimeFunctions {
             case OTHER_TO_CHAR -> RowByRow.of(call, arguments, formatter(call), false);
             case TO_TIMESTAMP -> {
                 TimeReader reader = new TimeReader(Objects.requireNonNullElse(literal(call, 1), ""));
-                yield RowByRow.of(call, arguments, in -> call.type().equals(Type.DATE) ? reader.read(in.text(0)).date() : reader.read(in.text(0)).moment(in.zone()), false);
+                yield RowByRow.of(
+                        call,
+                        arguments,
+                        in -> call.type().equals(Type.DATE)
+                                ? reader.read(in.text(0)).date()
+                                : reader.read(in.text(0)).moment(in.zone()),
+                        false);
             }
             case ADD_MONTHS ->
                 new RowByRow(Type.TIMESTAMP, arguments, values -> addMonths((long) values[0], (long) values[1]));
@@ -52,7 +58,9 @@ final class TimeFunctions {
             return in -> pattern.format(in.value(0), type);
         }
         TimePattern pattern = new TimePattern(written);
-        return in -> type.equals(Type.INTERVAL) ? pattern.format(Interval.unpack(in.value(0))) : pattern.format(in.integer(0), in.zone());
+        return in -> type.equals(Type.INTERVAL)
+                ? pattern.format(Interval.unpack(in.value(0)))
+                : pattern.format(in.integer(0), in.zone());
     }
 
     private static String literal(Call call, int index) {

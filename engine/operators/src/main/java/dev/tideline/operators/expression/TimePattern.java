@@ -1,17 +1,17 @@
 package dev.tideline.operators.expression;
 
 import dev.tideline.columns.Interval;
-import java.util.List;
-import java.time.LocalDate;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.columns.Zone;
+import java.time.LocalDate;
 import java.time.temporal.IsoFields;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** to_char of a time or of an interval. */
 final class TimePattern {
@@ -28,7 +28,14 @@ final class TimePattern {
      * @param day null for an interval, whose hours may be any number
      * @param zone null unless it is a moment
      */
-    private record Reading(long year, long month, long dayOfMonth, long micros, @Nullable LocalDate day, @Nullable Zone zone, long moment) {
+    private record Reading(
+            long year,
+            long month,
+            long dayOfMonth,
+            long micros,
+            @Nullable LocalDate day,
+            @Nullable Zone zone,
+            long moment) {
         LocalDate date() {
             if (day == null) {
                 throw new SqlException(SqlState.INVALID_DATETIME, "invalid format specification for an interval value");
@@ -67,11 +74,19 @@ final class TimePattern {
     String format(long time, @Nullable Zone zone) {
         long local = zone == null ? time : zone.toLocal(time);
         LocalDate day = LocalDate.ofEpochDay(Math.floorDiv(local, Interval.DAY));
-        return format(new Reading(day.getYear(), day.getMonthValue(), day.getDayOfMonth(), Math.floorMod(local, Interval.DAY), day, zone, time));
+        return format(new Reading(
+                day.getYear(),
+                day.getMonthValue(),
+                day.getDayOfMonth(),
+                Math.floorMod(local, Interval.DAY),
+                day,
+                zone,
+                time));
     }
 
     String format(Interval interval) {
-        return format(new Reading(interval.months() / 12, interval.months() % 12, interval.days(), interval.micros(), null, null, 0));
+        return format(new Reading(
+                interval.months() / 12, interval.months() % 12, interval.days(), interval.micros(), null, null, 0));
     }
 
     private String format(Reading time) {
@@ -88,19 +103,25 @@ final class TimePattern {
         String dot = name.contains(".") ? "." : "";
         return switch (name) {
             case "FX" -> _ -> "";
-            case "AM", "PM", "A.M.", "P.M." -> time -> part.inItsCase((time.hour() % 24 >= 12 ? "P" : "A") + dot + "M" + dot);
-            case "AD", "BC", "A.D.", "B.C." -> time -> part.inItsCase(time.date().getYear() > 0 ? "A" + dot + "D" + dot : "B" + dot + "C" + dot);
+            case "AM", "PM", "A.M.", "P.M." ->
+                time -> part.inItsCase((time.hour() % 24 >= 12 ? "P" : "A") + dot + "M" + dot);
+            case "AD", "BC", "A.D.", "B.C." ->
+                time -> part.inItsCase(time.date().getYear() > 0 ? "A" + dot + "D" + dot : "B" + dot + "C" + dot);
             case "MONTH" -> time -> padded(part, time.date().getMonth().name(), LONGEST_NAME);
             case "MON" -> time -> part.inItsCase(time.date().getMonth().name().substring(0, 3));
             case "DAY" -> time -> padded(part, time.date().getDayOfWeek().name(), LONGEST_NAME);
-            case "DY" -> time -> part.inItsCase(time.date().getDayOfWeek().name().substring(0, 3));
+            case "DY" ->
+                time -> part.inItsCase(time.date().getDayOfWeek().name().substring(0, 3));
             case "RM" -> time -> padded(part, ROMAN_MONTHS.get(calendar(time).getMonthValue() - 1), 4);
             case "TZ" -> time -> time.offsetMinutes() == 0 && time.zone() == null ? "" : abbreviation(part, time);
-            case "TZH" -> time -> (time.offsetMinutes() < 0 ? "-" : "+") + digits(Math.abs(time.offsetMinutes()) / 60, 2);
+            case "TZH" ->
+                time -> (time.offsetMinutes() < 0 ? "-" : "+") + digits(Math.abs(time.offsetMinutes()) / 60, 2);
             case "TZM" -> time -> digits(Math.abs(time.offsetMinutes()) % 60, 2);
             case "OF" -> time -> offset(time.offsetMinutes(), part.fills());
             case "Q" -> time -> time.month() == 0 ? "" : withSuffix(part, digits((time.month() - 1) / 3 + 1, 1));
-            case "Y,YYY" -> time -> withSuffix(part, time.ofEra(time.year()) / 1000 + "," + digits(time.ofEra(time.year()) % 1000, 3));
+            case "Y,YYY" ->
+                time -> withSuffix(
+                        part, time.ofEra(time.year()) / 1000 + "," + digits(time.ofEra(time.year()) % 1000, 3));
             case "MS" -> fraction(part, 3);
             case "US" -> fraction(part, 6);
             case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> fraction(part, name.charAt(2) - '0');
@@ -124,13 +145,30 @@ final class TimePattern {
             case "D" -> plain(part, 1, time -> time.date().getDayOfWeek().getValue() % 7 + 1);
             case "ID" -> plain(part, 1, time -> time.date().getDayOfWeek().getValue());
             case "IW" -> plain(part, 2, time -> calendar(time).get(IsoFields.WEEK_OF_WEEK_BASED_YEAR));
-            case "IDDD" -> plain(part, 3, time -> (calendar(time).get(IsoFields.WEEK_OF_WEEK_BASED_YEAR) - 1) * 7L + time.date().getDayOfWeek().getValue());
+            case "IDDD" ->
+                plain(
+                        part,
+                        3,
+                        time -> (calendar(time).get(IsoFields.WEEK_OF_WEEK_BASED_YEAR) - 1) * 7L
+                                + time.date().getDayOfWeek().getValue());
             case "J" -> plain(part, 1, time -> calendar(time).toEpochDay() + JULIAN_EPOCH);
-            case "CC" -> signed(part, 2, time -> time.day() == null ? time.year() / 100 : time.year() > 0 ? (time.year() - 1) / 100 + 1 : time.year() / 100 - 1);
+            case "CC" ->
+                signed(
+                        part,
+                        2,
+                        time -> time.day() == null
+                                ? time.year() / 100
+                                : time.year() > 0 ? (time.year() - 1) / 100 + 1 : time.year() / 100 - 1);
             default -> {
-                ToLongFunction<Reading> year = name.startsWith("I") ? time -> time.ofEra(calendar(time).get(IsoFields.WEEK_BASED_YEAR)) : time -> time.ofEra(time.year());
+                ToLongFunction<Reading> year = name.startsWith("I")
+                        ? time -> time.ofEra(calendar(time).get(IsoFields.WEEK_BASED_YEAR))
+                        : time -> time.ofEra(time.year());
                 long modulus = name.length() == 4 ? Long.MAX_VALUE : Exact.powerOfTen(name.length());
-                yield signed(part, name.length(), time -> year.applyAsLong(time) % modulus, name.length() == 1 ? _ -> 0 : year);
+                yield signed(
+                        part,
+                        name.length(),
+                        time -> year.applyAsLong(time) % modulus,
+                        name.length() == 1 ? _ -> 0 : year);
             }
         };
     }
@@ -152,8 +190,11 @@ final class TimePattern {
     }
 
     /** @param sign if this is negative, there is room for a minus as well as the width */
-    private static Function<Reading, String> signed(TimePatternPart part, int width, ToLongFunction<Reading> value, ToLongFunction<Reading> sign) {
-        return time -> withSuffix(part, digits(value.applyAsLong(time), !part.fills() ? 0 : sign.applyAsLong(time) < 0 ? width + 1 : width));
+    private static Function<Reading, String> signed(
+            TimePatternPart part, int width, ToLongFunction<Reading> value, ToLongFunction<Reading> sign) {
+        return time -> withSuffix(
+                part,
+                digits(value.applyAsLong(time), !part.fills() ? 0 : sign.applyAsLong(time) < 0 ? width + 1 : width));
     }
 
     private static Function<Reading, String> fraction(TimePatternPart part, int width) {
@@ -166,7 +207,9 @@ final class TimePattern {
     }
 
     private static String offset(long minutes, boolean fills) {
-        return (minutes < 0 ? "-" : "+") + digits(Math.abs(minutes) / 60, fills ? 2 : 0) + (minutes % 60 == 0 ? "" : ":" + digits(Math.abs(minutes) % 60, 2));
+        return (minutes < 0 ? "-" : "+")
+                + digits(Math.abs(minutes) / 60, fills ? 2 : 0)
+                + (minutes % 60 == 0 ? "" : ":" + digits(Math.abs(minutes) % 60, 2));
     }
 
     private static String withSuffix(TimePatternPart part, String digits) {

@@ -1,15 +1,15 @@
 package dev.tideline.operators.expression;
 
-import java.util.ArrayList;
-import java.time.DayOfWeek;
-import java.util.List;
-import java.time.Month;
-import java.util.regex.Pattern;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
-import java.util.stream.Stream;
 import dev.tideline.columns.Type;
 import dev.tideline.operators.expression.TimeFields.Field;
+import java.time.DayOfWeek;
+import java.time.Month;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Reads a text by a pattern of to_date or to_timestamp. As in PostgreSQL, unless the pattern has FX, spaces are skipped
@@ -19,8 +19,10 @@ final class TimeReader {
     private static final Pattern NOT_DIGITS = Pattern.compile("[ABP].*|DAY|DY|MON.*|RM|FX|OF|TZ|TZH");
     private static final Pattern ISO = Pattern.compile("I.*");
     private static final Pattern GREGORIAN = Pattern.compile("D|DD|DDD|MM|MON|MONTH|RM|W|WW|Y.*");
-    private static final List<String> MONTHS = Stream.of(Month.values()).map(Month::name).toList();
-    private static final List<String> DAYS = Stream.of(DayOfWeek.values()).map(DayOfWeek::name).toList();
+    private static final List<String> MONTHS =
+            Stream.of(Month.values()).map(Month::name).toList();
+    private static final List<String> DAYS =
+            Stream.of(DayOfWeek.values()).map(DayOfWeek::name).toList();
 
     /** @param isOpen whether its digits go on as far as they do, since no others follow at once */
     private record Step(TimePatternPart part, String name, boolean isOpen, boolean isIso, boolean isGregorian) {}
@@ -31,19 +33,30 @@ final class TimeReader {
     TimeReader(String pattern) {
         written = pattern;
         List<TimePatternPart> parts = TimePatternPart.split(pattern);
-        if (parts.stream().filter(part -> part.kind() == TimePatternPart.Kind.FIELD && part.name().matches("D|ID|DY|DAY")).count() > 1) {
+        if (parts.stream()
+                        .filter(part -> part.kind() == TimePatternPart.Kind.FIELD
+                                && part.name().matches("D|ID|DY|DAY"))
+                        .count()
+                > 1) {
             throw SqlException.notSupported("Reading the day of the week twice");
         }
         for (int index = 0; index < parts.size(); index++) {
             TimePatternPart part = parts.get(index);
             boolean digitsFollow = index + 1 < parts.size() && startsWithDigit(parts.get(index + 1));
             String name = part.name();
-            steps.add(new Step(part, name, !part.fills() || !part.ordinal().isEmpty() || !digitsFollow, ISO.matcher(name).matches(), GREGORIAN.matcher(name).matches()));
+            steps.add(new Step(
+                    part,
+                    name,
+                    !part.fills() || !part.ordinal().isEmpty() || !digitsFollow,
+                    ISO.matcher(name).matches(),
+                    GREGORIAN.matcher(name).matches()));
         }
     }
 
     private static boolean startsWithDigit(TimePatternPart part) {
-        return part.kind() == TimePatternPart.Kind.FIELD ? !NOT_DIGITS.matcher(part.name()).matches() : part.written().matches("[0-9]");
+        return part.kind() == TimePatternPart.Kind.FIELD
+                ? !NOT_DIGITS.matcher(part.name()).matches()
+                : part.written().matches("[0-9]");
     }
 
     TimeFields read(String text) {
@@ -72,7 +85,10 @@ final class TimeReader {
                     fields.useCalendar(step.isIso(), step.isGregorian());
                     readField(step);
                     spare = isExact ? 0 : skipSpaces();
-                } else if (isExact || (step.part().kind() == TimePatternPart.Kind.TEXT ? spare <= 0 : at < text.length() && TimePatternPart.isSeparator(text.charAt(at)))) {
+                } else if (isExact
+                        || (step.part().kind() == TimePatternPart.Kind.TEXT
+                                ? spare <= 0
+                                : at < text.length() && TimePatternPart.isSeparator(text.charAt(at)))) {
                     skipCharacter();
                 } else {
                     spare--;
@@ -89,8 +105,10 @@ final class TimeReader {
                 case "A.M.", "P.M." -> fields.setAfternoon(word(List.of("A.M.", "P.M."), 4));
                 case "AD", "BC" -> fields.set(Field.BEFORE_CHRIST, word(List.of("AD", "BC"), 2));
                 case "A.D.", "B.C." -> fields.set(Field.BEFORE_CHRIST, word(List.of("A.D.", "B.C."), 4));
-                case "MONTH", "MON" -> fields.set(Field.MONTH, word(MONTHS, name.equals("MON") ? 3 : Integer.MAX_VALUE) + 1);
-                case "DAY", "DY" -> fields.set(Field.WEEKDAY, word(DAYS, name.equals("DY") ? 3 : Integer.MAX_VALUE) + 1);
+                case "MONTH", "MON" ->
+                    fields.set(Field.MONTH, word(MONTHS, name.equals("MON") ? 3 : Integer.MAX_VALUE) + 1);
+                case "DAY", "DY" ->
+                    fields.set(Field.WEEKDAY, word(DAYS, name.equals("DY") ? 3 : Integer.MAX_VALUE) + 1);
                 case "RM" -> fields.set(Field.MONTH, word(TimePattern.ROMAN_MONTHS, Integer.MAX_VALUE) + 1);
                 case "TZ", "OF" -> throw SqlException.notSupported("Reading the field " + name + " (use TZH and TZM)");
                 case "TZH" -> readZoneHours(step);
@@ -112,7 +130,8 @@ final class TimeReader {
                 case "MI" -> fields.set(Field.MINUTE, number(step, 2));
                 case "SS" -> fields.set(Field.SECOND, number(step, 2));
                 case "SSSS", "SSSSS" -> fields.set(Field.SECOND_OF_DAY, number(step, name.length()));
-                case "MS" -> fields.set(Field.MILLIS, number(step, 3) * Exact.powerOfTen(Math.max(0, 3 - (at - start))));
+                case "MS" ->
+                    fields.set(Field.MILLIS, number(step, 3) * Exact.powerOfTen(Math.max(0, 3 - (at - start))));
                 case "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> {
                     int digits = name.equals("US") ? 6 : name.charAt(2) - '0';
                     fields.setMicros(number(step, digits) * Exact.powerOfTen(Math.max(0, 6 - (at - start))), digits);
@@ -194,7 +213,8 @@ final class TimeReader {
         }
 
         private SqlException misfit() {
-            return new SqlException(SqlState.INVALID_DATETIME, "\"%s\" does not fit the pattern \"%s\"".formatted(text, written));
+            return new SqlException(
+                    SqlState.INVALID_DATETIME, "\"%s\" does not fit the pattern \"%s\"".formatted(text, written));
         }
     }
 

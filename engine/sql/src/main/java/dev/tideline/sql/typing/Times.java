@@ -157,13 +157,15 @@ public final class Times {
 
     /** A date stands for its first moment, which is not always midnight. That shows only in the hours and minutes. */
     private static Expression format(TypedExpression time, Literal pattern) {
-        boolean showsZone = pattern.value() instanceof String text && ZONE_FIELDS.matcher(text).find();
+        boolean showsZone = pattern.value() instanceof String text
+                && ZONE_FIELDS.matcher(text).find();
         if (!Arithmetic.isTime(time) || showsZone && !time.is(Type.Kind.TIMESTAMP)) {
             Expression value = Arithmetic.isTime(time) ? time("to_char", time) : Coercions.typed(time, Type.numeric(0));
             if (!Types.isNumber(value.type()) && !value.type().isTime() && !Intervals.is(time)) {
                 throw Coercions.undefined("to_char", List.of(time, TypedExpression.of(pattern)));
             }
-            return new Call(Function.OTHER_TO_CHAR, List.of(value, pattern, Moments.zoneFor(List.of(value))), Type.TEXT);
+            return new Call(
+                    Function.OTHER_TO_CHAR, List.of(value, pattern, Moments.zoneFor(List.of(value))), Type.TEXT);
         }
         boolean showsClock = pattern.value() instanceof String text
                 && CLOCK_FIELDS.matcher(text).find();
@@ -173,7 +175,8 @@ public final class Times {
 
     private TypedExpression read(String function, TypedExpression text, TypedExpression pattern, Type type) {
         Expression zone = (type.equals(Type.DATE) ? Moments.IN_UTC : Moments.inSession()).zone();
-        return TypedExpression.of(new Call(Function.TO_TIMESTAMP, List.of(as(Type.TEXT, function, text), literal(pattern, function), zone), type));
+        return TypedExpression.of(new Call(
+                Function.TO_TIMESTAMP, List.of(as(Type.TEXT, function, text), literal(pattern, function), zone), type));
     }
 
     private TypedExpression today() {

@@ -1,21 +1,22 @@
 package dev.tideline.acceptance.clients;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tideline.acceptance.Finished;
+import dev.tideline.acceptance.TestCluster;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import java.util.List;
-import java.time.LocalTime;
+import java.net.URI;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.LocalTime;
+import java.util.List;
 import java.util.UUID;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.tideline.acceptance.Finished;
-import dev.tideline.acceptance.TestCluster;
-import java.net.URI;
-import java.sql.Connection;
-import java.sql.DriverManager;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -82,7 +83,8 @@ class TypesThroughClientsTest {
 
     @Test
     void psycopgSendsAndReadsThemInTextAndBinary() {
-        Finished script = Finished.run("", "/usr/bin/python3", "src/test/resources/clients/nested_values.py", url("ada", 2));
+        Finished script =
+                Finished.run("", "/usr/bin/python3", "src/test/resources/clients/nested_values.py", url("ada", 2));
         assertThat(script.lines()).as(script.errors()).containsExactly("ok");
     }
 
@@ -94,7 +96,9 @@ class TypesThroughClientsTest {
                 String table = emptyCopy("in_" + format);
                 ByteArrayOutputStream out = new ByteArrayOutputStream();
                 copies.copyOut("COPY scans TO STDOUT (FORMAT %s)".formatted(format), out);
-                copies.copyIn("COPY %s FROM STDIN (FORMAT %s)".formatted(table, format), new ByteArrayInputStream(out.toByteArray()));
+                copies.copyIn(
+                        "COPY %s FROM STDIN (FORMAT %s)".formatted(table, format),
+                        new ByteArrayInputStream(out.toByteArray()));
                 assertHasTheScans(table);
             }
         }
@@ -128,7 +132,15 @@ class TypesThroughClientsTest {
             succeeds("load", "--url", url("ada", 1), emptyCopy("from_" + format), file);
             assertHasTheScans("from_" + format);
         }
-        succeeds("load", "--url", url("ada", 1), "--create", "--columns", "hops,id,detail", "made", folder.resolve("scans.parquet").toString());
+        succeeds(
+                "load",
+                "--url",
+                url("ada", 1),
+                "--create",
+                "--columns",
+                "hops,id,detail",
+                "made",
+                folder.resolve("scans.parquet").toString());
         assertThat(CLUSTER.query(0, "SELECT hops[3], id, detail #>> '{to,city}' FROM made WHERE hops && '{3}'"))
                 .containsExactly("-1|f0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|Zürich");
     }
@@ -142,8 +154,7 @@ class TypesThroughClientsTest {
             connection.createStatement().execute("SET tideline.task_failure_rate = 0.2");
             assertThat(TestCluster.query(connection, """
                     SELECT count(*), min(n), max(n), sum(places) FROM
-                        (SELECT hop, count(*) n, sum(place) places FROM routes, unnest(hops) WITH ORDINALITY u (hop, place) GROUP BY hop) h"""))
-                    .containsExactly("1000|500|500|1500000");
+                        (SELECT hop, count(*) n, sum(place) places FROM routes, unnest(hops) WITH ORDINALITY u (hop, place) GROUP BY hop) h""")).containsExactly("1000|500|500|1500000");
         }
     }
 
@@ -158,7 +169,9 @@ class TypesThroughClientsTest {
                 "WITH RECURSIVE r (a) AS (SELECT ARRAY[1] UNION ALL SELECT a || a FROM r) SELECT count(*) FROM r",
                 "WITH RECURSIVE r (j) AS (SELECT '1'::jsonb UNION ALL SELECT jsonb_build_array(j) FROM r) SELECT count(*) FROM r")) {
             assertThatThrownBy(() -> CLUSTER.query(0, query), query)
-                    .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).as("%s", e).matches("53200|22003"));
+                    .isInstanceOfSatisfying(
+                            SQLException.class,
+                            e -> assertThat(e.getSQLState()).as("%s", e).matches("53200|22003"));
         }
     }
 
@@ -168,16 +181,21 @@ class TypesThroughClientsTest {
                 Connection same = connect("ada", 2);
                 Connection other = connect("bob", 2)) {
             String pid = TestCluster.query(busy, "SELECT pg_backend_pid()").getFirst();
-            assertThat(pid).isEqualTo(Integer.toString(busy.unwrap(PGConnection.class).getBackendPID()));
-            var endless = new FutureTask<>(() -> TestCluster.assertFails("57014", () -> TestCluster.query(busy, ToolsTest.ENDLESS)));
+            assertThat(pid)
+                    .isEqualTo(Integer.toString(busy.unwrap(PGConnection.class).getBackendPID()));
+            var endless = new FutureTask<>(
+                    () -> TestCluster.assertFails("57014", () -> TestCluster.query(busy, ToolsTest.ENDLESS)));
             Thread.ofVirtual().start(endless);
-            assertThat(TestCluster.query(other, "SELECT pg_cancel_backend(" + pid + ")")).containsExactly("f");
+            assertThat(TestCluster.query(other, "SELECT pg_cancel_backend(" + pid + ")"))
+                    .containsExactly("f");
             while (!endless.isDone()) {
-                assertThat(TestCluster.query(same, "SELECT pg_cancel_backend(" + pid + ")")).containsExactly("t");
+                assertThat(TestCluster.query(same, "SELECT pg_cancel_backend(" + pid + ")"))
+                        .containsExactly("t");
             }
             endless.get();
             assertThat(TestCluster.query(busy, "SELECT 1")).containsExactly("1");
-            assertThat(TestCluster.query(same, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = " + pid))
+            assertThat(TestCluster.query(
+                            same, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = " + pid))
                     .containsExactly("t");
             assertThat(busy.isValid(5)).isFalse();
         }
@@ -202,7 +220,8 @@ class TypesThroughClientsTest {
 
     /** It opens with TLS, and does not first ask for it. */
     private static Connection connect(String user, int node) throws SQLException {
-        return DriverManager.getConnection("jdbc:postgresql://" + place(node) + "&sslNegotiation=direct", user, "lovelace");
+        return DriverManager.getConnection(
+                "jdbc:postgresql://" + place(node) + "&sslNegotiation=direct", user, "lovelace");
     }
 
     private static String url(String user, int node) {
@@ -211,6 +230,8 @@ class TypesThroughClientsTest {
 
     private static String place(int node) {
         return "127.0.0.1:%d/tideline?sslmode=verify-full&sslrootcert=%s"
-                .formatted(URI.create(CLUSTER.url(node)).getPort(), CLUSTER.local().dataDirectory(0).resolve("authority.pem"));
+                .formatted(
+                        URI.create(CLUSTER.url(node)).getPort(),
+                        CLUSTER.local().dataDirectory(0).resolve("authority.pem"));
     }
 }

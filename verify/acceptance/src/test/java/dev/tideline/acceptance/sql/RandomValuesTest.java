@@ -1,9 +1,9 @@
 package dev.tideline.acceptance.sql;
 
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -52,11 +52,14 @@ class RandomValuesTest {
             Answer expected = Answer.of(twins.postgres(), query);
             Answer ours = Answer.of(twins.tideline(), query);
             answered += ours.error() == null ? 1 : 0;
-            boolean bothFail = expected.error() != null && ours.error() != null && !ours.error().startsWith("XX");
+            boolean bothFail = expected.error() != null
+                    && ours.error() != null
+                    && !ours.error().startsWith("XX");
             if (expected.error() == null && ours.error() != null && ours.error().startsWith("22")) {
                 failOnlyHere.add(query + "\n    " + ours.message());
             } else if (!bothFail && !"0A000".equals(ours.error())) {
-                expected.difference(ours, Twins.isOrdered(query)).ifPresent(how -> differences.add(query + "\n    " + how));
+                expected.difference(ours, Twins.isOrdered(query))
+                        .ifPresent(how -> differences.add(query + "\n    " + how));
             }
         }
         assertThat(differences).isEmpty();
