@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tideline.cli.parquet.ColumnValues;
 import dev.tideline.cli.parquet.Meaning;
 import dev.tideline.cli.parquet.ParquetFile;
+import dev.tideline.columns.ByteStrings;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Interval;
 import dev.tideline.columns.SqlException;
@@ -157,6 +158,9 @@ final class ParquetValues {
     }
 
     private IntConsumer text() {
+        if (target.equals(Type.BYTEA) && ParquetTypes.ofLeaf(schema).equals(Type.BYTEA)) {
+            return row -> out.add(ByteStrings.pack(bytes(row)));
+        }
         TextValues texts = new TextValues(column, options);
         return row -> {
             ByteBuffer text = values.binary(row).toByteBuffer();

@@ -19,6 +19,7 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.explain.Explain;
 import dev.tideline.plan.explain.Hints;
+import dev.tideline.server.access.Backends;
 import dev.tideline.server.handover.Handover;
 import dev.tideline.server.handover.OwnRun;
 import dev.tideline.server.queue.QueryQueue;
@@ -54,6 +55,7 @@ public final class Gateway implements Database {
     private final HeldCatalogs held = new HeldCatalogs(Runtime.getRuntime().maxMemory() / 4);
     private final Catalog catalog;
     private final Storage storage;
+    private final Backends backends;
     private final MemoryBudget memory;
     private final Queries queries;
     private final Writes writes;
@@ -72,9 +74,15 @@ public final class Gateway implements Database {
         this.handover = handover;
         this.catalog = catalog;
         this.storage = storage;
+        this.backends = log.backends();
         this.memory = memory;
         this.queries = new Queries(engine, storage, system, log, queue);
         this.writes = new Writes(catalog, planner, queries, log, memory, disk);
+    }
+
+    @Override
+    public Backends backends() {
+        return backends;
     }
 
     @Override

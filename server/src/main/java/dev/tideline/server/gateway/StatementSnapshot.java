@@ -39,6 +39,7 @@ final class StatementSnapshot implements AutoCloseable {
     private final Rights rights;
     private final WriteSet changes;
     private final Zone timeZone;
+    private final int backendPid;
     private final ReadBasis basis;
     /** Whether its transaction took one a moment ago. */
     private final boolean followsASnapshot;
@@ -63,6 +64,7 @@ final class StatementSnapshot implements AutoCloseable {
         this.followsASnapshot = followsASnapshot;
         this.rights = rights;
         this.holding = holding;
+        this.backendPid = caller.settings().backendPid();
         this.basis = basis;
         this.changes = changes;
         this.committed = committed;
@@ -98,7 +100,8 @@ final class StatementSnapshot implements AutoCloseable {
                 basis.now(),
                 basis.statementStart(),
                 basis.seed(),
-                timeZone);
+                timeZone,
+                backendPid);
     }
 
     StatementNames names() {

@@ -14,12 +14,14 @@ import dev.tideline.catalog.state.Member;
 import dev.tideline.catalog.state.StoredView;
 import dev.tideline.catalog.state.User;
 import dev.tideline.catalog.state.Users;
+import dev.tideline.columns.Type;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.plan.Plan;
 import dev.tideline.plan.Plans;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.access.Backends;
 import dev.tideline.sql.upgrade.ViewUpgrade;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.TableHealth;
@@ -115,6 +117,13 @@ public final class SystemTables {
                                             Math.min(allowance.all().seats(), allowance.of(Limit.Kind.RUNNING_QUERIES)))
                             .column("queued_queries", INTEGER, allowance -> allowance.of(Limit.Kind.QUEUED_QUERIES))
                             .ownedBy(allowance -> allowance.user().id()),
+                    new SystemTable<Backends.Backend>(
+                                    "system.connections",
+                                    (system, viewer) -> system.log.backends().everywhere(viewer.account()))
+                            .column("pid", INTEGER, Backends.Backend::pid)
+                            .column("node", INTEGER, Backends.Backend::node)
+                            .column("user_name", TEXT, Backends.Backend::user)
+                            .column("started_at", Type.TIMESTAMPTZ, Backends.Backend::startedMicros),
                     new SystemTable<Activity.Usage>("system.activity", (system, _) -> system.activity.everywhere())
                             .column("node", INTEGER, Activity.Usage::node)
                             .column("messages", BIGINT, Activity.Usage::messages)

@@ -3,6 +3,7 @@ package dev.tideline.server.wire;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ProtocolException;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -45,6 +46,10 @@ public final class StartUp implements AutoCloseable {
 
     /** A browser gets no further than the first length: "POST" and "GET " are both far too large. */
     public Purpose read() throws IOException {
+        if (tls.isPresent() && in.takeTlsStart().orElse(null) instanceof InputStream start) {
+            use(tls.get().encryptDirectly(socket, start));
+            encrypted = true;
+        }
         WireMessage message = in.nextInHandshake(false);
         int code = message.int32();
         for (int asked = 0; asked < 2 && !encrypted && (code == TLS_REQUEST || code == GSS_REQUEST); asked++) {

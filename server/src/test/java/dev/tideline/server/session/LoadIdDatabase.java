@@ -14,6 +14,7 @@ import dev.tideline.columns.Type;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.table.RowChecksum;
 import dev.tideline.columns.table.Table;
+import dev.tideline.server.access.Backends;
 import dev.tideline.sql.Statement;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.StorageOptions;
@@ -74,6 +75,11 @@ final class LoadIdDatabase implements Database, Catalog, AutoCloseable {
             state = state.apply(new Command.CreateTable(name, columns, List.of(), 1), 0)
                     .state();
         }
+    }
+
+    @Override
+    public Backends backends() {
+        throw new UnsupportedOperationException();
     }
 
     @Override

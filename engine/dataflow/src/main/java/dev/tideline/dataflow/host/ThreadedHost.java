@@ -23,6 +23,10 @@ public final class ThreadedHost implements Host, AutoCloseable {
 
         boolean isLeaving(int node);
 
+        default boolean isConnecting(int node) {
+            return false;
+        }
+
         default long lagNanos() {
             return 0;
         }
@@ -74,6 +78,11 @@ public final class ThreadedHost implements Host, AutoCloseable {
     @Override
     public boolean isLeaving(int node) {
         return cluster.isLeaving(node);
+    }
+
+    @Override
+    public boolean isConnecting(int node) {
+        return cluster.isConnecting(node);
     }
 
     @Override
