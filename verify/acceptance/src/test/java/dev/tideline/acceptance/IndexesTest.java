@@ -15,12 +15,9 @@ import org.junit.jupiter.api.Test;
 class IndexesTest extends SharedCluster {
     @Test
     void upkeepIndexesOldSegmentsAndBringsBackNoDeletedRow() throws SQLException {
-        CLUSTER.execute(
-                0,
-                """
+        CLUSTER.execute(0, """
                 CREATE TABLE parcels PARTITION BY HASH (id) PARTITIONS 2 AS
-                SELECT n AS id, 'T' || n % 100003 AS tracking FROM generate_series(1, 300000) s(n)""",
-                "DELETE FROM parcels WHERE id = 100010");
+                SELECT n AS id, 'T' || n % 100003 AS tracking FROM generate_series(1, 300000) s(n)""", "DELETE FROM parcels WHERE id = 100010");
         awaitRows("SELECT to_compact FROM system.storage WHERE table_name = 'parcels'", "0");
         String segments = "SELECT DISTINCT segment FROM system.replicas WHERE table_name = 'parcels'";
         List<String> before = CLUSTER.query(0, segments);
@@ -41,7 +38,8 @@ class IndexesTest extends SharedCluster {
 
     @Test
     void aTableHasFewIndexedColumns() throws SQLException {
-        String columns = IntStream.rangeClosed(1, 17).mapToObj(number -> "c" + number).collect(Collectors.joining(", "));
+        String columns =
+                IntStream.rangeClosed(1, 17).mapToObj(number -> "c" + number).collect(Collectors.joining(", "));
         CLUSTER.execute(0, "CREATE TABLE wide (" + columns.replace(",", " int,") + " int)");
         assertFails("53200", () -> CLUSTER.execute(0, "CREATE INDEX ON wide (" + columns + ")"));
         CLUSTER.execute(0, "BEGIN", "CREATE INDEX ON wide (c1)", "ROLLBACK");

@@ -1,8 +1,8 @@
 package dev.tideline.dataflow.schedule;
 
-import dev.tideline.columns.kept.KeptStates;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.chunk.Chunk;
+import dev.tideline.columns.kept.KeptStates;
 import dev.tideline.dataflow.protocol.Split;
 import dev.tideline.dataflow.protocol.SplitData;
 import java.util.ArrayList;
@@ -22,7 +22,8 @@ final class Homes {
     static boolean applyTo(Split split) {
         return split.work() instanceof SplitData.Scan scan
                 && scan.morsels().size() == 1
-                && scan.neighbours().isEmpty() && scan.storedRows() >= KeptStates.LEAST_ROWS;
+                && scan.neighbours().isEmpty()
+                && scan.storedRows() >= KeptStates.LEAST_ROWS;
     }
 
     /** Its replicas, home first. */

@@ -30,6 +30,7 @@ class HomesTest {
 
     private static int home(long segment, int stripe, List<Integer> replicas) {
         var morsel = new SplitData.Morsel(segment, 0, stripe * Chunk.MAX_ROWS, (stripe + 1) * Chunk.MAX_ROWS);
-        return Homes.inOrder(new Split(new SplitData.Scan(0, List.of(morsel)), replicas)).getFirst();
+        return Homes.inOrder(new Split(new SplitData.Scan(0, List.of(morsel)), replicas))
+                .getFirst();
     }
 }
