@@ -39,6 +39,13 @@ public final class ReadOptions {
     List<String> skipColumns = new ArrayList<>();
 
     @Option(
+            names = "--columns",
+            paramLabel = "NAME",
+            split = ",",
+            description = "The only columns of the files to read.")
+    List<String> onlyColumns = new ArrayList<>();
+
+    @Option(
             names = "--null",
             paramLabel = "TEXT",
             description = "What stands for NULL in CSV, such as NA. By default, an empty field.")
@@ -135,7 +142,7 @@ public final class ReadOptions {
     }
 
     CopyFormat csvFormat(char separator) {
-        return new CopyFormat(true, false, separator, nullText, '"', escape, encoding, false, List.of());
+        return new CopyFormat(true, false, separator, nullText, '"', escape, encoding, false, List.of(), false);
     }
 
     private static char character(String option, String text) {
