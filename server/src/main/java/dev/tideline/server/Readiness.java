@@ -1,9 +1,8 @@
 package dev.tideline.server;
 
-import dev.tideline.server.handover.Handover;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.columns.SqlException;
-import dev.tideline.server.session.Database;
+import dev.tideline.server.handover.Handover;
 import dev.tideline.server.wire.SqlListener;
 import java.time.Duration;
 
@@ -25,7 +24,7 @@ final class Readiness {
 
     /** Must be called before the listener serves. */
     void watch(ReplicatedCatalog catalog, Handover handover) {
-this.handover = handover;
+        this.handover = handover;
         this.catalog = catalog;
     }
 

@@ -61,18 +61,16 @@ final class NodeDialer {
         List<String> candidates = others(troubled, news).stream()
                 .filter(url -> !pulses.isTroubled(url))
                 .toList();
-        return race(
-                candidates,
-                HEAD_START,
-                LOOKING_FOR_BETTER,
-                found -> isSuccessor(found, news, false));
+        return race(candidates, HEAD_START, LOOKING_FOR_BETTER, found -> isSuccessor(found, news, false));
     }
 
     private static boolean isSuccessor(WireConnection found, Memento.NodeNews earlier, boolean mayBeSlow) {
-return found.news().filter(news -> news.cluster() == earlier.cluster() && (mayBeSlow || !news.slow())).isPresent();
-}
+        return found.news()
+                .filter(news -> news.cluster() == earlier.cluster() && (mayBeSlow || !news.slow()))
+                .isPresent();
+    }
 
-private List<String> soundFirst(List<String> candidates) {
+    private List<String> soundFirst(List<String> candidates) {
         Set<String> troubled = candidates.stream().filter(pulses::isTroubled).collect(Collectors.toSet());
         return candidates.stream()
                 .sorted(Comparator.comparing(troubled::contains))

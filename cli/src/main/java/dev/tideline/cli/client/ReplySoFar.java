@@ -1,7 +1,5 @@
 package dev.tideline.cli.client;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.SqlState;
 import dev.tideline.server.resume.DeliveredRows;
@@ -9,7 +7,9 @@ import dev.tideline.server.resume.Recurrence;
 import dev.tideline.server.wire.Memento;
 import dev.tideline.server.wire.WireMessage;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplySoFar implements AutoCloseable {
     private static final Path FOLDER = Path.of(System.getProperty("java.io.tmpdir"));
-private static final long MOST_FIRST_BYTES = 1 << 20;
-private static final int BYTES_PER_ROW = 24;
+    private static final long MOST_FIRST_BYTES = 1 << 20;
+    private static final int BYTES_PER_ROW = 24;
 
     /** Messages other than rows and notices: those passed on, and those that the current node has sent. */
     private int framesPassed;
@@ -37,12 +37,12 @@ private static final int BYTES_PER_ROW = 24;
     private @Nullable WireMessage ticket;
 
     /** Of the first result that has not ended, while they are few. Most results need never be fingerprinted. */
-private final List<byte[]> firstRows = new ArrayList<>();
+    private final List<byte[]> firstRows = new ArrayList<>();
 
-private long firstBytes;
+    private long firstBytes;
 
-/** Likewise, once they are many, or their node has been left. */
-private @Nullable DeliveredRows rows;
+    /** Likewise, once they are many, or their node has been left. */
+    private @Nullable DeliveredRows rows;
 
     private char rowType = 'D';
 
@@ -51,10 +51,10 @@ private @Nullable DeliveredRows rows;
         return switch (message.type()) {
             case 'D', 'd' -> endsSeen == endsPassed && admitRow(message);
             case 'N', 'S', 'A' -> true;
-case Memento.TICKET_TYPE -> {
-ticket = !hasRows() && endsSeen == endsPassed ? message : ticket;
-yield false;
-}
+            case Memento.TICKET_TYPE -> {
+                ticket = !hasRows() && endsSeen == endsPassed ? message : ticket;
+                yield false;
+            }
             case 'E' -> {
                 hasFailed = true;
                 yield true;
@@ -62,8 +62,6 @@ yield false;
             default -> admitFrame(message);
         };
     }
-
-    
 
     /** A row that was held back and may now go, or null. Take them all before the next message. */
     @Nullable
@@ -88,17 +86,17 @@ yield false;
         digestSeen = 0;
         endsSeen = 0;
         if (!hasRows()) {
-ticket = null;
-return Optional.empty();
-}
-fingerprinted().startOver();
-return read().map(Memento::message);
+            ticket = null;
+            return Optional.empty();
+        }
+        fingerprinted().startOver();
+        return read().map(Memento::message);
     }
 
     @Override
     public void close() {
-firstRows.clear();
-firstBytes = 0;
+        firstRows.clear();
+        firstBytes = 0;
         if (rows != null) {
             rows.close();
             rows = null;
@@ -107,33 +105,34 @@ firstBytes = 0;
 
     private boolean admitRow(WireMessage row) {
         rowType = row.type();
-if (rows == null && firstBytes + row.body().length < MOST_FIRST_BYTES) {
-firstRows.add(row.body());
-firstBytes += row.body().length + BYTES_PER_ROW;
-return true;
-}
-return fingerprinted().admit(row.body(), 0, row.body().length);
-}
+        if (rows == null && firstBytes + row.body().length < MOST_FIRST_BYTES) {
+            firstRows.add(row.body());
+            firstBytes += row.body().length + BYTES_PER_ROW;
+            return true;
+        }
+        return fingerprinted().admit(row.body(), 0, row.body().length);
+    }
 
-private boolean hasRows() {
-return rows != null || !firstRows.isEmpty();
-}
+    private boolean hasRows() {
+        return rows != null || !firstRows.isEmpty();
+    }
 
-/** Without a ticket, the next run reads a later snapshot, and will do only if it begins alike. */
-private DeliveredRows fingerprinted() {
-if (rows == null) {
-rows = new DeliveredRows(read().map(Memento.ReadBegun::recurrence).orElse(Recurrence.MAYBE_SAME_START), FOLDER);
-for (byte[] row : firstRows) {
-rows.admit(row, 0, row.length);
-}
-firstRows.clear();
-}
-return rows;
-}
+    /** Without a ticket, the next run reads a later snapshot, and will do only if it begins alike. */
+    private DeliveredRows fingerprinted() {
+        if (rows == null) {
+            rows = new DeliveredRows(
+                    read().map(Memento.ReadBegun::recurrence).orElse(Recurrence.MAYBE_SAME_START), FOLDER);
+            for (byte[] row : firstRows) {
+                rows.admit(row, 0, row.length);
+            }
+            firstRows.clear();
+        }
+        return rows;
+    }
 
-private Optional<Memento.ReadBegun> read() {
-return Optional.ofNullable(ticket).map(Memento::read).map(Memento.ReadBegun.class::cast);
-}
+    private Optional<Memento.ReadBegun> read() {
+        return Optional.ofNullable(ticket).map(Memento::read).map(Memento.ReadBegun.class::cast);
+    }
 
     private boolean admitFrame(WireMessage frame) {
         boolean endsResult = frame.type() == 'C' || frame.type() == 'c' || frame.type() == 's';
@@ -153,7 +152,7 @@ return Optional.ofNullable(ticket).map(Memento::read).map(Memento.ReadBegun.clas
                 rows.finish();
             }
             close();
-ticket = null;
+            ticket = null;
         }
         framesPassed = framesSeen;
         digestPassed = digestSeen;

@@ -204,9 +204,9 @@ public final class RoamingSession implements MessagePipe, AutoCloseable {
 
     private boolean isForClient(WireMessage message) {
         if (message.type() == Memento.TYPE) {
-mementos.hear(message);
-return false;
-}
+            mementos.hear(message);
+            return false;
+        }
         if (message.type() != 'Z') {
             return reply.admit(message);
         }

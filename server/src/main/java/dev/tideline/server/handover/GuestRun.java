@@ -1,6 +1,5 @@
 package dev.tideline.server.handover;
 
-import dev.tideline.server.handover.HandoverMessage.RunNotice;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.History;
 import dev.tideline.catalog.state.User.Role;
@@ -16,6 +15,7 @@ import dev.tideline.server.handover.HandoverMessage.RunEvent;
 import dev.tideline.server.handover.HandoverMessage.RunFailed;
 import dev.tideline.server.handover.HandoverMessage.RunFinal;
 import dev.tideline.server.handover.HandoverMessage.RunNews;
+import dev.tideline.server.handover.HandoverMessage.RunNotice;
 import dev.tideline.server.handover.HandoverMessage.RunOpened;
 import dev.tideline.server.handover.HandoverMessage.RunProgress;
 import dev.tideline.server.handover.HandoverMessage.RunRows;
@@ -187,7 +187,7 @@ final class GuestRun implements Client {
 
     private void sendPage(byte[] messages) {
         awaitRoom();
-        
+
         send(new RunRows(messages));
     }
 
@@ -207,14 +207,14 @@ final class GuestRun implements Client {
     }
 
     /** A later report will replace it, so it is dropped if the client is not reading. */
-private synchronized void report(RunEvent event) {
-if (sentBytes < allowedBytes) {
-send(event);
-}
-}
+    private synchronized void report(RunEvent event) {
+        if (sentBytes < allowedBytes) {
+            send(event);
+        }
+    }
 
-private void send(RunEvent event) {
-sentBytes += event.bytes();
+    private void send(RunEvent event) {
+        sentBytes += event.bytes();
         if (!stopped && !node.post().send(gateway, new RunNews(start.run(), events++, event))) {
             stop();
         }

@@ -1,6 +1,5 @@
 package dev.tideline.server.handover;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tideline.catalog.ReplicatedCatalog;
 import dev.tideline.catalog.state.Member;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -47,7 +47,7 @@ public final class Handover {
     private final GuestRuns guests;
     private final AtomicBoolean roundPending = new AtomicBoolean();
     private volatile List<String> others = List.of();
-private volatile boolean isCutOff;
+    private volatile boolean isCutOff;
 
     /** The folder is for temporary files. */
     public Handover(ReplicatedCatalog catalog, Storage storage, Path folder) {
@@ -65,8 +65,8 @@ private volatile boolean isCutOff;
                 new KeptSnapshots(self, catalog.localCopy(), storage::pinVersion, heapBytes / 32),
                 new SnapshotClaims(self, storage::pinVersion),
                 storage::pinVersion,
-new AtomicLong(heapBytes / 64),
-folder);
+                new AtomicLong(heapBytes / 64),
+                folder);
         this.remote = new RemoteRuns(post, heapBytes / 8);
         this.guests = new GuestRuns(node);
     }
@@ -97,16 +97,13 @@ folder);
     }
 
     /** It is never so on most nodes at once. */
-public boolean isSlowerThanOthers() {
-return node.pace().isSlow() && node.helpers().isSlowerThanItsNeighbours();
-}
+    public boolean isSlowerThanOthers() {
+        return node.pace().isSlow() && node.helpers().isSlowerThanItsNeighbours();
+    }
 
-public Standing standing() {
+    public Standing standing() {
         // The identity is a part of the tickets' key, so clients get only half of its bits.
-        return new Standing(
-                Long.hashCode(node.catalog().local().identity()),
-                others,
-isCutOff || isSlowerThanOthers());
+        return new Standing(Long.hashCode(node.catalog().local().identity()), others, isCutOff || isSlowerThanOthers());
     }
 
     private void receive(int from, HandoverMessage message, OwnRun.OnBasis runs, BooleanSupplier isServing) {
@@ -133,8 +130,8 @@ isCutOff || isSlowerThanOthers());
                 .map(member -> new Address(member.host(), member.port() - Ports.TRANSPORT_OFFSET).toString())
                 .toList();
         List<Integer> voters = node.catalog().local().voters();
-isCutOff = 2 * voters.stream().filter(node.catalog()::isUp).count() <= voters.size();
-remote.renewAll();
+        isCutOff = 2 * voters.stream().filter(node.catalog()::isUp).count() <= voters.size();
+        remote.renewAll();
         guests.tick();
         node.claims().tick((keeper, versions) -> node.post().send(keeper, new KeepVersions(versions)));
         node.kept().tick();
@@ -183,7 +180,9 @@ remote.renewAll();
             transport.execute(() -> {
                 roundPending.set(false);
                 node.helpers()
-                        .beginRound(remote.coordinators(3 * Helpers.ROUND_NANOS / 2), peer -> node.post().send(peer, new AskPace()));
+                        .beginRound(
+                                remote.coordinators(3 * Helpers.ROUND_NANOS / 2),
+                                peer -> node.post().send(peer, new AskPace()));
             });
         }
         if (wasSlow != node.pace().isSlow()) {

@@ -41,19 +41,19 @@ sealed interface HandoverMessage {
             return switch (this) {
                 case RunFinal _, RunFailed _, RunDeclined _, RunLost _ -> true;
                 case RunOpened _, RunRows _, RunNotice _, RunProgress _, RunBounds _ -> false;
-};
-}
+            };
+        }
 
-/** What it takes of its run's window. */
-default int bytes() {
-return switch (this) {
-case RunRows(byte[] messages) -> messages.length;
-case RunNotice(String message) -> message.length();
-case RunProgress(String sentence) -> sentence.length();
-case RunBounds(String json) -> json.length();
-case RunOpened _, RunFinal _, RunFailed _, RunDeclined _, RunLost _ -> 0;
-};
-}
+        /** What it takes of its run's window. */
+        default int bytes() {
+            return switch (this) {
+                case RunRows(byte[] messages) -> messages.length;
+                case RunNotice(String message) -> message.length();
+                case RunProgress(String sentence) -> sentence.length();
+                case RunBounds(String json) -> json.length();
+                case RunOpened _, RunFinal _, RunFailed _, RunDeclined _, RunLost _ -> 0;
+            };
+        }
     }
 
     record RunOpened(List<Column> columns, QueryTicket ticket, Recurrence recurrence) implements RunEvent {}
@@ -64,7 +64,7 @@ case RunOpened _, RunFinal _, RunFailed _, RunDeclined _, RunLost _ -> 0;
 
     record RunNotice(String message) implements RunEvent {}
 
-record RunProgress(String sentence) implements RunEvent {}
+    record RunProgress(String sentence) implements RunEvent {}
 
     record RunBounds(String json) implements RunEvent {}
 

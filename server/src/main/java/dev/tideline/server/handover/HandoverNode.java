@@ -1,18 +1,18 @@
 package dev.tideline.server.handover;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.server.resume.QueryTicket;
 import dev.tideline.server.resume.ReadBasis;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 
 /**
  * What all of a node's moving reads share.
  *
  * @param pin keeps a version's files, and gives what lets them go
-  * @param spareBytes what reads may still keep of the rows that they have sent
+ * @param spareBytes what reads may still keep of the rows that they have sent
  * @param folder for the fingerprints of very many rows
  */
 record HandoverNode(
@@ -24,7 +24,7 @@ record HandoverNode(
         SnapshotClaims claims,
         LongFunction<Runnable> pin,
         AtomicLong spareBytes,
- Path folder) {
+        Path folder) {
     interface Post {
         /** False if the message was dropped. */
         boolean send(int node, HandoverMessage message);

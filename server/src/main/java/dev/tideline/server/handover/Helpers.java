@@ -22,9 +22,9 @@ final class Helpers {
     private static final int NEIGHBOURS = 4;
     private static final int DISTANT = 4;
     private static final int STANDBYS = 2;
-    
-/** A slow node has time for some hundred messages a second, and its clients need those. */
-private static final int ROUNDS_BETWEEN_QUESTIONS = 15;
+
+    /** A slow node has time for some hundred messages a second, and its clients need those. */
+    private static final int ROUNDS_BETWEEN_QUESTIONS = 15;
 
     private static final int MOST_ROUNDS_UNANSWERED = 2;
 

@@ -132,8 +132,8 @@ final class MovableRead {
     private @Nullable Batch keep(@Nullable Batch batch) {
         if (batch != null && mayLeave) {
             long bytes = Batches.bytes(batch) + batch.size() + BYTES_PER_BATCH;
-givenBytes += bytes;
-if (node.spareBytes().addAndGet(-bytes) < 0 || givenBytes > MOST_KEPT_BYTES) {
+            givenBytes += bytes;
+            if (node.spareBytes().addAndGet(-bytes) < 0 || givenBytes > MOST_KEPT_BYTES) {
                 stay();
             } else {
                 given.add(Batches.trimmed(batch));
@@ -174,7 +174,7 @@ if (node.spareBytes().addAndGet(-bytes) < 0 || givenBytes > MOST_KEPT_BYTES) {
         return mayLeave
                 && MovePolicy.leavesSlowNode(node.pace().slowForNanos(), System.nanoTime() - startedNanos)
                 && runs.hasRoom()
-&& node.helpers().hasAny(Set.of())
+                && node.helpers().hasAny(Set.of())
                 && (own == null || version == ReadBasis.LATEST || node.kept().has(version))
                 && (given.isEmpty() || own == null || own.recurrence().isSure());
     }

@@ -1,6 +1,5 @@
 package dev.tideline.server.handover;
 
-import dev.tideline.server.handover.HandoverMessage.RunNotice;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tideline.columns.Batch;
@@ -13,6 +12,7 @@ import dev.tideline.server.handover.HandoverMessage.RunEvent;
 import dev.tideline.server.handover.HandoverMessage.RunFailed;
 import dev.tideline.server.handover.HandoverMessage.RunFinal;
 import dev.tideline.server.handover.HandoverMessage.RunLost;
+import dev.tideline.server.handover.HandoverMessage.RunNotice;
 import dev.tideline.server.handover.HandoverMessage.RunOpened;
 import dev.tideline.server.handover.HandoverMessage.RunProgress;
 import dev.tideline.server.handover.HandoverMessage.RunRows;
@@ -199,7 +199,7 @@ final class RelayedRead implements AutoCloseable {
             switch (event) {
                 case null -> patience = caller.interruption().beforeWaiting();
                 case RunNotice(String message) -> caller.client().notice(message);
-case RunProgress(String sentence) -> caller.client().progress(sentence);
+                case RunProgress(String sentence) -> caller.client().progress(sentence);
                 case RunBounds(String json) -> caller.client().bounds(BoundsReport.parse(json));
                 case RunLost _ -> {
                     countLoss();

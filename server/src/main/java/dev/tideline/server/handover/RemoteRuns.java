@@ -7,7 +7,6 @@ import dev.tideline.server.handover.HandoverMessage.RunDeclined;
 import dev.tideline.server.handover.HandoverMessage.RunEvent;
 import dev.tideline.server.handover.HandoverMessage.RunLost;
 import dev.tideline.server.handover.HandoverMessage.RunNews;
-import dev.tideline.server.handover.HandoverMessage.RunRows;
 import dev.tideline.server.handover.HandoverMessage.StartRun;
 import dev.tideline.server.handover.HandoverMessage.StopRun;
 import dev.tideline.server.resume.QueryTicket;
@@ -28,8 +27,8 @@ final class RemoteRuns {
     private static final long SMALLEST_WINDOW_BYTES = 64 << 10;
     private static final long LARGEST_WINDOW_BYTES = 4 << 20;
 
-/** Its smallest window, a page beyond that, and its fingerprints. */
-private static final long BYTES_PER_RUN = 1 << 20;
+    /** Its smallest window, a page beyond that, and its fingerprints. */
+    private static final long BYTES_PER_RUN = 1 << 20;
 
     final class RemoteRun implements AutoCloseable {
         final int coordinator;
@@ -67,7 +66,7 @@ private static final long BYTES_PER_RUN = 1 << 20;
             try {
                 RunEvent event = events.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
                 if (event != null) {
-takenBytes += event.bytes();
+                    takenBytes += event.bytes();
                     if (!ended && allowedBytes - takenBytes < windowBytes() / 2) {
                         allowedBytes = takenBytes + windowBytes();
                         renew();
@@ -140,19 +139,19 @@ takenBytes += event.bytes();
     }
 
     boolean hasRoom() {
-return runs.size() < mostBytes / BYTES_PER_RUN;
-}
+        return runs.size() < mostBytes / BYTES_PER_RUN;
+    }
 
-boolean isEmpty() {
+    boolean isEmpty() {
         return runs.isEmpty();
     }
 
     /** Of the runs that have lasted for so long. Most end before anyone need ask how their nodes fare. */
-Set<Integer> coordinators(long leastAgeNanos) {
+    Set<Integer> coordinators(long leastAgeNanos) {
         Set<Integer> nodes = new HashSet<>();
         for (RemoteRun run : runs.values()) {
             if (!run.ended && run.ageNanos() >= leastAgeNanos) {
-nodes.add(run.coordinator);
+                nodes.add(run.coordinator);
             }
         }
         return nodes;

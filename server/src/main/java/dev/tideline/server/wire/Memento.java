@@ -21,14 +21,14 @@ public sealed interface Memento {
     char TYPE = 'm';
 
     /** That of a {@link ReadBegun} from a node, so that a client need decode nothing until a node fails. */
-char TICKET_TYPE = 'k';
+    char TICKET_TYPE = 'k';
 
-/** Apart, since making it takes a tenth of a second that a short command can do without. */
-final class Coding {
-private static final Codec<Memento> CODEC = Codec.of(Memento.class);
+    /** Apart, since making it takes a tenth of a second that a short command can do without. */
+    final class Coding {
+        private static final Codec<Memento> CODEC = Codec.of(Memento.class);
 
-private Coding() {}
-}
+        private Coding() {}
+    }
 
     /**
      * The node's own news, before the first ReadyForQuery and before any other when it has changed.
@@ -86,6 +86,8 @@ private Coding() {}
     }
 
     default void write(MessageWriter out) {
-        out.begin(this instanceof ReadBegun ? TICKET_TYPE : TYPE).bytes(Coding.CODEC.encode(this)).end();
+        out.begin(this instanceof ReadBegun ? TICKET_TYPE : TYPE)
+                .bytes(Coding.CODEC.encode(this))
+                .end();
     }
 }

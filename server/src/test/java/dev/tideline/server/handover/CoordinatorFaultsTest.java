@@ -1,6 +1,5 @@
 package dev.tideline.server.handover;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -43,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -136,7 +136,8 @@ class CoordinatorFaultsTest {
                     (_, method, _) -> method.getName().equals("self") ? (Object) 0 : (Object) true);
             var kept = new KeptSnapshots(0, new LocalCatalog(Bookmark.NONE), _ -> () -> {}, 0);
             var claims = new SnapshotClaims(0, _ -> () -> {});
-            var node = new HandoverNode(catalog, this::send, pace, helpers, kept, claims, _ -> () -> {}, new AtomicLong(), folder);
+            var node = new HandoverNode(
+                    catalog, this::send, pace, helpers, kept, claims, _ -> () -> {}, new AtomicLong(), folder);
             var read = new MovableRead(
                     node,
                     runs,
