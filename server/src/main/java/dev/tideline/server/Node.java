@@ -172,7 +172,7 @@ public final class Node {
                 handover);
         handover.start(database::startOn, listener::isServing);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
-        readiness.watch(catalog, database);
+        readiness.watch(catalog, handover);
         listener.serve(database);
         new RetentionEnforcer(catalog, database).start();
         Thread.ofPlatform().name("old-views").daemon().start(() -> StoredViews.logThoseNotKept(catalog.local()));
@@ -236,6 +236,11 @@ public final class Node {
         public boolean isLeaving(int node) {
             List<Member> members = catalog.local().members();
             return node < members.size() && !members.get(node).isActive();
+        }
+
+        @Override
+        public boolean isConnecting(int node) {
+            return transport.isConnecting(node, DATAFLOW) && catalog.isUp(node);
         }
 
         @Override

@@ -7,7 +7,6 @@ import dev.tideline.server.handover.HandoverMessage.RunDeclined;
 import dev.tideline.server.handover.HandoverMessage.RunEvent;
 import dev.tideline.server.handover.HandoverMessage.RunLost;
 import dev.tideline.server.handover.HandoverMessage.RunNews;
-import dev.tideline.server.handover.HandoverMessage.RunRows;
 import dev.tideline.server.handover.HandoverMessage.StartRun;
 import dev.tideline.server.handover.HandoverMessage.StopRun;
 import dev.tideline.server.resume.QueryTicket;
@@ -27,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class RemoteRuns {
     private static final long SMALLEST_WINDOW_BYTES = 64 << 10;
     private static final long LARGEST_WINDOW_BYTES = 4 << 20;
+
+    /** Its smallest window, a page beyond that, and its fingerprints. */
+    private static final long BYTES_PER_RUN = 1 << 20;
 
     final class RemoteRun implements AutoCloseable {
         final int coordinator;
@@ -63,8 +65,8 @@ final class RemoteRuns {
         RunEvent poll(Duration patience) {
             try {
                 RunEvent event = events.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
-                if (event instanceof RunRows(byte[] messages)) {
-                    takenBytes += messages.length;
+                if (event != null) {
+                    takenBytes += event.bytes();
                     if (!ended && allowedBytes - takenBytes < windowBytes() / 2) {
                         allowedBytes = takenBytes + windowBytes();
                         renew();
@@ -136,14 +138,19 @@ final class RemoteRuns {
         runs.values().forEach(RemoteRun::renew);
     }
 
+    boolean hasRoom() {
+        return runs.size() < mostBytes / BYTES_PER_RUN;
+    }
+
     boolean isEmpty() {
         return runs.isEmpty();
     }
 
-    Set<Integer> coordinators() {
+    /** Of the runs that have lasted for so long. Most end before anyone need ask how their nodes fare. */
+    Set<Integer> coordinators(long leastAgeNanos) {
         Set<Integer> nodes = new HashSet<>();
         for (RemoteRun run : runs.values()) {
-            if (!run.ended) {
+            if (!run.ended && run.ageNanos() >= leastAgeNanos) {
                 nodes.add(run.coordinator);
             }
         }
@@ -152,6 +159,6 @@ final class RemoteRuns {
 
     /** Earlier runs keep the larger windows that they were given, so each gets only a part of its share. */
     private long windowBytes() {
-        return Math.clamp(mostBytes / 4 / (runs.size() + 1), SMALLEST_WINDOW_BYTES, LARGEST_WINDOW_BYTES);
+        return Math.clamp(mostBytes / 8 / (runs.size() + 1), SMALLEST_WINDOW_BYTES, LARGEST_WINDOW_BYTES);
     }
 }

@@ -2,6 +2,7 @@ package dev.tideline.server.session;
 
 import dev.tideline.catalog.state.Outcome;
 import dev.tideline.server.access.Account;
+import dev.tideline.server.access.Backends;
 import dev.tideline.storage.WriteSet;
 import java.time.Duration;
 import java.time.Instant;
@@ -42,6 +43,8 @@ public interface Database {
      * @param now what now() gives in it
      */
     Transaction begin(Instant now);
+
+    Backends backends();
 
     /**
      * How a node stands among the others.

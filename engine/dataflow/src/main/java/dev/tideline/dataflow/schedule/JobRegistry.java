@@ -116,11 +116,12 @@ public final class JobRegistry {
         coordinators.remove(job);
     }
 
-    void involve(int node, QueryId query, Message request) {
+    /** Returns whether the query is still open here. Otherwise the node must be sent no work. */
+    boolean involve(int node, QueryId query) {
         BitSet nodes = involved.get(query);
         if (nodes != null) {
             nodes.set(node);
-            post.send(node, request);
         }
+        return nodes != null;
     }
 }
