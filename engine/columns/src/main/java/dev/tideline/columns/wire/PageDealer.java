@@ -1,5 +1,6 @@
 package dev.tideline.columns.wire;
 
+import dev.tideline.columns.ShortStrings;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Batches;
 import dev.tideline.columns.Cancellation;
@@ -20,6 +21,8 @@ import java.util.stream.IntStream;
  */
 public final class PageDealer {
     private static final int BLOCK_ROWS = 1 << Character.SIZE;
+    private static final int TOUCHED_PAGES = 64;
+    private static final int CACHE_LINE = 64;
 
     /** Puts a stretch of the block onto a page. */
     private interface PileWriter {
@@ -131,6 +134,10 @@ public final class PageDealer {
     private void dealNulls(List<Vector> vectors) {
         char[] piles = order.piles();
         int[] dealt = new int[pageCount];
+        // Strings before them may have spoilt these bytes.
+        for (int page = 0; page < pageCount; page++) {
+            Arrays.fill(pages[page], ends[page], ends[page] + Math.ceilDiv(rowsIn(page), Byte.SIZE), (byte) 0);
+        }
         int at = 0;
         for (Vector vector : vectors) {
             boolean[] nulls = vector.nulls();
@@ -187,7 +194,7 @@ public final class PageDealer {
             int number = (int) (block[i] >>> Integer.SIZE);
             int start = offsets[number][(int) block[i]];
             int length = offsets[number][(int) block[i] + 1] - start;
-            System.arraycopy(bytes[number], start, target, at, length);
+            ShortStrings.append(bytes[number], start, target, at, length);
             at += length;
         }
         ends[page] = at;
@@ -243,11 +250,24 @@ public final class PageDealer {
 
     private void writeBlock(int[] endOfPile, PileWriter writer) {
         for (int page = 0, from = 0; page < pageCount; from = endOfPile[page++]) {
+            if (page % TOUCHED_PAGES == 0) {
+                touchEnds(page, Math.min(pageCount, page + TOUCHED_PAGES));
+            }
             writer.write(page, from, endOfPile[page]);
         }
     }
 
-    /** Stores whole words where the page has room for them. Their upper bytes are zero, like all that is still unwritten. */
+    /** A page gets only a few rows from each block, and has left the cache since the last. */
+    private void touchEnds(int fromPage, int toPage) {
+        int read = 0;
+        for (int page = fromPage; page < toPage; page++) {
+            int last = pages[page].length - 1;
+            read += pages[page][Math.min(ends[page], last)] + pages[page][Math.min(ends[page] + CACHE_LINE, last)];
+        }
+        touched += read;
+    }
+
+    /** Stores whole words where the page has room for them.  What they spoil is written later. */
     private void pack(int from, int count, long least, int width, byte[] page, int at) {
         int whole = at + count * width + Long.BYTES <= page.length ? count : Math.max(0, count - Long.BYTES);
         for (int i = 0; i < whole; i++) {
