@@ -21,6 +21,11 @@ public interface Host {
         return false;
     }
 
+    /** Whether messages for a node are waiting for a connection to open, while others take it to be up. */
+    default boolean isConnecting(int node) {
+        return false;
+    }
+
     int cores();
 
     Sizes sizes();

@@ -1,6 +1,7 @@
 package dev.tideline.dataflow.protocol;
 
 import dev.tideline.columns.SqlState;
+import dev.tideline.columns.table.Cells;
 import dev.tideline.columns.wire.Ignorable;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +33,7 @@ public sealed interface Message {
      * More splits for a worker.
      *
      * @param definition the encoded {@link Job}, or empty if the worker should have it already
+     * @param work with {@code ranges}, as {@link PackedWork}
      * @param apart the splits may be done twice, so they must not share a piece with first attempts
      * @param shuffled the pieces that these splits need, and all that the worker was given before
      * @param rollCall enough rows have been found: only confirm that each split's data is there
@@ -46,15 +48,31 @@ public sealed interface Message {
             boolean apart,
             ShuffleInputs shuffled,
             boolean rollCall,
-            @Ignorable List<Integer> throttled)
+            @Ignorable List<Integer> throttled,
+            int[] ranges)
             implements ToJob {
         public Assign {
             ClaimedCounts.splits(splits);
+        }
+
+        /** That of each split. */
+        public List<SplitData> allWork() {
+            return new PackedWork(work, ranges).unpacked(splits.length);
         }
     }
 
     /** A large definition goes ahead of the first assignment, so that one copy of it serves every worker. */
     record Define(JobId job, byte[] definition) implements ToJob {}
+
+    /** Assignments or delegations that share a large definition. The first is for its receiver, which passes on the rest. */
+    record Spread(byte[] definition, List<Parcel> parcels) implements Message {
+        /** @param message encoded, and without the definition */
+        public record Parcel(int node, byte[] message) {
+            public Parcel {
+                ClaimedCounts.within(node, 0, Cells.MOST_NODES, "A node's number");
+            }
+        }
+    }
 
     /** Asks a worker that has been quiet whether it is still at work. */
     record Poll(JobId job, int sequence) implements ToJob {}
@@ -139,12 +157,28 @@ public sealed interface Message {
             SplitListing splits,
             ShuffleInputs shuffled,
             boolean isOfColumn,
+            boolean isCrowded,
             boolean rollCall,
             long queryAgeNanos,
             long leastPatienceNanos,
             List<Integer> shunned,
             List<Integer> unfit)
-            implements ToRelay {}
+            implements ToRelay {
+        public Delegate with(byte[] other) {
+            return new Delegate(
+                    job,
+                    other,
+                    splits,
+                    shuffled,
+                    isOfColumn,
+                    isCrowded,
+                    rollCall,
+                    queryAgeNanos,
+                    leastPatienceNanos,
+                    shunned,
+                    unfit);
+        }
+    }
 
     /** Some pieces have been made again elsewhere, or some nodes found unfit. */
     record Reroute(JobId job, ShuffleInputs shuffled, List<Integer> unfit) implements ToRelay {}

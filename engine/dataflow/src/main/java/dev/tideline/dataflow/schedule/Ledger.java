@@ -45,6 +45,11 @@ public final class Ledger {
         return counted.get(split);
     }
 
+    /** A copy. */
+    public BitSet counted() {
+        return (BitSet) counted.clone();
+    }
+
     public int missing() {
         return missing;
     }

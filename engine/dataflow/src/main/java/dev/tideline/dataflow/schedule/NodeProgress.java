@@ -27,6 +27,9 @@ final class NodeProgress {
     int workSequence;
 
     boolean knowsJob;
+
+    /** Its first assignment went by {@link Spreading}, and it has said nothing since. */
+    boolean awaitsSpread;
     /** It has dropped the job for want of memory, and has delivered nothing since. */
     boolean crowdedOut;
     /** Its share of the backlog has been dealt to others, since the query found it unfit. */
@@ -64,9 +67,6 @@ final class NodeProgress {
 
     /** How much other work it last said was waiting for its cores. */
     int rivals;
-
-    /** Among how many queries it last said that it shares its time, if it is busy. */
-    int queries = 1;
 
     /** When it was given each split, the earliest first. Those that it no longer owes are left out in passing. */
     private final LinkedHashMap<Integer, Long> givenAt = new LinkedHashMap<>();

@@ -34,6 +34,10 @@ import java.util.stream.IntStream;
 public final class RelayTree implements StageScheduler {
     private static final int MOST_RELAYS_TRIED = 3;
     private static final long SLACK = 10 * MILLISECOND;
+
+    /** Another relay would need a connection too. */
+    private static final long DIAL_PATIENCE = 500 * MILLISECOND;
+
     private static final int MOST_UNHEEDED = 16;
 
     private static final class Branch {
@@ -76,7 +80,11 @@ public final class RelayTree implements StageScheduler {
     private final Ledger ledger;
     private final AwakeClock clock;
     private final int nodeCount;
+    private final Tempo tempo;
     private final Map<JobId, Branch> branches = new LinkedHashMap<>();
+
+    /** Gathers the first delegations, if they are to be spread. Otherwise null. */
+    private Spreading spreading;
 
     private boolean rollCall;
     private boolean stopped;
@@ -98,18 +106,23 @@ public final class RelayTree implements StageScheduler {
         this.splitCount = splitCount;
         this.ledger = new Ledger(splitCount, job.idempotent());
         this.clock = new AwakeClock(jobRegistry.host(), 0);
+        this.tempo = jobRegistry.health().tempo();
         this.nodeCount = jobRegistry.host().nodeCount();
     }
 
     /** How often a relay of this age speaks, if only to show that it is awake. */
-    public static long reportInterval(long ageNanos, Host host) {
-        return Math.clamp(ageNanos / 8, Tempo.of(host).reportNanos(), 200 * MILLISECOND);
+    public static long reportInterval(long ageNanos, Tempo tempo) {
+        return Math.clamp(ageNanos / 8, tempo.reportNanos(), 200 * MILLISECOND);
     }
 
     @Override
     public void start() {
         ShuffleInputs shuffled = client.shuffled();
+        Spreading together = new Spreading(jobRegistry.post(), definition);
+        spreading = Spreading.suits(definition, jobRegistry.host()) ? together : null;
         limbs.forEach(limb -> delegate(limb, 0, limb.splits(), shuffled));
+        spreading = null;
+        together.send();
         scheduleTick();
     }
 
@@ -272,16 +285,20 @@ public final class RelayTree implements StageScheduler {
 
     private long patience(Branch branch, long now) {
         long usual = job.policy().hedging()
-                ? (2 * reportInterval(now - branch.startedAt, jobRegistry.host()) + SLACK)
-                        << Math.min(branch.attempt, 5)
-                : SECOND;
+                ? (2 * reportInterval(now - branch.startedAt, tempo) + SLACK) << Math.min(branch.attempt, 5)
+                : jobRegistry.health().silenceOfTheDead(branch.relay);
+        // A job's broadcast rows go to each relay in turn, and from there to each node, before anyone has more to say.
+        long sending = 2 * Spreading.nanosToSend(definition);
+        long connecting = jobRegistry.health().isBeingDialled(branch.relay) ? DIAL_PATIENCE : 0;
         return Math.max(usual, client.leastPatienceNanos())
+                + sending
+                + connecting
                 + jobRegistry.health().cells().extraPatience(cellOf(branch));
     }
 
     private void replace(Branch branch) {
         branch.replaced = true;
-        SplitSource missing = branch.splits.without(ledger::isCounted);
+        SplitSource missing = branch.splits.without(ledger.counted());
         if (missing.size() > 0) {
             boolean hedge = job.policy().hedging() && branches.containsValue(branch);
             client.attempted(new Counts(0, hedge ? 0 : 1, hedge ? 1 : 0, 0));
@@ -301,20 +318,26 @@ public final class RelayTree implements StageScheduler {
     }
 
     private void send(JobId id, Branch branch, ShuffleInputs shuffled) {
-        jobRegistry.involve(
-                branch.relay,
-                query,
-                new Message.Delegate(
-                        id,
-                        definition,
-                        branch.splits.listing(branch.lacking::get),
-                        shuffled.neededBy(branch.splits.spelledWork()),
-                        branch.limb.isColumn(),
-                        rollCall,
-                        client.queryAgeNanos(),
-                        client.leastPatienceNanos(),
-                        List.copyOf(new TreeSet<>(client.shunned())),
-                        unfit()));
+        if (!jobRegistry.involve(branch.relay, query)) {
+            return;
+        }
+        Message.Delegate delegate = new Message.Delegate(
+                id,
+                spreading == null ? definition : new byte[0],
+                branch.splits.listing(branch.lacking::get),
+                shuffled.neededBy(branch.splits.spelledWork()),
+                branch.limb.isColumn(),
+                tempo == Tempo.CROWDED,
+                rollCall,
+                client.queryAgeNanos(),
+                client.leastPatienceNanos(),
+                List.copyOf(new TreeSet<>(client.shunned())),
+                unfit());
+        if (spreading == null) {
+            jobRegistry.post().send(branch.relay, delegate);
+        } else {
+            spreading.add(branch.relay, delegate);
+        }
     }
 
     private List<Integer> unfit() {

@@ -9,6 +9,7 @@ import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.host.Durations;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Delay;
 import dev.tideline.dataflow.protocol.Errors;
@@ -46,6 +47,7 @@ final class Relay implements StageScheduler.Client {
     private final Host host;
     private final NodeHealth health;
     private final Branching branching;
+    private final Tempo tempo;
     private final JobId id;
     private final Job job;
     private final MemoryBudget budget;
@@ -80,6 +82,7 @@ final class Relay implements StageScheduler.Client {
         this.health = jobRegistry.health();
         this.leastPatienceNanos = delegate.leastPatienceNanos();
         this.branching = delegate.isOfColumn() ? Branching.NONE : Branching.IF_SEVERAL_CELLS;
+        this.tempo = Tempo.of(host, delegate.isCrowded());
         this.id = delegate.job();
         this.job = job;
         this.budget = budget;
@@ -116,7 +119,7 @@ final class Relay implements StageScheduler.Client {
     void start(boolean rollCall) {
         proceed(rollCall);
         coordinator.start();
-        post.decideAfter(RelayTree.reportInterval(0, host), id.query(), this::tick);
+        post.decideAfter(RelayTree.reportInterval(0, tempo), id.query(), this::tick);
     }
 
     void proceed(boolean rollCall) {
@@ -279,7 +282,7 @@ final class Relay implements StageScheduler.Client {
             report(List.of(), false);
         }
         passUp();
-        post.decideAfter(RelayTree.reportInterval(host.nanos() - startedAt, host), id.query(), this::tick);
+        post.decideAfter(RelayTree.reportInterval(host.nanos() - startedAt, tempo), id.query(), this::tick);
     }
 
     private void passUp() {

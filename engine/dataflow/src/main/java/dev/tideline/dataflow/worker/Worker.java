@@ -5,6 +5,8 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 import dev.tideline.columns.MemoryBudget;
 import dev.tideline.columns.segment.SegmentSink;
 import dev.tideline.columns.segment.SegmentSource;
+import dev.tideline.columns.table.Cells;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.NodeLoad;
@@ -12,9 +14,11 @@ import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.schedule.JobRegistry;
 import dev.tideline.dataflow.shuffle.ShuffleStore;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -22,7 +26,11 @@ import org.slf4j.LoggerFactory;
 
 /** The work that this node does for other nodes' queries. All of it can be redone, so any of it may be forgotten. */
 public final class Worker {
-    public static final long INQUIRY_INTERVAL = SECOND;
+    /** How often a gateway says that its query still runs. Each time costs a message to every node. */
+    public static final long VOUCH_INTERVAL = SECOND * 3 / 2;
+
+    private static final long INQUIRY_INTERVAL = SECOND;
+    private static final int LOOKS_BEFORE_INQUIRY = 2;
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
     private static final int MOST_UNANSWERED = 5;
 
@@ -41,6 +49,7 @@ public final class Worker {
         final AtomicInteger excuses = new AtomicInteger();
         final AtomicInteger jobsAtWork = new AtomicInteger();
         long vouchedAt = Long.MIN_VALUE;
+        long workCameAt;
         int unanswered;
         boolean hasRunShort;
 
@@ -59,6 +68,11 @@ public final class Worker {
         @Override
         public Optional<NodeLoad> load() {
             return Worker.this.load();
+        }
+
+        @Override
+        public Tempo tempo() {
+            return Tempo.of(post.host(), NodeLoad.isCrowd(jobRegistry.health().ownQueries()));
         }
 
         @Override
@@ -103,6 +117,10 @@ public final class Worker {
     private final MemoryBudget nodeBudget;
     private final Consumer<QueryId> whenAbandoned;
     private final Map<QueryId, Visit> visits = new LinkedHashMap<>();
+
+    /** Those that have had work here within the last second or two. */
+    private final Set<QueryId> underWay = new HashSet<>();
+
     private final AtomicInteger queriesAtWork = new AtomicInteger();
 
     public Worker(
@@ -170,7 +188,9 @@ public final class Worker {
 
     /** Any thread may ask. */
     public Optional<NodeLoad> load() {
-        return new NodeLoad(queriesAtWork.get(), post.host().lagNanos()).unlessLight();
+        int underWay =
+                Cells.count(post.host().nodeCount()) > 1 ? jobRegistry.health().ownQueries() : 0;
+        return new NodeLoad(Math.max(queriesAtWork.get(), underWay), post.host().lagNanos()).unlessLight();
     }
 
     public void stillRunning(Message.Running news) {
@@ -186,6 +206,7 @@ public final class Worker {
 
     public void close(QueryId query) {
         Visit visit = visits.remove(query);
+        noteUnderWay(query, false);
         if (visit != null) {
             visit.assignments.values().forEach(TaskQueue::stop);
             visit.relays.values().forEach(Relay::stop);
@@ -199,6 +220,7 @@ public final class Worker {
         TaskQueue assignment = define(assign.job(), assign.definition());
         // Without the definition it stays undone, until a poll finds this node idle.
         if (assignment != null) {
+            noteUnderWay(assign.query(), true);
             assignment.orFail(() -> assignment.add(assign));
         }
     }
@@ -245,6 +267,7 @@ public final class Worker {
 
     private void startRelay(Message.Delegate delegate) {
         Visit visit = visit(delegate.job());
+        noteUnderWay(delegate.job().query(), true);
         jobRegistry.open(delegate.job().query());
         Relay.of(jobRegistry, delegate, visit.budget).ifPresent(relay -> {
             visit.relays.put(delegate.job(), relay);
@@ -278,6 +301,16 @@ public final class Worker {
         });
     }
 
+    private void noteUnderWay(QueryId query, boolean hasWork) {
+        if (hasWork && visits.get(query) instanceof Visit visit) {
+            visit.workCameAt = post.host().nanos();
+            underWay.add(query);
+        } else {
+            underWay.remove(query);
+        }
+        jobRegistry.health().noteOwnQueries(underWay.size());
+    }
+
     private void inquireLater(QueryId query) {
         post.host().controlAfter(INQUIRY_INTERVAL, () -> {
             Visit visit = visits.get(query);
@@ -289,7 +322,10 @@ public final class Worker {
                 whenAbandoned.accept(query);
                 return;
             }
-            if (visit.unanswered > 1) {
+            if (post.host().nanos() - visit.workCameAt > INQUIRY_INTERVAL) {
+                noteUnderWay(query, false);
+            }
+            if (visit.unanswered > LOOKS_BEFORE_INQUIRY) {
                 post.send(query.gateway(), new Message.Inquire(query));
             }
             inquireLater(query);
