@@ -15,6 +15,8 @@ public final class FixedPointMath {
     private static final long RECIPROCAL =
             BigInteger.ONE.shiftLeft(123).divide(BigInteger.valueOf(BASE)).longValue();
 
+    private static final int MOST_HIGH_BITS = 56;
+
     private FixedPointMath() {}
 
     public static @Nullable FixedPoints add(FixedPoints first, FixedPoints second, boolean subtracts) {
@@ -64,8 +66,35 @@ public final class FixedPointMath {
 
     /** Adds the two digits of a product at this place and the next. */
     private static void addProduct(long first, long second, long[] digits, int place) {
-        long low = first * second;
-        long carry = Math.unsignedMultiplyHigh(Math.multiplyHigh(first, second) << 5 | low >>> 59, RECIPROCAL);
+        addWide(Math.multiplyHigh(first, second), first * second, digits, place);
+    }
+
+    /**
+     * Totals of 128 bits, each in units of one of the three digits.
+     *
+     * @param place as for {@link FixedPoints#digits}
+     */
+    public static @Nullable FixedPoints ofTotals(long[] high, long[] low, int place) {
+        FixedPoints numbers = new FixedPoints(high.length);
+        long[] digits = new long[4];
+        for (int row = 0; row < high.length; row++) {
+            long sign = high[row] >> 63 | 1;
+            long size = sign > 0 ? high[row] : low[row] == 0 ? -high[row] : ~high[row];
+            if (size >>> MOST_HIGH_BITS != 0) {
+                return null;
+            }
+            Arrays.fill(digits, 0);
+            addWide(size, sign * low[row], digits, place);
+            if (digits[0] != 0 || !numbers.set(row, sign, digits[1], digits[2], digits[3])) {
+                return null;
+            }
+        }
+        return numbers;
+    }
+
+    /** Adds a number that is below 2^120 at this place and the next. */
+    private static void addWide(long high, long low, long[] digits, int place) {
+        long carry = Math.unsignedMultiplyHigh(high << 5 | low >>> 59, RECIPROCAL);
         long rest = low - carry * BASE;
         for (; rest >= BASE; rest -= BASE) {
             carry++;

@@ -107,7 +107,7 @@ public final class TextWriter {
         return new Dictionary(bytes, offsets, size);
     }
 
-    private void appendCodePoint(int point) {
+    public void appendCodePoint(int point) {
         int length = point < 0x80 ? 1 : point < 0x800 ? 2 : point < 0x10000 ? 3 : 4;
         makeRoom(length);
         int rest = point;

@@ -32,7 +32,8 @@ class FixedPointsTest {
             check(of(first), first);
             check(FixedPointMath.add(of(first), of(second), false), first.add(second));
             check(FixedPointMath.add(of(first), of(second), true), first.subtract(second));
-            if (FixedPointMath.multiply(of(first), of(second)) instanceof FixedPoints product) {
+            FixedPoints product = FixedPointMath.multiply(of(first), of(second));
+ if (product != null) {
                 check(product, first.multiply(second));
                 products++;
             }
@@ -75,6 +76,18 @@ class FixedPointsTest {
                     requireNonNull(FixedPoints.of(LongVector.repeated(unscaled, 1), Type.decimal(18, scale)));
             check(number, BigDecimal.valueOf(unscaled, scale));
             assertThat(number.toUnscaled(scale)).containsExactly(unscaled);
+        }
+    }
+
+    @Test
+    void wideTotalsAreCarriedIntoTheirDigits() {
+        for (int attempt = 0; attempt < TRIES; attempt++) {
+            BigInteger size = attempt % 5 == 0 ? new BigInteger(random.nextInt(56), random).shiftLeft(64) : new BigInteger(random.nextInt(120), random);
+            BigInteger total = random.nextBoolean() ? size : size.negate();
+            int place = random.nextInt(3);
+            check(
+                    FixedPointMath.ofTotals(new long[] {total.shiftRight(64).longValue()}, new long[] {total.longValue()}, place),
+                    new BigDecimal(total, place * FixedPoints.DIGITS));
         }
     }
 

@@ -1,5 +1,9 @@
 package dev.tideline.algebra.state;
 
+import dev.tideline.columns.FixedPointMath;
+import dev.tideline.columns.TextWriter;
+import java.util.stream.Stream;
+import java.nio.ByteBuffer;
 import dev.tideline.algebra.fold.Sums;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.FixedPoints;
@@ -29,7 +33,12 @@ final class Bands {
 
     private static final int NO_SLOT = 0;
     private static final int DIGITS = 2;
-    private static final int FIELDS = DIGITS + 2;
+    private static final int PLACES = 1 + FixedPoints.MOST_SCALE / DECIMAL_DIGITS;
+
+    /** In an exported number, a character from here on has six of its bits, and a lesser one the last five. */
+    private static final int CONTINUES = 0x40;
+
+    private static final int ENDS = 0x20;
 
     private final Words sums = new Words(Sums.SHIFTED);
     private int[] firstSlots = {};
@@ -82,7 +91,7 @@ final class Bands {
     void add(int[] groups, FixedPoints numbers) {
         int count = numbers.size();
         int[] itsSlots = new int[count];
-        for (int place = 0; place <= FixedPoints.MOST_SCALE / DECIMAL_DIGITS; place++) {
+        for (int place = 0; place < PLACES; place++) {
             LongVector digits = numbers.digits(place);
             if (!digits.isAllZero()) {
                 findSlots(groups, count, -place, itsSlots);
@@ -103,6 +112,28 @@ final class Bands {
             total = total.add(new BigDecimal(Total.integer(sums, slot, DIGITS), -bands[slot] * DECIMAL_DIGITS));
         }
         return total;
+    }
+
+    /** The same as {@link #decimal} for many groups. Null if a total has too many digits. */
+    FixedPoints decimals(int[] groups, int count) {
+        long[][] high = new long[PLACES][count];
+        long[][] low = new long[PLACES][count];
+        for (int i = 0; i < count; i++) {
+            for (int slot = firstSlot(groups[i]); slot != NO_SLOT; slot = nextSlots[slot]) {
+                int place = -bands[slot];
+                if (place < 0 || place >= PLACES || sums.get(slot, DIGITS) >> 1 != 0) {
+                    return null;
+                }
+                low[place][i] = sums.get(slot, 0);
+                high[place][i] = sums.get(slot, 1);
+            }
+        }
+        FixedPoints totals = new FixedPoints(count);
+        for (int place = 0; place < PLACES && totals != null; place++) {
+            FixedPoints part = FixedPointMath.ofTotals(high[place], low[place], place);
+            totals = part == null ? null : FixedPointMath.add(totals, part, false);
+        }
+        return totals;
     }
 
     void flush() {
@@ -154,44 +185,71 @@ final class Bands {
         if (slots == 1) {
             return TextVector.allNull(count);
         }
-        VectorBuilder texts = new VectorBuilder(Type.TEXT);
+        TextWriter texts = new TextWriter(count, 0);
+        boolean[] nulls = new boolean[count];
         for (int i = 0; i < count; i++) {
-            texts.add(isEmpty(groups[i]) ? null : text(groups[i]));
-        }
-        return texts.build();
-    }
-
-    private String text(int group) {
-        List<String> fields = new ArrayList<>();
-        for (int slot = firstSlot(group); slot != NO_SLOT; slot = nextSlots[slot]) {
-            fields.add(Long.toString(bands[slot], Character.MAX_RADIX));
-            for (int word = 0; word < sums.width(); word++) {
-                fields.add(Long.toString(sums.get(slot, word), Character.MAX_RADIX));
+            nulls[i] = isEmpty(groups[i]);
+            for (int slot = firstSlot(groups[i]); slot != NO_SLOT; slot = nextSlots[slot]) {
+                write(bands[slot], texts);
+                for (int word = 0; word < sums.width(); word++) {
+                    write(sums.get(slot, word), texts);
+                }
             }
+            texts.endRow();
         }
-        return String.join(" ", fields);
+        return TextVector.oneForEachRow(texts.build(), nulls);
     }
 
-    void merge(int[] groups, int count, Vector texts) {
-        if (((TextVector) texts).isSharedNulls()) {
+    /** In ASCII, from the lowest bits up, with the sign as the lowest of all. */
+    private static void write(long number, TextWriter out) {
+        long rest = number << 1 ^ number >> 63;
+        for (; rest >>> 5 != 0; rest >>>= 6) {
+            out.appendCodePoint(CONTINUES | (int) rest & CONTINUES - 1);
+        }
+        out.appendCodePoint(ENDS | (int) rest);
+    }
+
+    void merge(int[] groups, int count, Vector exported) {
+        TextVector texts = (TextVector) exported;
+        if (texts.isSharedNulls()) {
             return;
         }
-        boolean[] nulls = texts.nulls();
+        int[] itsSlots = new int[count];
+        long[][] words = new long[sums.width()][count];
+        int read = 0;
         for (int row = 0; row < count; row++) {
-            if (nulls == null || !nulls[row]) {
-                merge(groups[row], ((String) texts.get(row)).split(" "));
+            int code = texts.codes()[row];
+            ByteBuffer text = ByteBuffer.wrap(
+                    texts.dictionary().bytes(),
+                    texts.dictionary().offsets()[code],
+                    texts.isNull(row) ? 0 : texts.dictionary().length(code));
+            while (text.hasRemaining()) {
+                if (read == count) {
+                    mergeStates(itsSlots, read, words);
+                    read = 0;
+                }
+                itsSlots[read] = slot(groups[row], (int) read(text));
+                for (long[] word : words) {
+                    word[read] = read(text);
+                }
+                read++;
             }
         }
+        mergeStates(itsSlots, read, words);
     }
 
-    private void merge(int group, String[] fields) {
-        for (int at = 0; at < fields.length; at += FIELDS) {
-            List<Vector> state = new ArrayList<>();
-            for (int field = 1; field < FIELDS; field++) {
-                state.add(new LongVector(
-                        new long[] {Long.parseLong(fields[at + field], Character.MAX_RADIX)}, null, 1));
+    private void mergeStates(int[] itsSlots, int count, long[][] words) {
+        sums.merge(itsSlots, count, Stream.of(words).<Vector>map(word -> new LongVector(word, null, count)).toList());
+    }
+
+    private static long read(ByteBuffer text) {
+        long bits = 0;
+        for (int shift = 0; ; shift += 6) {
+            int character = text.get();
+            bits |= (long) (character & (character < CONTINUES ? ENDS : CONTINUES) - 1) << shift;
+            if (character < CONTINUES) {
+                return bits >>> 1 ^ -(bits & 1);
             }
-            sums.merge(new int[] {slot(group, Integer.parseInt(fields[at], Character.MAX_RADIX))}, 1, state);
         }
     }
 

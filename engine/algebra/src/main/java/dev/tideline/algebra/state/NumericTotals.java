@@ -16,6 +16,8 @@ public final class NumericTotals implements Accumulator {
         BigDecimal apply(long rows, BigDecimal sum, BigDecimal squares);
     }
 
+    private static final Finalizer SUM = (_, sum, _) -> sum;
+
     private final Count counts = new Count();
     private final Bands sums = new Bands();
     private final Bands squares = new Bands();
@@ -28,7 +30,7 @@ public final class NumericTotals implements Accumulator {
     }
 
     public static NumericTotals sum() {
-        return new NumericTotals(false, (_, sum, _) -> sum);
+        return new NumericTotals(false, SUM);
     }
 
     public static NumericTotals average(Type result) {
@@ -87,6 +89,9 @@ public final class NumericTotals implements Accumulator {
 
     @Override
     public Vector finish(int[] groups, int count) {
+        if (finalizer == SUM && sums.decimals(groups, count) instanceof FixedPoints totals) {
+            return totals.toNumerics(counts.words.where(groups, count, 0, 0));
+        }
         VectorBuilder results = new VectorBuilder(Type.Layout.TEXT);
         for (int i = 0; i < count; i++) {
             int group = groups[i];

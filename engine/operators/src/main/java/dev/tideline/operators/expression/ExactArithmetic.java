@@ -95,8 +95,13 @@ final class ExactArithmetic extends Evaluator {
                 : FixedPointMath.add(these, those, function == Function.SUBTRACT);
     }
 
-    /** The type of a sum or difference has room for any result, unless that would take more than 38 digits. */
+    /** The type of a sum, difference or product has room for any result, unless that would take more than 38 digits. */
     private Vector inWides(Vector first, Vector second, boolean[] nulls) {
+        if (type.layout() == Type.Layout.WIDE
+                && function == Function.MULTIPLY
+                && type.scale() == leftType.scale() + rightType.scale()) {
+            return WideArithmetic.multiply(first, second, nulls);
+        }
         if (type.layout() != Type.Layout.WIDE || function != Function.ADD && function != Function.SUBTRACT) {
             return null;
         }

@@ -84,7 +84,7 @@ final class LongArithmetic {
         return magnitudes;
     }
 
-    private static int bits(long[] values, int size) {
+    static int bits(long[] values, int size) {
         return Long.SIZE - Long.numberOfLeadingZeros(magnitude(values, size));
     }
 

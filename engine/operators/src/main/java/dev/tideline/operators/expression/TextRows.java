@@ -67,6 +67,7 @@ final class TextRows extends Evaluator {
         private int row;
 
         /** Storing it stops the compiler from dropping the loads. */
+        @SuppressWarnings("UnusedVariable")
         private int touched;
 
         Rows(Vector[] vectors, int size, long[] longs) {

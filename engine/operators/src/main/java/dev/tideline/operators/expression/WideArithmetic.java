@@ -12,6 +12,9 @@ final class WideArithmetic {
     /** A number whose high word is smaller than this in magnitude has at most 38 digits. */
     private static final long SAFE_HIGH_WORD = 1L << 62;
 
+    /** Two to this power has 38 digits. */
+    private static final int SAFE_BITS = 126;
+
     private WideArithmetic() {}
 
     /** Multiplies by a power of ten. */
@@ -33,6 +36,34 @@ final class WideArithmetic {
             low[i] = values[i] * factor;
         }
         return new WideVector(high, low, source.nulls(), size);
+    }
+
+    /** Multiplies, if one side fits longs and the lengths of both show that no product has more than 38 digits. */
+    static WideVector multiply(Vector first, Vector second, boolean[] nulls) {
+        boolean swaps = Exact.longs(second) == null;
+        long[] narrow = Exact.longs(swaps ? first : second);
+        WideVector wide = scaleUp(swaps ? second : first, 0);
+        int size = first.size();
+        if (narrow == null || bits(wide) + LongArithmetic.bits(narrow, size) > SAFE_BITS) {
+            return null;
+        }
+        long[] high = new long[size];
+        long[] low = new long[size];
+        for (int i = 0; i < size; i++) {
+            long word = wide.low()[i];
+            // Read as unsigned, a negative factor is 2^64 too large.
+            high[i] = Math.unsignedMultiplyHigh(word, narrow[i]) + wide.high()[i] * narrow[i] - (word & narrow[i] >> 63);
+            low[i] = word * narrow[i];
+        }
+        return new WideVector(high, low, nulls, size);
+    }
+
+    /** No value's size exceeds two to this power. */
+    private static int bits(WideVector wide) {
+        long[] longs = wide.asLongs();
+        return longs != null
+                ? LongArithmetic.bits(longs, wide.size())
+                : Long.SIZE + LongArithmetic.bits(wide.high(), wide.size());
     }
 
     /** Adds or subtracts numbers of one scale. */

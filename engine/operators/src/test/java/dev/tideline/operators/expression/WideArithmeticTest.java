@@ -37,6 +37,10 @@ class WideArithmeticTest {
         Type result = Type.decimal(38, Math.max(first.scale(), second.scale()));
         assertThat(evaluate(Function.ADD, result, first, second)).isEqualTo(unscaled(first.add(second)));
         assertThat(evaluate(Function.SUBTRACT, result, first, second)).isEqualTo(unscaled(first.subtract(second)));
+        BigDecimal factor = new BigDecimal(BigInteger.valueOf(random.nextLong() >> random.nextInt(64)));
+        Type product = Type.decimal(38, first.scale());
+        assertThat(evaluate(Function.MULTIPLY, product, first, factor)).isEqualTo(unscaled(first.multiply(factor)));
+        assertThat(evaluate(Function.MULTIPLY, product, factor, first)).isEqualTo(unscaled(first.multiply(factor)));
         BigDecimal rescaled = first.setScale(result.scale());
         assertThat(evaluate(Function.CAST, result, first)).isEqualTo(unscaled(rescaled));
         assertThat(evaluate(Function.SATURATING_CAST, result, first))

@@ -1,5 +1,6 @@
 package dev.tideline.bench.kernels;
 
+import static java.util.Objects.requireNonNull;
 import dev.tideline.bench.check.Reference;
 import dev.tideline.bench.peers.Peer;
 import dev.tideline.bench.run.Runner;
@@ -95,7 +96,7 @@ public final class KernelsCommand implements Callable<Integer> {
             runner.check("kernels", new Timings(timings));
             Map<Template.Instance, Cost> theirs = timeDuckDb(queries, reference);
             List<Row> table = queries.stream()
-                    .map(query -> new Row(query.template(), ours.get(query), theirs.get(query)))
+                    .map(query -> new Row(query.template(), requireNonNull(ours.get(query)), requireNonNull(theirs.get(query))))
                     .toList();
             print(table);
             System.out.println(
@@ -172,11 +173,12 @@ public final class KernelsCommand implements Callable<Integer> {
                     row.theirs.processor,
                     row.ours.processor / row.theirs.processor);
         }
-        table.stream()
-                .collect(Collectors.groupingBy(row -> row.query.kind(), LinkedHashMap::new, Collectors.toList()))
-                .forEach((kind, some) -> System.out.printf(
-                        "%-18s%23.2f |%23.2f%n",
-                        "kind: " + kind, meanRatio(some, Cost::wall), meanRatio(some, Cost::processor)));
+        Map<String, List<Row>> kinds = table.stream()
+                .collect(Collectors.groupingBy(row -> "kind: " + row.query.kind(), LinkedHashMap::new, Collectors.toList()));
+        kinds.values().removeIf(some -> some.size() == 1);
+        kinds.put("all", table);
+        kinds.forEach((kind, some) -> System.out.printf(
+                "%-18s%23.2f |%23.2f%n", kind, meanRatio(some, Cost::wall), meanRatio(some, Cost::processor)));
     }
 
     private static double meanRatio(List<Row> table, ToDoubleFunction<Cost> figure) {
