@@ -88,6 +88,9 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Shuffling text](shuffling-text.md): where a string's time goes between two nodes, and the query that is still slow.
 - [Arrays that stay in the cache](arrays-that-stay-in-the-cache.md): scratch arrays, dividing as doubles, and a ranked bitmap for joins with a small side.
 - [Pages and slices](pages-and-slices.md): a shuffle that holds encoded pages, reducers that cut their input to fit the cache, and merging that gives up.
+- [Pages that know their hashes](pages-that-know-their-hashes.md): a row is dealt once and a text hashed once; broadcast tables in piles; and reused memory, which gained nothing.
+- [Text on bytes](text-on-bytes.md): patterns as automata, `LIKE` over a whole dictionary, and functions that make no strings.
+- [NUMERIC in fixed point](numeric-in-fixed-point.md): three digits in base 10^18 behind the packed text, and not 128 bits with a scale.
 - [Exact sums](exact-sums.md): the same total in any order, doubles included, in a few words.
 - [Brief sums](brief-sums.md): a cheaper state, proved for a bounded number of rows; bitmaps and runs for keys.
 - [Sorting by packed keys](sorting-by-packed-keys.md): several keys in one word, a batched search for ranges, prefix sums, and where ordered queries still lose.

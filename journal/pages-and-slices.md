@@ -1,5 +1,7 @@
 # Encoded pages, slices that fit the cache, and merging that gives up
 
+[Pages that know their hashes](pages-that-know-their-hashes.md) has replaced the second dealing on reducers, except for wide pages.
+
 2027-01-05. This replaces two decisions in [Shuffling text](shuffling-text.md): when rows pass unmerged, and how many small reducers there are.
 
 ## The problem

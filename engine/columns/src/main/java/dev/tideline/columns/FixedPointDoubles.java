@@ -42,7 +42,7 @@ public final class FixedPointDoubles {
 
     private static void setRounded(double size, long sign, FixedPoints numbers, int row) {
         // The exponent in base two leaves two choices for the scale, and this is the greater.
-        int scale = Math.min(MOST_EXACT_POWER, KEPT_DIGITS - 1 - (Math.getExponent(size) * 1233 >> 12));
+        int scale = Math.min(MOST_EXACT_POWER, KEPT_DIGITS - 1 - ((Math.getExponent(size) * 1233) >> 12));
         scale -= size * power(scale) >= TOO_LARGE && scale > 0 ? 1 : 0;
         double product = size * power(scale);
         double error = Math.fma(size, power(scale), -product);

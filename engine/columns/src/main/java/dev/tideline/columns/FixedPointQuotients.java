@@ -94,7 +94,7 @@ public final class FixedPointQuotients {
         roundUp(quotients.lower);
         for (int row = 0; row < size; row++) {
             long lower = quotients.lower[row] * units[row];
-            long carry = BASE - 1 - lower >> 63;
+            long carry = (BASE - 1 - lower) >> 63;
             quotients.upper[row] -= carry;
             quotients.lower[row] = lower - (BASE & carry);
         }
@@ -103,7 +103,7 @@ public final class FixedPointQuotients {
     /** Since the divisors are far below the base, no fraction's first digit is so large that rounding could carry out of it. */
     private void roundUp(long[] digits) {
         for (int row = 0; row < size; row++) {
-            digits[row] += divisors[row] - 1 - 2 * rests[row] >>> 63;
+            digits[row] += (divisors[row] - 1 - 2 * rests[row]) >>> 63;
         }
     }
 

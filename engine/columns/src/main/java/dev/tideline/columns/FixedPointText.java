@@ -47,7 +47,7 @@ final class FixedPointText {
         int exponent = Numerics.EXPONENT_BIAS + (negative ? -magnitude : magnitude);
         out[start] = (byte) (negative ? Numerics.NEGATIVE : Numerics.POSITIVE);
         for (int at = 1; at < Numerics.FIRST_DIGIT; at++) {
-            out[start + at] = (byte) ('0' + (exponent >> 6 * (Numerics.FIRST_DIGIT - 1 - at) & 63));
+            out[start + at] = (byte) ('0' + (exponent >> (6 * (Numerics.FIRST_DIGIT - 1 - at)) & 63));
         }
         int end = start + Numerics.FIRST_DIGIT + to - from;
         System.arraycopy(digits, from, out, start + Numerics.FIRST_DIGIT, to - from);
@@ -62,7 +62,7 @@ final class FixedPointText {
     }
 
     static int digitsIn(long value) {
-        int guess = (Long.SIZE - Long.numberOfLeadingZeros(value)) * 1233 >> 12;
+        int guess = ((Long.SIZE - Long.numberOfLeadingZeros(value)) * 1233) >> 12;
         return value >= FixedPoints.powerOfTen(guess) ? guess + 1 : guess;
     }
 
@@ -79,10 +79,10 @@ final class FixedPointText {
     /** Halves the number three times over, with all the pieces side by side in one word. */
     private static long eightDigits(long value) {
         long fours = value / 10_000 | value % 10_000 << 32;
-        long hundreds = fours * 10_486 >>> 20 & 0x7F_0000_007FL;
-        long twos = hundreds | fours - 100 * hundreds << 16;
-        long tens = twos * 103 >>> 10 & 0x000F_000F_000F_000FL;
-        return tens | twos - 10 * tens << 8 | ZEROS;
+        long hundreds = (fours * 10_486) >>> 20 & 0x7F_0000_007FL;
+        long twos = hundreds | (fours - 100 * hundreds) << 16;
+        long tens = (twos * 103) >>> 10 & 0x000F_000F_000F_000FL;
+        return tens | (twos - 10 * tens) << 8 | ZEROS;
     }
 
     /** Null if a number has digits outside the range. */

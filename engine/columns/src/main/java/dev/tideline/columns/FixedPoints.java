@@ -63,7 +63,7 @@ public final class FixedPoints {
         return whole.length;
     }
 
-    /** @param place 0 for the digit before the point, and 1 or 2 for those after it */
+    /** One digit of each number. The place is 0 for the one before the point, and 1 or 2 for those after it. */
     public LongVector digits(int place) {
         return new LongVector(place == 0 ? whole : place == 1 ? upper : lower, null, size());
     }

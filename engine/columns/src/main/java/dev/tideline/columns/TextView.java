@@ -31,10 +31,7 @@ public final class TextView {
     }
 
     public void moveTo(Dictionary dictionary, int code) {
-        byte[] its = dictionary.bytes();
-        if (its != bytes) {
-            bytes = its;
-        }
+        bytes = dictionary.bytes();
         from = dictionary.offsets()[code];
         to = dictionary.offsets()[code + 1];
     }
@@ -111,7 +108,7 @@ public final class TextView {
         int length = next(place) - place;
         int point = length == 1 ? bytes[place] : bytes[place] & 0x7F >> length;
         for (int at = place + 1; at < place + length; at++) {
-            point = point << 6 | bytes[at] & 0x3F;
+            point = point << 6 | (bytes[at] & 0x3F);
         }
         return point;
     }

@@ -112,7 +112,7 @@ public final class TextWriter {
         makeRoom(length);
         int rest = point;
         for (int at = end + length - 1; at > end; at--, rest >>= 6) {
-            bytes[at] = (byte) (0x80 | rest & 0x3F);
+            bytes[at] = (byte) (0x80 | (rest & 0x3F));
         }
         bytes[end] = (byte) (length == 1 ? rest : 0xFF00 >> length | rest);
         end += length;

@@ -23,6 +23,7 @@ sealed interface PagePart {
     int LEAST_HASHED_BYTES = 32;
 
     /** The same bytes in each page. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Fixed(byte[] bytes) implements PagePart {}
 
     /** A bit for each row, set if it is NULL. */
@@ -39,6 +40,8 @@ sealed interface PagePart {
     record Strings(List<Vector> vectors) implements PagePart {}
 
     /**
+     * The parts of one column.
+     *
      * @param isKey whether its readers will hash it
      * @param mostRows of the largest page
      */
@@ -49,7 +52,7 @@ sealed interface PagePart {
         }
         boolean hasNulls = column.stream().anyMatch(part -> part.nulls() != null);
         List<PagePart> parts = new ArrayList<>(hasNulls ? List.of(bytes(1), new NullBits(column)) : List.of(bytes(0)));
-        Fixed layout = bytes(column.getFirst().layout().ordinal());
+        Fixed layout = bytes(VectorFormat.formOf(column.getFirst()));
         switch (column.getFirst()) {
             case LongVector _ -> {
                 Function<Vector, long[]> values = part -> ((LongVector) part).values();
@@ -169,7 +172,7 @@ sealed interface PagePart {
         int[] codes = ((TextVector) part).codes();
         int[] offsets = ((TextVector) part).dictionary().offsets();
         for (int row = 0, size = part.size(); row < size; row++) {
-            out[row] = offsets[codes[row] + 1] - offsets[codes[row]];
+            out[row] = (long) offsets[codes[row] + 1] - offsets[codes[row]];
         }
     }
 

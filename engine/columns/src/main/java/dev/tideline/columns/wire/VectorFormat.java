@@ -85,7 +85,7 @@ final class VectorFormat {
         if (vector.nulls() != null) {
             out.writeBits(vector.nulls(), size);
         }
-        out.writeByte(vector.layout().ordinal());
+        out.writeByte(formOf(vector));
         switch (vector) {
             case LongVector longs -> out.writeLongs(longs.values(), size);
             case DoubleVector doubles -> out.writeDoubles(doubles.values(), size);
@@ -95,6 +95,10 @@ final class VectorFormat {
             }
             case TextVector text -> writeText(out, text, size);
         }
+    }
+
+    static int formOf(Vector vector) {
+        return vector.layout().ordinal();
     }
 
     private static Vector read(WireReader in, int size) {

@@ -10,6 +10,7 @@ import java.util.Arrays;
  *
  * @param firstRows begins with the first row of each group
  */
+@SuppressWarnings("ArrayRecordComponent") // It is never compared.
 record BulkNumbering(TagIndex index, int groups, int[] firstRows) {
     /** For rows whose tags are equal. Any thread may ask. */
     interface SameKey {
@@ -70,7 +71,7 @@ record BulkNumbering(TagIndex index, int groups, int[] firstRows) {
     }
 
     private static int pileOf(int tag, int piles) {
-        return (int) (Integer.toUnsignedLong(tag) * piles >>> Integer.SIZE);
+        return (int) ((Integer.toUnsignedLong(tag) * piles) >>> Integer.SIZE);
     }
 
     private static void fill(TagIndex index, long[] dealt, int from, int to, int endSlot, SameKey same, int[] groups) {

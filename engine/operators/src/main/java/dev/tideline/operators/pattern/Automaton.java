@@ -58,7 +58,11 @@ final class Automaton {
             int[] table = this.table;
             int limit = Math.min(to - at, BYTES_BETWEEN_CHECKS) + at;
             // Only states of no interest are passed in this loop.
-            for (int next; at < limit && bytes[at] >= 0 && isPlain(next = table[(state & -ROW) + bytes[at]]); at++) {
+            for (; at < limit && bytes[at] >= 0; at++) {
+                int next = table[(state & -ROW) + bytes[at]];
+                if (!isPlain(next)) {
+                    break;
+                }
                 state = next;
             }
             if (at < to) {

@@ -18,7 +18,7 @@ final class GreedySearch implements Search {
     GreedySearch(PatternDialect dialect, Part.Choice pattern, Automata automata, int groups) {
         isAnchored = pattern.isAnchored();
         forwards = automata.forwards(pattern);
-        backwards = automata.backwards(new Part.Sequence(List.of(pattern, Part.ANYTHING)));
+        backwards = automata.backwards(new Part.Sequence(List.of(pattern, Part.anything())));
         bounds = new int[2 + 2 * groups];
         captures = groups == 0 ? null : new Captures(dialect, pattern, automata, bounds);
     }

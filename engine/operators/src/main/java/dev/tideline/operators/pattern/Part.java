@@ -7,7 +7,9 @@ sealed interface Part {
     int UNBOUNDED = Integer.MAX_VALUE;
 
     /** Any text at all. */
-    Part ANYTHING = new Repeat(new Characters(Alphabet.ANY), 0, UNBOUNDED);
+    static Part anything() {
+        return new Repeat(new Characters(Alphabet.ANY), 0, UNBOUNDED);
+    }
 
     /** One character of a class that an {@link Alphabet} has numbered. */
     record Characters(int number) implements Part {}
@@ -22,7 +24,7 @@ sealed interface Part {
 
     record Repeat(Part once, int least, int most) implements Part {}
 
-    /** @param number zero if it captures nothing */
+    /** A part in parentheses. Its number is zero if it captures nothing. */
     record Group(int number, Choice content) implements Part {}
 
     default boolean captures() {

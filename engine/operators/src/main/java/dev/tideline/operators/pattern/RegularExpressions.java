@@ -24,6 +24,7 @@ public final class RegularExpressions {
     private static final int MATCHES_BETWEEN_CHECKS = 16;
 
     /** A pattern that RE2 has accepted, with the bytes that it was made from. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Compiled(
             byte[] source,
             byte[] flags,
@@ -42,7 +43,7 @@ public final class RegularExpressions {
         if (anywhere == null) {
             Part tree = pattern.tree;
             anywhere = pattern.automata.forwards(
-                    tree.isAnchored() ? tree : new Part.Sequence(List.of(Part.ANYTHING, tree)));
+                    tree.isAnchored() ? tree : new Part.Sequence(List.of(Part.anything(), tree)));
         }
         call.give(anywhere.matchesStartOf(call.text(0)) ? 1 : 0);
     }
@@ -148,7 +149,7 @@ public final class RegularExpressions {
 
     /** Characters are counted only once the bytes are too many. */
     private static void checkGrowth(TextCall call, int consumed) {
-        long added = call.out().rowLength() - (consumed - call.text(0).from());
+        int added = call.out().rowLength() - (consumed - call.text(0).from());
         if (CallLimits.isTooMuchGrowth(added)) {
             CallLimits.checkGrowth(
                     call.out().rowCharacters() - (consumed - call.text(0).from()));

@@ -50,7 +50,7 @@ public final class Kernels {
     }
 
     private GeneratedTable facts() {
-        long keys = rows / 10;
+        double keys = Math.floor((double) rows / 10);
         return new GeneratedTable(
                 "facts",
                 rows,
@@ -59,7 +59,7 @@ public final class Kernels {
                         longs(i -> draws.below(i, 2, 100)),
                         longs(i -> sparse(draws.below(i, 3, keys))),
                         longs(i -> draws.below(i, 4, keys)),
-                        texts(i -> "key" + (100_000_000 + draws.below(i, 5, keys / 10.0))),
+                        texts(i -> "key" + (100_000_000 + draws.below(i, 5, keys / 10))),
                         texts(i -> address(draws.below(i, 6, keys))),
                         longs(i -> draws.below(i, 7, 1_000_000)),
                         longs(i -> 1 + draws.below(i, 8, 30))));
@@ -88,7 +88,7 @@ public final class Kernels {
     }
 
     private long sparse(long key) {
-        return draws.below(key, 10, 0x1p53) << 9 | key & 511;
+        return draws.below(key, 10, 0x1p53) << 9 | (key & 511);
     }
 
     private String address(long key) {
