@@ -1,5 +1,9 @@
 package dev.tideline.cli;
 
+import java.util.stream.LongStream;
+import dev.tideline.cli.output.LoadProgress;
+import dev.tideline.cli.files.FileProgress;
+import java.time.Duration;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.files.DataFiles;
 import dev.tideline.cli.files.DataFolders;
@@ -30,6 +34,9 @@ import picocli.CommandLine.Parameters;
         sortOptions = false,
         description = "Loads Parquet or CSV files as one atomic commit. Exit code 0 means saved.")
 final class LoadCommand implements Callable<Integer> {
+    /** Without a terminal, as in a script's log, progress is a line this often. */
+    private static final Duration LOGGED_EVERY = Duration.ofMinutes(1);
+
     @Mixin
     private Nodes nodes;
 
@@ -94,16 +101,26 @@ final class LoadCommand implements Callable<Integer> {
     private void send(List<Path> files, List<Column> columns, Consumer<Batch> out) throws IOException {
         AtomicLong sent = new AtomicLong();
         long startNanos = System.nanoTime();
+        AtomicLong loggedNanos = new AtomicLong(startNanos);
+        long[] sizes = files.stream().mapToLong(file -> file.toFile().length()).toArray();
+        long bytes = LongStream.of(sizes).sum();
+        long bytesDone = 0;
         for (int index = 0; index < files.size(); index++) {
             Path file = files.get(index);
             Consumer<String> warn = warning -> warn(warning, file);
             String place = "file %d of %d, %s".formatted(index + 1, files.size(), file.getFileName());
-            DataFiles.read(file, table, columns, options, warn, batch -> {
+            FileProgress progress = new FileProgress();
+ long before = bytesDone;
+ long size = sizes[index];
+ bytesDone += size;
+ DataFiles.read(file, table, columns, options, warn, progress, batch -> {
                 out.accept(batch);
-                long rows = sent.addAndGet(batch.size());
-                long perSecond = (long) (rows * 1e9 / (System.nanoTime() - startNanos));
-                status = "%s sent, none saved yet | %s a second | %s"
-                        .formatted(LiveLine.rows(rows), LiveLine.rows(perSecond), place);
+                long now = System.nanoTime();
+                status = new LoadProgress(sent.addAndGet(batch.size()), before + (long) (size * progress.share()), bytes, Duration.ofNanos(now - startNanos)).text() + " | " + place;
+                if (!LiveLine.VISIBLE && now - loggedNanos.get() > LOGGED_EVERY.toNanos()) {
+                    loggedNanos.set(now);
+                    System.err.println(status);
+                }
             });
         }
         status = LiveLine.rows(sent.get()) + " sent | waiting for three copies and the commit";

@@ -1,5 +1,6 @@
 package dev.tideline.cli.files;
 
+import java.nio.channels.Channels;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -36,15 +37,20 @@ public final class DataFiles {
             List<Column> tableColumns,
             ReadOptions options,
             Consumer<String> warnings,
-            Consumer<Batch> out)
+            Consumer<Batch> out) throws IOException {
+        read(file, table, tableColumns, options, warnings, new FileProgress(), out);
+    }
+
+    /** Likewise, and keeps {@code progress} up to date. */
+    public static void read(Path file, String table, List<Column> tableColumns, ReadOptions options, Consumer<String> warnings, FileProgress progress, Consumer<Batch> out)
             throws IOException {
         FileColumns columns = new FileColumns(file, table, tableColumns, options, warnings);
-        Content content = () -> Files.newInputStream(file);
+        Content content = () -> Channels.newInputStream(progress.open(file));
         FileFormat format = formatOf(file, content);
         // The name counts too, so that a file whose start is damaged or missing is not taken for CSV.
         String name = file.toString().toLowerCase(Locale.ROOT);
         if (format == FileFormat.PARQUET || name.endsWith(".parquet")) {
-            ParquetFiles.read(file, columns, options, out);
+            ParquetFiles.read(file, columns, options, progress, out);
             return;
         }
         if (name.matches("(?s).*\\.(json|jsonl|ndjson)(\\.gz)?")) {
@@ -52,7 +58,7 @@ public final class DataFiles {
         }
         try {
             if (format == FileFormat.GZIP || name.endsWith(".gz")) {
-                content = () -> gunzip(file);
+                content = () -> gunzip(progress.open(file));
                 format = formatOf(file, content);
             }
             requireText(file, format, options);
@@ -84,8 +90,7 @@ public final class DataFiles {
         }
     }
 
-    private static InputStream gunzip(Path file) throws IOException {
-        FileChannel raw = FileChannel.open(file);
+    private static InputStream gunzip(FileChannel raw) throws IOException {
         try {
             return new WholeGzip(raw);
         } catch (IOException e) {

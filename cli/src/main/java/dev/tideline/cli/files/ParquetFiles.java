@@ -60,12 +60,12 @@ final class ParquetFiles {
         }
     }
 
-    static void read(Path file, FileColumns columns, ReadOptions options, Consumer<Batch> out) throws IOException {
-        try (FileChannel channel = FileChannel.open(file)) {
+    static void read(Path file, FileColumns columns, ReadOptions options, FileProgress progress, Consumer<Batch> out) throws IOException { try (FileChannel channel = FileChannel.open(file)) {
             ParquetFile parquet = reading(file, () -> new ParquetFile(channel));
             ParquetFiles reader = new ParquetFiles(file, parquet, columns, options, out);
-            parquet.rowGroups().stream()
-                    .filter(group -> group.getNum_rows() != 0)
+            long rows = parquet.rowGroups().stream().mapToLong(RowGroup::getNum_rows).sum();
+ progress.follow(() -> (double) reader.rowsBefore / Math.max(1, rows));
+ parquet.rowGroups().stream().filter(group -> group.getNum_rows() != 0)
                     .forEach(reader::readGroup);
         }
     }

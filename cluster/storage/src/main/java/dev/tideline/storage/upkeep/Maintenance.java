@@ -1,5 +1,7 @@
 package dev.tideline.storage.upkeep;
 
+import dev.tideline.columns.table.SegmentPage;
+import dev.tideline.storage.placement.Placement;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Member;
@@ -49,9 +51,9 @@ public final class Maintenance {
 
     private static final long MOST_REST_MILLIS = 2000;
 
-    /** All that a survey depends on. Table snapshots compare by identity. */
+    /** All that a survey depends on. Pages compare by identity. Small commits change none of it. */
     private record Circumstances(
-            TableSnapshot content, List<Member> members, long peerChanges, CompactionPolicy policy) {}
+            Table table, List<SegmentPage> pages, List<Segment> freshAtRisk, List<Member> members, long peerChanges, CompactionPolicy policy) {}
 
     private static final class Watch {
         TableSnapshot content;
@@ -97,7 +99,7 @@ public final class Maintenance {
             return false;
         }
         Watch watch = watches.computeIfAbsent(table, _ -> new Watch());
-        var now = new Circumstances(content, state.members(), peers.changes(), policy(watch, content));
+        var now = new Circumstances(content.table(), content.pageList(), freshAtRisk(content), state.members(), peers.changes(), policy(watch, content));
         if (now.equals(watch.surveyed) && peers.beats() < watch.retryAtBeat) {
             return false;
         }
@@ -155,7 +157,17 @@ public final class Maintenance {
                 .toList();
     }
 
+    private List<Segment> freshAtRisk(TableSnapshot content) {
+        return content.segments(Segment.FRESH).stream()
+                .filter(segment -> segment.replicas().size() != Placement.COPIES || segment.replicas().stream().anyMatch(node -> !peers.isUp(node) || !peers.isActive(node)))
+                .toList();
+    }
+
     private CompactionPolicy policy(Watch watch, TableSnapshot content) {
+        // Their rows are still to come to the partitions, which would then be merged once more.
+        if (!content.pages(Segment.FRESH).isEmpty()) {
+            watch.grewAtBeat = peers.beats();
+        }
         if (watch.content != content) {
             long rows = content.rows();
             watch.grewAtBeat = rows == watch.rows ? watch.grewAtBeat : peers.beats();

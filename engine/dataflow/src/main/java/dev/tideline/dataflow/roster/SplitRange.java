@@ -144,7 +144,8 @@ final class SplitRange {
         if (divided != null && !spelled) {
             return new SplitListing.Divided(first, divided.number(), size, divided.pages());
         }
-        if (spelled || slice == null) {
+        // A fresh page changes with each commit, so a relay would seldom have the very one.
+ if (spelled || slice == null || slice.page().isFresh()) {
             return new SplitListing.Spelled(first, splits());
         }
         long[] chosen = slice.chosen() == null ? null : slice.chosen().toLongArray();
