@@ -73,6 +73,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [A result that loses both copies](a-result-that-loses-both-copies.md): instalments by hash, which mean the same in any order.
 - [One-core nodes](one-core-nodes.md): keeping scans, the network thread and the collector out of each other's way.
 - [Waiting for the compiler](waiting-for-the-compiler.md): one method took it eight seconds, while the hot loops queued behind.
+- [A query outlives its gateway](a-query-outlives-its-gateway.md): a ticket, a second run, and fingerprints of the rows that were delivered.
 
 ### Work on rows
 - [The storage format](storage-format.md): our own bit-packed segments, with every type stored as ordered integers.
@@ -95,10 +96,16 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Why nodes of several cores stand idle](idle-cores.md): the collector on two cores, options that did not help three, and a slow disk that did not show.
 
 ### Keeping data
+- [One segment format](segment-format-2.md): five features agreed on it before any was built.
+- [Reading by block](reading-by-block.md): compressed text, indexes, and a checksum of values that no new zstd can change.
+- [Keeping states](keeping-states.md): keys by reflection, splits that go home, and a planted fault that was not caught.
+- [ALTER TABLE without rewriting a row](altering-without-rewriting.md): a file's width is its version, so no writer or merge conflicts.
 - [The fence](the-fence.md): Raft with voters whose disks may be old or empty.
 - [Races inside Ratis](races-inside-ratis.md): a vote in the middle of an append, and snapshots that overtake writes.
 - [A cut log meets a longer one, and a repeat finds no rows](a-cut-log-meets-a-longer-one.md): a review under faults, with a false fork and a lost table.
 - [Erasing the catalog's past](erasing-the-catalogs-past.md): cutting the log by the clock, so that dropped tables' values leave it.
+- [Deleting rows by masks](deleting-by-masks.md): positions in the catalog, and moved rows that are found again by their content.
+- [Erased means erased](erased-means-erased.md): one bound, shared out between purges, snapshots and the log.
 - [Salvaging rows by hand](salvaging-rows-by-hand.md): what an operator can do where no node can prove a repair.
 - [Founding by command](founding-by-command.md): why only `init` founds a cluster, and why it can always be repeated.
 - [Formats that can grow](formats-that-can-grow.md): tags as bits and names as hashes, old folders read in place, and what an earlier build refuses.
@@ -151,6 +158,7 @@ One entry for each: the problem, the options and their numbers, and what we gues
 - [Measuring each step](measuring-each-step.md): counts that pass through the ledger, hints that are certified, and a console without libraries.
 
 ### Security
+- [Names, owners, and views that keep their meaning](names-owners-and-views.md): text with its sources, rights that old logs ignore, and a barrier that we already had.
 - [TLS on one core](tls-on-one-core.md): one key for all nodes, BoringSSL against the JDK, and where a role is checked.
 - [Hostile clients](hostile-clients.md): displacing idle sockets, shares of a gateway, and a throttle that locks nobody out.
 - [Fuzzing the ports](fuzzing-the-ports.md): one null that stopped every voter for good, and a Parquet file that never ended.

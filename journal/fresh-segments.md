@@ -49,7 +49,20 @@ Merges and deals are done by the same node, because a merge that commits in the 
 ## Which writes are fresh
 Not those into 16 partitions or fewer, which make few files anyway (29 commits a second). Nor a table's first, which is usually its only one: it would be dealt seconds later.
 
-@FIGURES@
+## Figures
+Five nodes with one compute thread each, on eight cores of an idle machine (AMD EPYC) with one disk. One run, so the ratios are rough. "Before" is 63e37806, on four cores.
+
+| | before | with fresh segments and [the new commit path](the-commit-path.md) | target |
+|---|--:|--:|--:|
+| commits of 10,000 rows a second | 1.9 | 80 | 50 |
+| bytes written over bytes kept | 26 | 5.1 | 4 |
+| a query at 50 commits a second, over its settled time | 19 (at 1.3 a second) | 3.5 | 1.5 |
+
+Fresh segments alone, on four busy cores, gave 31 commits a second, 5.2 and 4.4.
+On the working day all 403 commits were saved, with a p99 of 203 ms. The median ad hoc query took 120 ms, against 64 settled and 8,800 before.
+
+What is left of the query's ratio was not taken apart. At that rate a deal adds 800 segments of 5,000 rows every eight seconds, and a partition is merged only once it has sixteen, so a scan has up to five times the splits.
+Joining a partition's small segments into one split is the next thing to try. Four writes of each row, and a last merge that rewrites older rows too, put the target for bytes out of this design's reach.
 
 ## What was given up
 After an override from a backup, the catalog may list fresh segments that have been dealt and deleted. A merged segment can be made again from the one file that holds it, and proved by its checksum. A dealt one is in 800

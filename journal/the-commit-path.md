@@ -6,7 +6,19 @@
 With [one file for a commit](fresh-segments.md), a single-row `INSERT` still took two entries in the log, five reads from the voters and a whole query: 49 a second, and 1,180 rows a second in a driver's batch.
 A stopped replica held a commit for a second. The catalog had room for ten writes a second under load ids, and a working day needs 50.
 
-@FIGURES@
+## Each change alone
+Six clusters of five nodes ran side by side, on five cores each and one disk, after 20 s of warming. Each had one or two changes turned off. One run. The compiler was still at work, and takes a quarter of the time.
+
+| | with all | without |
+|---|--:|---|
+| one client's single-row commits a second | 76 | 53 without leases |
+| sixteen such clients on one gateway | 305 | 186 without leases; 239 without shared entries |
+| rows a second in batches of 250 | 11,000 | 1,170 if each is a query; 2,550 with a snapshot for each; 8,900 with the general binder |
+| worst commit, with a holder stopped for 95 ms of every 100; stopped for good | 40 ms; 45 ms | 508 ms; 1,032 ms without stand-ins. With all nodes healthy it was 22 ms. |
+| `COPY`, MB a second of the gateway's processor | 39 | 36 without the search for few texts |
+
+Alone on eight cores, one cluster took 105 single commits and 11,900 batched rows a second. The targets were 200, 20,000 and 60 MB, so all three are missed. A commit costs five nodes over 30 ms of processor while
+its code is cold, and about two fifths of that is in Ratis.
 
 ## Leases
 A commit's segments are named by an upload, which had to be begun in the log first.

@@ -47,8 +47,6 @@ SELECT corr(i, s) FILTER (WHERE p) FROM c
 SELECT regexp_replace('abc', 'b', 'x', 1)
 SELECT regexp_replace('abcb', 'b', 'x', 1, 2)
 SELECT regexp_replace('abcb', 'b', 'x', 1, 2, 'i')
-SELECT to_char(now(), 'TZ')
-SELECT to_char(ts - ts, 'HH') FROM c
 SELECT float8(1), int4(1.5), text(1)
 SELECT 'a'::char
 SELECT 'abc'::"char"
@@ -90,7 +88,9 @@ CREATE TABLE z9 (a text COLLATE "C")
 CREATE TABLE z10 (a serial)
 CREATE TABLE z11 (a int) INHERITS (nothing)
 CREATE TABLE z12 (a int) PARTITION BY HASH (a)
-CREATE INDEX ON nothing (i)
+CREATE UNIQUE INDEX ON nothing (i)
+CREATE INDEX ON nothing (abs(i))
+CREATE INDEX ON nothing (i) WHERE i > 0
 INSERT INTO nothing AS n SELECT * FROM nothing
 ANALYSE nothing
 DISCARD PLANS

@@ -7,6 +7,7 @@ import java.time.Duration;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.files.DataFiles;
 import dev.tideline.cli.files.DataFolders;
+import dev.tideline.cli.files.NewTable;
 import dev.tideline.cli.files.ReadOptions;
 import dev.tideline.cli.output.LiveLine;
 import dev.tideline.columns.Batch;
@@ -32,7 +33,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "load",
         sortOptions = false,
-        description = "Loads Parquet or CSV files as one atomic commit. Exit code 0 means saved.")
+        description = "Loads Parquet, CSV or JSON files as one atomic commit. Exit code 0 means saved.")
 final class LoadCommand implements Callable<Integer> {
     /** Without a terminal, as in a script's log, progress is a line this often. */
     private static final Duration LOGGED_EVERY = Duration.ofMinutes(1);
@@ -50,6 +51,9 @@ final class LoadCommand implements Callable<Integer> {
             paramLabel = "ID",
             description = "Commits at most once under this id, so the command can be repeated.")
     private String loadId;
+
+    @Option(names = "--create", description = "Makes the table from the files' columns, unless it exists.")
+    private boolean creates;
 
     @Mixin
     private ReadOptions options;
@@ -78,6 +82,11 @@ final class LoadCommand implements Callable<Integer> {
         Loader.Receipt receipt;
         try (LiveLine live = new LiveLine(() -> status)) {
             Loader loader = new Loader(nodes.urls(), retry -> live.above(() -> System.err.println(retry))).withPeers();
+            if (creates && !loader.exists(table)) {
+                status = "finding the columns' types";
+                String definition = loader.create(table, NewTable.columns(files, options));
+                live.above(() -> System.out.printf("Created %s %s.%n", table, definition));
+            }
             List<Column> columns = loader.columns(table);
             options.useDefaults(loader.defaults(table));
             receipt = loader.load(table, columns, Optional.ofNullable(loadId), out -> send(files, columns, out));

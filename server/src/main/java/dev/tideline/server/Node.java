@@ -23,14 +23,16 @@ import dev.tideline.server.access.Protection;
 import dev.tideline.server.console.ClusterOverview;
 import dev.tideline.server.console.Console;
 import dev.tideline.server.gateway.Gateway;
+import dev.tideline.server.gateway.RetentionEnforcer;
 import dev.tideline.server.gateway.WarmUp;
+import dev.tideline.server.handover.Handover;
 import dev.tideline.server.http.HttpPort;
 import dev.tideline.server.queue.QueryQueue;
-import dev.tideline.server.session.Database;
 import dev.tideline.server.spill.ClusterDisks;
 import dev.tideline.server.system.Activity;
 import dev.tideline.server.system.Metrics;
 import dev.tideline.server.system.QueryLog;
+import dev.tideline.server.system.SetAsideFiles;
 import dev.tideline.server.system.StoredViews;
 import dev.tideline.server.system.SystemTables;
 import dev.tideline.server.wire.SqlListener;
@@ -124,6 +126,7 @@ public final class Node {
         MemoryBudget budget = new MemoryBudget(options.queryBytes(), cache::fitInto);
         Heap.whenCrowded(bytes -> {
             cache.shrink(bytes);
+            storage.states().releaseMemory();
             budget.easeOff();
         });
         Activity activity = new Activity(catalog, transport, budget);
@@ -136,6 +139,7 @@ public final class Node {
                 options.directory().resolve("spill"));
         QueryQueue queue = new QueryQueue(catalog, transport, budget.limitBytes());
         QueryLog log = new QueryLog(catalog, transport);
+        SetAsideFiles setAside = new SetAsideFiles(catalog, transport, options.directory());
         Metrics metrics = new Metrics(catalog, transport, storage, budget, log, options.directory());
         http.serve("/metrics", Role.READER, (exchange, _) -> metrics.serve(exchange));
         Thread.ofPlatform().name("warm-up").daemon().start(() -> WarmUp.run(engine));
@@ -155,18 +159,22 @@ public final class Node {
         });
         tellTheCatalog(storage::reconcile);
         logins.findUsersIn(catalog);
-        Database database = new Gateway(
+        Handover handover = new Handover(catalog, storage, options.directory().resolve("spill"));
+        Gateway database = new Gateway(
                 catalog,
                 storage,
                 engine,
-                new SystemTables(catalog, storage, log, activity),
+                new SystemTables(catalog, storage, log, activity, setAside),
                 log,
                 queue,
                 budget,
-                ClusterDisks.own(options.directory().resolve("spill")));
+                ClusterDisks.own(options.directory().resolve("spill")),
+                handover);
+        handover.start(database::startOn, listener::isServing);
         Console.serve(http, database, new ClusterOverview(catalog, storage, log));
-        readiness.watch(catalog);
+        readiness.watch(catalog, handover);
         listener.serve(database);
+        new RetentionEnforcer(catalog, database).start();
         Thread.ofPlatform().name("old-views").daemon().start(() -> StoredViews.logThoseNotKept(catalog.local()));
         shutdownHooks.accept(new Thread(() -> stop(listener, catalog), "stop"));
         LOG.info("Node {} answers SQL on {}:{}", catalog.self(), options.host(), options.port());
@@ -228,6 +236,11 @@ public final class Node {
         public boolean isLeaving(int node) {
             List<Member> members = catalog.local().members();
             return node < members.size() && !members.get(node).isActive();
+        }
+
+        @Override
+        public boolean isConnecting(int node) {
+            return transport.isConnecting(node, DATAFLOW) && catalog.isUp(node);
         }
 
         @Override

@@ -2,6 +2,11 @@ package dev.tideline.storage;
 
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
+import dev.tideline.catalog.state.ErasureBound;
+import dev.tideline.columns.SqlException;
+import dev.tideline.columns.SqlState;
+import dev.tideline.columns.kept.KeptStates;
+import dev.tideline.columns.kept.StateFiles;
 import dev.tideline.columns.segment.ChunkCache;
 import dev.tideline.columns.segment.PartitionRuns;
 import dev.tideline.columns.segment.SegmentReader;
@@ -31,16 +36,20 @@ import dev.tideline.storage.shipping.Replicator;
 import dev.tideline.storage.upkeep.CompactionPolicy;
 import dev.tideline.storage.upkeep.Compactor;
 import dev.tideline.storage.upkeep.Drains;
+import dev.tideline.storage.upkeep.EarlyPurges;
 import dev.tideline.storage.upkeep.FreshRewrites;
 import dev.tideline.storage.upkeep.FreshUpkeep;
 import dev.tideline.storage.upkeep.Maintenance;
 import dev.tideline.storage.upkeep.Mover;
 import dev.tideline.storage.upkeep.Preloader;
+import dev.tideline.storage.upkeep.PurgePolicy;
+import dev.tideline.storage.upkeep.Purger;
 import dev.tideline.storage.upkeep.Reconciler;
-import dev.tideline.storage.upkeep.Rewriter;
 import dev.tideline.storage.upkeep.Rollbacks;
 import dev.tideline.storage.upkeep.Salvage;
 import dev.tideline.storage.upkeep.Scrubber;
+import dev.tideline.storage.upkeep.SegmentCopier;
+import dev.tideline.storage.upkeep.SegmentRewriter;
 import dev.tideline.storage.upkeep.SpareCapacity;
 import dev.tideline.storage.upkeep.Survey;
 import dev.tideline.storage.upkeep.Sweeper;
@@ -80,6 +89,7 @@ public final class Storage implements SegmentSource, AutoCloseable {
     private final Replicas replicas;
     private final Replicator replicator;
     private final FingerprintCalls fingerprints;
+    private final EarlyPurges earlyPurges;
     private final BorrowedSegments borrowed;
     private final WorkerUploads workerUploads;
     private final TilingPolicy tiling;
@@ -91,7 +101,12 @@ public final class Storage implements SegmentSource, AutoCloseable {
         this.catalog = catalog;
         scratch = directory.resolve("scratch");
         background = new Background(options.beat());
-        store = new SegmentStore(directory.resolve(SEGMENTS), cache);
+        store = new SegmentStore(
+                directory.resolve(SEGMENTS),
+                cache,
+                new KeptStates(
+                        KeptStates.Limits.forHeap(Runtime.getRuntime().maxMemory()),
+                        new StateFiles(directory.resolve("states"), background.pool("states", 1))));
         memory = new LoadMemory(options.bufferBytes(), options.segmentBytes());
         peers = new PeerHealth(catalog);
         pins = new Pins(transport, catalog, peers);
@@ -134,9 +149,9 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 () -> new Staging(catalog, uploads, replicator, replicas, memory));
         background.everyBeat("fresh", whenServing(new FreshUpkeep(catalog, peers, pins, fresh, memory)::tend));
         background.everyBeat("staged", whenServing(stagedFiles::repair));
-        background.everyBeat("watch", peers::beat, leases::endIfOver, spare::sample);
+        background.everyBeat("watch", peers::beat, pins::noteTime, leases::endIfOver, spare::sample);
         background.everyBeat("scrub", scrubber::scrub);
-        background.everyBeat("preload", new Preloader(store, cache)::preload);
+        background.everyBeat("preload", whenServing(new Preloader(catalog, store, cache)::preload));
         background.everyBeat("reconcile", whenServing(reconciler::reconcile), whenServing(uploads::abortAbandoned));
         background.everyBeat(
                 "withdraw", whenServing(withdrawals::reportOwnDamage), whenServing(withdrawals::reportGoneNodes));
@@ -146,10 +161,14 @@ public final class Storage implements SegmentSource, AutoCloseable {
         background.everyBeat("steward", whenServing(maintenance::tend));
         background.everyBeat(
                 "salvage", whenServing(new Salvage(catalog, peers, uploads, store, intake, memory, scratch)::search));
+        SegmentCopier copier = new SegmentCopier(catalog, store, replicator, memory, scratch);
+        earlyPurges = new EarlyPurges(transport, peers, copier, background.pool("copy", EarlyPurges.COPIES_AT_ONCE));
+        Purger purger = new Purger(catalog, peers, pins, uploads, copier, rewrites);
+        background.everyBeat("purge", whenServing(purger::tend));
+        background.everyBeat("clock", whenServing(purger::windClock));
         background.everyBeat("tiler", whenServing(tiler::tend));
         background.everyBeat(
-                "rewriter",
-                whenServing(new Rewriter(catalog, peers, uploads, store, replicator, memory, scratch)::tend));
+                "rewriter", whenServing(new SegmentRewriter(catalog, peers, uploads, copier, rewrites)::tend));
     }
 
     /** Whether there are segment files in a folder, before a storage is started on it. */
@@ -178,6 +197,11 @@ public final class Storage implements SegmentSource, AutoCloseable {
     }
 
     @Override
+    public KeptStates states() {
+        return store.states();
+    }
+
+    @Override
     public SegmentReader open(long id, long checksum) {
         return borrowed.open(id, checksum).orElseGet(() -> store.open(id, checksum));
     }
@@ -198,6 +222,23 @@ public final class Storage implements SegmentSource, AutoCloseable {
         }
     }
 
+    /** Keeps the files of a snapshot that is pinned already, here or on another node. Returns what lets them go. */
+    public Runnable pinVersion(long version) {
+        return pins.pin(version)::release;
+    }
+
+    /** Fails with 72000 if a snapshot of this version may no longer be read, pinned or not. */
+    public void requireRecent(long version) {
+        if (version < pins.oldestAllowed()) {
+            throw new SqlException(
+                    SqlState.SNAPSHOT_TOO_OLD,
+                    "snapshot too old: it has been out of date for over %d seconds, which is half of erase_within. Start the query or transaction again."
+                            .formatted(ErasureBound.of(catalog.local())
+                                    .ofSnapshots()
+                                    .toSeconds()));
+        }
+    }
+
     /** Begins a transaction's changes. That costs nothing until it makes one. */
     public WriteSet begin() {
         Staging staging = new Staging(catalog, uploads, replicator, replicas, memory);
@@ -208,7 +249,8 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 stagedFiles,
                 memory,
                 scratch,
-                new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict));
+                new PendingDeletes(catalog, pins, fingerprints, WriteSet::conflict),
+                earlyPurges);
     }
 
     /** For the segments that this node makes as a worker of any node's statement. */
@@ -250,8 +292,9 @@ public final class Storage implements SegmentSource, AutoCloseable {
                 survey.merges().stream()
                                 .mapToInt(merge -> merge.segments().size())
                                 .sum()
+                        + new PurgePolicy(table, state).due().size()
                         + toTile
-                        + (int) Rewriter.due(table, peers::isUp).count()
+                        + (int) SegmentRewriter.due(table, peers::isUp).count()
                         + table.pages(Segment.FRESH).stream()
                                 .mapToInt(SegmentPage::size)
                                 .sum(),

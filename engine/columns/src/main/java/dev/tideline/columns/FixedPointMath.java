@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Exact arithmetic on {@link FixedPoints}. Each method gives null if some result does not fit, or is an error. */
 public final class FixedPointMath {
-    /** A double's guess at a quotient is then so near that its remainder fits a long. */
-    private static final long DIVISOR_LIMIT = 1L << 52;
-
     /** 2^123 over the base, unsigned. */
     private static final long RECIPROCAL =
             BigInteger.ONE.shiftLeft(123).divide(BigInteger.valueOf(BASE)).longValue();
@@ -75,67 +72,6 @@ public final class FixedPointMath {
         }
         digits[place] += carry;
         digits[place + 1] += rest;
-    }
-
-    /**
-     * Quotients as {@link Numerics#quotient} rounds them, with zero under a NULL.
-     *
-     * @param shift the dividends' scale less the divisors'
-     */
-    public static @Nullable FixedPoints divide(
-            long[] dividends, long[] divisors, int shift, int leastScale, boolean @Nullable [] nulls, int size) {
-        if (Math.abs(shift) > DIGITS || leastScale > FixedPoints.MOST_SCALE) {
-            return null;
-        }
-        long up = powerOfTen(Math.max(0, -shift));
-        long down = powerOfTen(Math.max(0, shift));
-        long mostDividend = Long.MAX_VALUE / up;
-        long mostDivisor = DIVISOR_LIMIT / down;
-        FixedPoints quotients = new FixedPoints(size);
-        for (int row = 0; row < size; row++) {
-            if (nulls != null && nulls[row]) {
-                continue;
-            }
-            long dividend = Math.abs(dividends[row]);
-            long divisor = Math.abs(divisors[row]);
-            long sign = (dividends[row] ^ divisors[row]) >> 63 | 1;
-            if (dividend < 0
-                    || dividend > mostDividend
-                    || divisor <= 0
-                    || divisor > mostDivisor
-                    || !divide(dividend * up, divisor * down, leastScale, sign, quotients, row)) {
-                return null;
-            }
-        }
-        return quotients;
-    }
-
-    private static boolean divide(long dividend, long divisor, int leastScale, long sign, FixedPoints out, int row) {
-        long whole = dividend / divisor;
-        long rest = dividend - whole * divisor;
-        long upper = fraction(rest, divisor, BASE);
-        int scale = Numerics.scaleOfQuotient(0, leastScale);
-        if (whole == 0 && rest != 0) {
-            if (upper == 0) {
-                return false;
-            }
-            scale = Numerics.scaleOfQuotient(FixedPointText.digitsIn(upper) - 1 - DIGITS, leastScale);
-        }
-        if (scale < DIGITS) {
-            long unit = powerOfTen(DIGITS - scale);
-            return whole < BASE && out.set(row, sign, whole, (upper + unit / 2) / unit * unit, 0);
-        }
-        rest = rest * BASE - upper * divisor;
-        long power = powerOfTen(scale - DIGITS);
-        long lower = power == 1 ? 0 : fraction(rest, divisor, power);
-        lower += 2 * (rest * power - lower * divisor) >= divisor ? 1 : 0;
-        return whole < BASE && out.set(row, sign, whole, upper, lower * powerOfTen(FixedPoints.MOST_SCALE - scale));
-    }
-
-    /** The first digits of a proper fraction, cut off. */
-    private static long fraction(long rest, long divisor, long power) {
-        long guess = (long) ((double) rest / (double) divisor * (double) power);
-        return guess + Math.floorDiv(rest * power - guess * divisor, divisor);
     }
 
     /** To so many digits after the point, from none to eighteen. The mode is HALF_UP, DOWN, FLOOR or CEILING. */

@@ -1,7 +1,9 @@
 package dev.tideline.server.gateway;
 
 import dev.tideline.catalog.Catalog;
+import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Outcome;
+import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.DeepStack;
 import dev.tideline.columns.MemoryBudget;
@@ -17,7 +19,11 @@ import dev.tideline.plan.Plan;
 import dev.tideline.plan.certificate.Certificate;
 import dev.tideline.plan.explain.Explain;
 import dev.tideline.plan.explain.Hints;
+import dev.tideline.server.access.Backends;
+import dev.tideline.server.handover.Handover;
+import dev.tideline.server.handover.OwnRun;
 import dev.tideline.server.queue.QueryQueue;
+import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database;
 import dev.tideline.server.session.Request;
 import dev.tideline.server.session.Rows;
@@ -49,9 +55,11 @@ public final class Gateway implements Database {
     private final HeldCatalogs held = new HeldCatalogs(Runtime.getRuntime().maxMemory() / 4);
     private final Catalog catalog;
     private final Storage storage;
+    private final Backends backends;
     private final MemoryBudget memory;
     private final Queries queries;
     private final Writes writes;
+    private final Handover handover;
 
     public Gateway(
             Catalog catalog,
@@ -61,17 +69,52 @@ public final class Gateway implements Database {
             QueryLog log,
             QueryQueue queue,
             MemoryBudget memory,
-            SpillSpace disk) {
+            SpillSpace disk,
+            Handover handover) {
+        this.handover = handover;
         this.catalog = catalog;
         this.storage = storage;
+        this.backends = log.backends();
         this.memory = memory;
         this.queries = new Queries(engine, storage, system, log, queue);
-        this.writes = new Writes(catalog, planner, queries, log, disk);
+        this.writes = new Writes(catalog, planner, queries, log, memory, disk);
+    }
+
+    @Override
+    public Backends backends() {
+        return backends;
     }
 
     @Override
     public Transaction begin(Instant now) {
         return new AccessControl(new OpenTransaction(now));
+    }
+
+    @Override
+    public Standing standing() {
+        return handover.standing();
+    }
+
+    /** As {@link OwnRun.OnBasis}. */
+    public OwnRun startOn(Request request, Caller caller, ReadBasis basis, Optional<CatalogState> snapshot) {
+        snapshot.ifPresent(old -> storage.requireRecent(old.version()));
+        Rights rights = AccessControl.toRead(caller);
+        StatementSnapshot view = new StatementSnapshot(
+                catalog,
+                storage,
+                storage.begin(),
+                snapshot.orElse(null),
+                basis,
+                caller,
+                rights,
+                false,
+                state -> held.hold(rights.id(), state));
+        return start(request, view, caller, () -> false);
+    }
+
+    private Execution start(Request request, StatementSnapshot view, Caller caller, BooleanSupplier leaves) {
+        Statement.Query query = (Statement.Query) request.statement();
+        return queries.start(request.text(), () -> planner.plan(query, view.context(request)), view, caller, leaves);
     }
 
     private final class OpenTransaction implements Transaction {
@@ -97,8 +140,10 @@ public final class Gateway implements Database {
                             planner.describe(insert, view.context(request)).parameterTypes(), Optional.empty());
                 }
                 if (request.statement() instanceof Statement.Correct correct) {
+                    Planner.Description described = planner.describe(correct, view.context(request));
                     return new Signature(
-                            planner.describe(correct, view.context(request)).parameterTypes(), Optional.empty());
+                            described.parameterTypes(),
+                            Optional.of(described.columns()).filter(columns -> !columns.isEmpty()));
                 }
                 Planner.Description query =
                         planner.describe((Statement.Query) request.statement(), view.context(request));
@@ -108,15 +153,17 @@ public final class Gateway implements Database {
 
         @Override
         public Rows read(Request request, Caller caller) {
-            StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller));
             if (request.statement() instanceof Statement.Explain explain) {
-                try (view) {
+                try (StatementSnapshot view = snapshots.next(caller, AccessControl.toRead(caller))) {
                     return explain(explain, request, view, caller);
                 }
             }
-            Statement.Query query = (Statement.Query) request.statement();
-            return queries.start(request.text(), () -> planner.plan(query, view.context(request)), view, caller)
-                    .rows();
+            ReadBasis basis = snapshots.nextBasis(caller, AccessControl.toRead(caller));
+            Function<BooleanSupplier, Execution> here =
+                    leaves -> start(request, snapshots.on(basis, caller, AccessControl.toRead(caller)), caller, leaves);
+            // Only this node knows what the transaction has changed.
+            return (changes.isEmpty() ? handover.read(request, caller, basis, here::apply) : Optional.<Rows>empty())
+                    .orElseGet(() -> here.apply(() -> false).rows());
         }
 
         @Override

@@ -8,6 +8,7 @@ import dev.tideline.catalog.state.Rights;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.Zone;
 import dev.tideline.columns.table.Snapshot;
+import dev.tideline.server.resume.ReadBasis;
 import dev.tideline.server.session.Database.Caller;
 import dev.tideline.server.session.Interruption;
 import dev.tideline.server.session.Request;
@@ -18,11 +19,9 @@ import dev.tideline.sql.Planner;
 import dev.tideline.storage.PinnedSnapshot;
 import dev.tideline.storage.Storage;
 import dev.tideline.storage.WriteSet;
-import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -40,7 +39,8 @@ final class StatementSnapshot implements AutoCloseable {
     private final Rights rights;
     private final WriteSet changes;
     private final Zone timeZone;
-    private final Instant now;
+    private final int backendPid;
+    private final ReadBasis basis;
     /** Whether its transaction took one a moment ago. */
     private final boolean followsASnapshot;
 
@@ -56,7 +56,7 @@ final class StatementSnapshot implements AutoCloseable {
             Storage storage,
             WriteSet changes,
             CatalogState committed,
-            Instant now,
+            ReadBasis basis,
             Caller caller,
             Rights rights,
             boolean followsASnapshot,
@@ -64,7 +64,8 @@ final class StatementSnapshot implements AutoCloseable {
         this.followsASnapshot = followsASnapshot;
         this.rights = rights;
         this.holding = holding;
-        this.now = now;
+        this.backendPid = caller.settings().backendPid();
+        this.basis = basis;
         this.changes = changes;
         this.committed = committed;
         this.catalog = catalog;
@@ -96,10 +97,11 @@ final class StatementSnapshot implements AutoCloseable {
                 this::aggregate,
                 request.parameters(),
                 names.viewer().account().name(),
-                now,
-                interruption.statementStart(),
-                ThreadLocalRandom.current().nextLong(),
-                timeZone);
+                basis.now(),
+                basis.statementStart(),
+                basis.seed(),
+                timeZone,
+                backendPid);
     }
 
     StatementNames names() {

@@ -13,9 +13,12 @@ import dev.tideline.catalog.state.User;
 import dev.tideline.catalog.state.Users;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.table.ColumnStatistics;
+import dev.tideline.columns.table.Index;
 import dev.tideline.columns.table.Privilege;
 import dev.tideline.columns.table.RelationName;
 import dev.tideline.columns.table.Table;
+import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.server.access.SearchPath;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,11 +71,33 @@ final class ObjectTables {
 
         @Nullable
         String defaultText() {
-            return relation.defaults().get(ordinal) instanceof Details.ColumnDefault saved ? saved.text() : null;
+            Details.ColumnDefault saved = relation.defaults().get(ordinal);
+            return saved == null ? null : saved.text();
         }
     }
 
     private record Granted(CatalogObject object, String owner, String grantee, Privilege privilege) {}
+
+    private record Indexed(RelationName table, TableSnapshot content, Index index) {
+        String columnNames() {
+            return index.columns().stream()
+                    .map(column -> content.table().column(column).name())
+                    .collect(Collectors.joining(", "));
+        }
+
+        long segmentsToIndex() {
+            return content.pages()
+                    .filter(page -> !isIn(page::statistics))
+                    .flatMap(page -> page.segments().stream())
+                    .filter(segment -> !isIn(segment.statistics()::get))
+                    .count();
+        }
+
+        private boolean isIn(IntFunction<ColumnStatistics> statistics) {
+            return index.columns().stream()
+                    .allMatch(column -> statistics.apply(column).has(ColumnStatistics.INDEXED));
+        }
+    }
 
     private record Membership(String group, User member) {}
 
@@ -180,6 +206,12 @@ final class ObjectTables {
                                 entry -> entry.column().type().isArray()
                                         ? entry.column().type().element().kind().name()
                                         : null),
+                new SystemTable<Indexed>("system.indexes", (_, viewer) -> indexes(viewer))
+                        .column("schema_name", TEXT, entry -> entry.table().schema())
+                        .column("table_name", TEXT, entry -> entry.table().name())
+                        .column("index_name", TEXT, entry -> entry.index().name())
+                        .column("column_names", TEXT, Indexed::columnNames)
+                        .column("segments_to_index", BIGINT, Indexed::segmentsToIndex),
                 new SystemTable<Granted>("system.grants", (_, viewer) -> grants(viewer))
                         .column("schema_name", TEXT, grant -> grant.object().schema())
                         .column(
@@ -257,6 +289,14 @@ final class ObjectTables {
                     Listing.of(relation, viewer),
                     directory.details(relation).defaults());
         });
+    }
+
+    private static Stream<Indexed> indexes(Viewer viewer) {
+        return known(viewer)
+                .flatMap(relation -> viewer.get().table(relation.id()).stream())
+                .flatMap(content -> content.table().indexes().stream()
+                        .map(index ->
+                                new Indexed(RelationName.of(content.table().name()), content, index)));
     }
 
     private static Stream<CatalogObject> known(Viewer viewer) {

@@ -1,6 +1,7 @@
 package dev.tideline.server.wire;
 
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -19,6 +20,9 @@ public final class MessageReader {
     private static final int LOOKAHEAD_BYTES = 1 << 14;
     private static final int MOST_BEFORE_SYNC = 8;
 
+    /** As the first byte of a length, it would make a start-up message far too long. */
+    private static final int TLS_HANDSHAKE = 0x16;
+
     /** Lets a short message be taken in one step. Reading it from the stream takes a lock for each of its parts. */
     private static final class Buffer extends BufferedInputStream {
         private static final int HEADER_BYTES = 1 + Integer.BYTES;
@@ -27,11 +31,18 @@ public final class MessageReader {
             super(in, LOOKAHEAD_BYTES);
         }
 
-        /** Null unless all of the next message has arrived, and its length makes sense. */
-        WireMessage takeWhole() {
+        /** That of the next message's body. Negative unless all of it has arrived, and its length makes sense. */
+        int wholeLength() {
             int body = pos + HEADER_BYTES;
             int length = body > count ? -1 : (int) WireMessage.INT.get(buf, pos + 1) - Integer.BYTES;
-            if (length < 0 || length > count - body) {
+            return length > count - body ? -1 : length;
+        }
+
+        /** Null unless it has a {@link #wholeLength}. */
+        WireMessage takeWhole() {
+            int body = pos + HEADER_BYTES;
+            int length = wholeLength();
+            if (length < 0) {
                 return null;
             }
             char type = (char) Byte.toUnsignedInt(buf[pos]);
@@ -47,9 +58,22 @@ public final class MessageReader {
     private int unreadData;
 
     public MessageReader(Socket socket) throws IOException {
+        this(socket, socket.getInputStream());
+    }
+
+    /** @param bytes the socket's */
+    public MessageReader(Socket socket, InputStream bytes) {
         this.socket = socket;
-        this.buffer = new Buffer(socket.getInputStream());
+        this.buffer = new Buffer(bytes);
         this.in = new DataInputStream(buffer);
+    }
+
+    /** If the connection starts with a TLS handshake, what has been read of that. Otherwise nothing is taken. */
+    Optional<InputStream> takeTlsStart() throws IOException {
+        buffer.mark(1);
+        boolean isTls = buffer.read() == TLS_HANDSHAKE;
+        buffer.reset();
+        return isTls ? Optional.of(new ByteArrayInputStream(buffer.readNBytes(buffer.available()))) : Optional.empty();
     }
 
     public WireMessage next() throws IOException {
@@ -110,12 +134,17 @@ public final class MessageReader {
         }
     }
 
+    /** Whether {@link #next} would not wait. It asks nothing of the system, and so may miss what has just arrived. */
+    public boolean hasWholeMessage() {
+        return buffer.wholeLength() >= 0;
+    }
+
     public boolean hasBytesReady() throws IOException {
         return in.available() > 0;
     }
 
     /** A stranger may send only small messages. The very first has no type. */
-    WireMessage nextInHandshake(boolean typed) throws IOException {
+    public WireMessage nextInHandshake(boolean typed) throws IOException {
         return read(typed ? (char) in.readUnsignedByte() : 0, MAX_HANDSHAKE_BYTES, _ -> true);
     }
 

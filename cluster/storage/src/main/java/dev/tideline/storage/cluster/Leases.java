@@ -59,10 +59,8 @@ public final class Leases {
 
     /** Call once a beat. Once a node's word has been withdrawn, each commit under it would have to ask its holders again. */
     public synchronized void endIfOver() {
-        if (current != null
-                && (peers.beats() - leasedAtBeat >= ENDED_AFTER_BEATS
-                        || !(catalog.local().uploads().get(current.upload()) instanceof Upload open
-                                && open.withdrawals().isEmpty()))) {
+        Upload open = current == null ? null : catalog.local().uploads().get(current.upload());
+        if (open == null || !open.withdrawals().isEmpty() || peers.beats() - leasedAtBeat >= ENDED_AFTER_BEATS) {
             replace(null);
         }
     }

@@ -27,7 +27,7 @@ public final class JobRegistry {
     public JobRegistry(Outbox post, NodeHealth health) {
         this.post = post;
         this.health = health;
-        this.fetchRequests = new FetchRequests(post);
+        this.fetchRequests = new FetchRequests(post, health::tempo);
         // A restarted node must not take answers meant for its former self.
         this.nextNumber = (int) post.host().random();
     }
@@ -116,11 +116,12 @@ public final class JobRegistry {
         coordinators.remove(job);
     }
 
-    void involve(int node, QueryId query, Message request) {
+    /** Returns whether the query is still open here. Otherwise the node must be sent no work. */
+    boolean involve(int node, QueryId query) {
         BitSet nodes = involved.get(query);
         if (nodes != null) {
             nodes.set(node);
-            post.send(node, request);
         }
+        return nodes != null;
     }
 }

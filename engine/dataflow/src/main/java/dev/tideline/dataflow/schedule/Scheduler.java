@@ -3,6 +3,7 @@ package dev.tideline.dataflow.schedule;
 import dev.tideline.columns.SqlException;
 import dev.tideline.dataflow.health.NodeHealth;
 import dev.tideline.dataflow.host.Host;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Counts;
 import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
@@ -10,9 +11,9 @@ import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.NodeLoad;
 import dev.tideline.dataflow.protocol.Outbox;
 import dev.tideline.dataflow.protocol.OutputSpec;
+import dev.tideline.dataflow.protocol.PackedWork;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.Setback;
-import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.TaskOutput;
 import dev.tideline.dataflow.roster.SplitQueue;
 import java.util.ArrayList;
@@ -73,6 +74,9 @@ public final class Scheduler implements StageScheduler {
     private boolean stopped;
     private byte @Nullable [] encodedDefine;
 
+    /** Gathers the first assignments, if they are to be spread. */
+    private @Nullable Spreading spreading;
+
     public Scheduler(
             JobRegistry jobRegistry, QueryId query, Job job, byte[] definition, SplitQueue agenda, Client client) {
         Host host = jobRegistry.host();
@@ -88,9 +92,10 @@ public final class Scheduler implements StageScheduler {
                         .map(split -> split.asScheduledBy(host.self(), query))
                         .toList(),
                 job.idempotent());
+        Tempo tempo = health.tempo();
         this.ledger = attempts.ledger;
         this.affinity = new RangeAffinity(job, attempts.splits);
-        this.backlog = new Backlog(attempts.splits, affinity, attempts.weights, job.prefersFirstReplica(), host);
+        this.backlog = new Backlog(attempts.splits, affinity, attempts.weights, job.prefersFirstReplica(), host, tempo);
         this.clock = new AwakeClock(host, Reachability.mostCountedPause(job));
         this.deadlines = new Deadlines(jobRegistry, job, attempts, clock, this::fail);
         boolean sparesCoordinators = id.coordinator() != query.gateway()
@@ -105,9 +110,9 @@ public final class Scheduler implements StageScheduler {
                 client,
                 new Grid(host.nodeCount(), query.gateway()),
                 sparesCoordinators);
-        this.hedging = new Hedging(id, job, attempts, jobRegistry, clock, client);
+        this.hedging = new Hedging(id, job, attempts, health, tempo, clock, client);
         this.stalls = new Stalls(jobRegistry, query, job.policy().hedging(), client);
-        this.recalls = new Recalls(jobRegistry.post(), id, attempts, affinity, backlog);
+        this.recalls = new Recalls(jobRegistry.post(), id, attempts, affinity, tempo);
     }
 
     @Override
@@ -128,7 +133,13 @@ public final class Scheduler implements StageScheduler {
             hurried = backlog.leastBusy(MAX_HURRIED);
         }
         // Everyone gets a first portion before anyone may take over another's.
+        Spreading together = new Spreading(jobRegistry.post(), definition);
+        // Spreading takes four copies, where a definition that is sent ahead takes one.
+        boolean fits = definition.length <= jobRegistry.host().sizes().memory().mostGatewayBytes() / 4;
+        spreading = fits && Spreading.suits(definition, jobRegistry.host()) ? together : null;
         attempts.assignees().forEach(node -> feed(node, false));
+        spreading = null;
+        together.send();
         scheduleTick();
         completeIfCounted();
     }
@@ -136,6 +147,8 @@ public final class Scheduler implements StageScheduler {
     @Override
     public void receive(int from, Message.ToCoordinator message) {
         NodeProgress sender = attempts.of(from);
+        sender.knowsJob |= sender.awaitsSpread;
+        sender.awaitsSpread = false;
         switch (message) {
             case Message.Progress progress -> progress(sender, progress);
             case Message.Delivered delivered -> {
@@ -217,10 +230,13 @@ public final class Scheduler implements StageScheduler {
         if (!deadlines.reachability.hasRefusedAny(sender.node) && !sender.crowdedOut) {
             client.progressed();
         }
-        NodeLoad load = progress.load().orElse(NodeLoad.NONE);
+
         sender.rivals = progress.rivals();
-        sender.queries = Math.max(1, load.queries());
-        health.loads().note(sender.node, load);
+
+        health.loads().note(sender.node, progress.load().orElse(NodeLoad.NONE));
+        if (progress.reusing() && backlog.noteReuse()) {
+            attempts.assignees().forEach(node -> feed(node, false));
+        }
         if (progress.sequence() == sender.sequence) {
             notePace(sender, progress.remainingWeight());
             feed(sender, true);
@@ -506,36 +522,45 @@ public final class Scheduler implements StageScheduler {
     }
 
     private void assign(NodeProgress node, List<Integer> portion, boolean apart) {
-        List<SplitData> work = affinity.work(
+        PackedWork work = PackedWork.of(affinity.work(
                 portion,
                 apart ? List.of() : backlog.shareOf(node.node),
-                !apart && node.sequence == 0 && hurried.contains(node.node));
+                !apart && node.sequence == 0 && hurried.contains(node.node)));
         node.give(portion, attempts.weights, affinity.newPassWeight(portion, node.given), clock.now());
         LOG.trace("Job {} assigns {} splits to node {}, apart: {}", id.number(), portion.size(), node.node, apart);
         client.attempted(new Counts(portion.size(), 0, 0, 0));
         defineAheadIfLarge(node);
-        jobRegistry.involve(
-                node.node,
-                id.query(),
-                new Message.Assign(
-                        id,
-                        node.sequence,
-                        node.knowsJob ? ALREADY_SENT : definition,
-                        portion.stream().mapToInt(Integer::intValue).toArray(),
-                        work,
-                        apart,
-                        client.shuffled()
-                                .neededBy(node.given.stream()
-                                        .mapToObj(split ->
-                                                attempts.splits.get(split).work())),
-                        rollCall,
-                        isWriting() ? List.copyOf(hedging.stuttering()) : List.of()));
-        node.knowsJob = true;
+        Message.Assign assign = new Message.Assign(
+                id,
+                node.sequence,
+                node.knowsJob || spreading != null ? ALREADY_SENT : definition,
+                portion.stream().mapToInt(Integer::intValue).toArray(),
+                work.spelled(),
+                apart,
+                client.shuffled()
+                        .neededBy(node.given.stream()
+                                .mapToObj(split -> attempts.splits.get(split).work())),
+                rollCall,
+                isWriting() ? List.copyOf(hedging.stuttering()) : List.of(),
+                work.ranges());
+        if (!jobRegistry.involve(node.node, id.query())) {
+            return;
+        }
+        if (spreading == null) {
+            jobRegistry.post().send(node.node, assign);
+            node.knowsJob = true;
+        } else {
+            // Later messages take another way, and may be there first.
+            spreading.add(node.node, assign);
+            node.polledAt += Spreading.nanosToSend(definition);
+            node.awaitsSpread = true;
+        }
     }
 
     private void defineAheadIfLarge(NodeProgress node) {
         Host host = jobRegistry.host();
-        if (!node.knowsJob
+        if (spreading == null
+                && !node.knowsJob
                 && node.node != host.self()
                 && !job.broadcasts().isEmpty()
                 && definition.length > host.sizes().memory().mostGatewayBytes() / 16) {

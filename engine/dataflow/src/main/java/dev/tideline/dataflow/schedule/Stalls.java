@@ -5,7 +5,6 @@ import static dev.tideline.dataflow.host.Durations.SECOND;
 
 import dev.tideline.dataflow.health.HedgeBudget;
 import dev.tideline.dataflow.health.NodeHealth;
-import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.QueryId;
 import dev.tideline.dataflow.protocol.ShuffleInputs;
 import dev.tideline.dataflow.protocol.TaskOutput;
@@ -80,7 +79,7 @@ public final class Stalls {
     public Stalls(JobRegistry jobRegistry, QueryId query, boolean hedging, Client client) {
         this.query = query;
         this.health = jobRegistry.health();
-        this.slackNanos = Tempo.of(jobRegistry.host()).slackNanos();
+        this.slackNanos = health.tempo().slackNanos();
 
         this.hedging = hedging;
         this.client = client;
@@ -167,12 +166,17 @@ public final class Stalls {
             beingAsked.remove(holder);
             if (prompt) {
                 answered.add(holder);
-            } else if (!stopped && isWorthRemaking(holder, patience, 0)) {
+            } else if (!stopped && !isYetToBeAsked(holder) && isWorthRemaking(holder, patience, 0)) {
                 answered.remove(holder);
                 firstSilenceAt = Math.min(firstSilenceAt, now);
                 unserved(pieces(piece -> piece.node() == holder), !hedging, "silent");
             }
         });
+    }
+
+    /** The question may still be waiting for a connection. */
+    private boolean isYetToBeAsked(int holder) {
+        return health.isBeingDialled(holder) && health.silence(holder) < health.silenceOfTheDead(holder);
     }
 
     /** Its pieces would be made again all over the cluster, so there is no idle helper. Reducers go on complaining if it is refused. */

@@ -1,5 +1,6 @@
 package dev.tideline.dataflow.worker;
 
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.NodeLoad;
 import java.util.Optional;
 
@@ -16,6 +17,9 @@ interface Siblings {
 
     /** Whether the query has run short of memory here, so that its tasks run one at a time. */
     boolean runAlone();
+
+    /** From any thread. */
+    Tempo tempo();
 
     /** A job has stopped, and must be forgotten so that it can be handed out again. */
     void dropped(boolean ranShort);

@@ -15,7 +15,9 @@ import dev.tideline.columns.segment.SegmentUnavailableException;
 import dev.tideline.columns.spill.SpillLostException;
 import dev.tideline.dataflow.host.Host;
 import dev.tideline.dataflow.host.ProcessorMeter;
+import dev.tideline.dataflow.host.Tempo;
 import dev.tideline.dataflow.protocol.Errors;
+import dev.tideline.dataflow.protocol.Job;
 import dev.tideline.dataflow.protocol.JobId;
 import dev.tideline.dataflow.protocol.Message;
 import dev.tideline.dataflow.protocol.Message.Returned.Reason;
@@ -25,6 +27,7 @@ import dev.tideline.dataflow.protocol.Readings;
 import dev.tideline.dataflow.protocol.Setback;
 import dev.tideline.dataflow.protocol.SplitData;
 import dev.tideline.dataflow.protocol.TaskOutput;
+import dev.tideline.dataflow.reuse.Reuse;
 import dev.tideline.dataflow.shuffle.FetchRequests;
 import dev.tideline.dataflow.shuffle.ShuffleStore;
 import dev.tideline.dataflow.write.UnsentSegments;
@@ -72,14 +75,17 @@ final class TaskQueue {
     private final AtomicLong nextPieceId;
 
     private final AtomicInteger running = new AtomicInteger();
-    private final Object building = new Object();
+    private final WaitingCrew building = new WaitingCrew();
+    private final SegmentSource segments;
     private volatile Fragment fragment;
+    private volatile Reuse reuse;
     private volatile boolean rollCall;
     private volatile boolean stopped;
 
     // Guarded by this.
     private final ArrayDeque<Task> queue = new ArrayDeque<>();
     private final ArrayDeque<Driver> idleDrivers = new ArrayDeque<>();
+    private final HitsFirst hitsFirst = new HitsFirst();
     private int sequence;
     private long queuedWeight;
     private long reportBelowWeight;
@@ -99,6 +105,7 @@ final class TaskQueue {
             IntFunction<IndexCache> indexes,
             Siblings siblings) {
         this.siblings = siblings;
+        this.segments = segments;
         this.alone = siblings.runAlone();
         this.post = requests.post();
         this.host = post.host();
@@ -123,6 +130,7 @@ final class TaskQueue {
     }
 
     synchronized void add(Message.Assign assign) {
+        List<SplitData> work = assign.allWork();
         rollCall |= assign.rollCall();
         if (assign.sequence() > sequence) {
             sequence = assign.sequence();
@@ -130,16 +138,15 @@ final class TaskQueue {
         }
         for (int i = 0; i < assign.splits().length; i++) {
             int split = assign.splits()[i];
-            queuedWeight += assign.work().get(i).weight();
-            switch (assign.work().get(i)) {
+            queuedWeight += work.get(i).weight();
+            switch (work.get(i)) {
                 case SplitData.Scan _, SplitData.Sourced _, SplitData.Inline _ ->
-                    enqueue(new Task(split, assign.work().get(i), assign.apart(), null));
-                case SplitData.Buckets _, SplitData.Ranges _ ->
-                    fetches.add(split, assign.work().get(i), assign.apart());
+                    enqueue(new Task(split, work.get(i), assign.apart(), null));
+                case SplitData.Buckets _, SplitData.Ranges _ -> fetches.add(split, work.get(i), assign.apart());
             }
         }
         // Asking early keeps the queue from running dry while the answer travels.
-        reportBelowWeight = Math.max(queuedWeight / 3, weightToFetchAhead(assign.work()));
+        reportBelowWeight = Math.max(queuedWeight / 3, weightToFetchAhead(work));
         bytesSinceAsked = 0;
     }
 
@@ -177,6 +184,10 @@ final class TaskQueue {
     /** Since when some core has had no task of this job. The future, if all have one. */
     synchronized long idleSince() {
         return idleDrivers.isEmpty() ? Long.MAX_VALUE : idleSince;
+    }
+
+    Tempo tempo() {
+        return siblings.tempo();
     }
 
     long ageNanos() {
@@ -238,18 +249,49 @@ final class TaskQueue {
                 sink::finish);
     }
 
-    /** Built by the first driver to need it, off the control thread. */
+    /** Built by the first driver to need it, with the help of any others that do, off the control thread. */
     Fragment fragment() {
         if (fragment == null) {
-            synchronized (building) {
+            building.lead(() -> {
                 if (fragment == null) {
                     // Broadcast rows stay here both encoded and decoded.
                     budget.reserve(2L * definition.length);
-                    fragment = new Fragment(Outbox.JOBS.decode(definition), budget);
+                    Job job = Outbox.JOBS.decode(definition);
+                    reuse = new Reuse(job, segments);
+                    fragment = new Fragment(job, budget, building);
                 }
-            }
+            });
         }
         return fragment;
+    }
+
+    /** Once the {@link #fragment} has been built. */
+    Reuse reuse() {
+        return reuse;
+    }
+
+    /** True if the task has gone back to the end of the queue, since others may find their states kept. */
+    boolean putsOff(Task task, boolean isHit) {
+        if (!reuse.expectsHits()) {
+            return false;
+        }
+        synchronized (this) {
+            if (isHit) {
+                hitsFirst.hit(task);
+                return false;
+            }
+            hitsFirst.missed(task);
+            if (task.apart() || rollCall || !hitsFirst.mayHitAny(queue)) {
+                return false;
+            }
+            queue.addLast(task);
+            queuedWeight += task.work().weight();
+            return true;
+        }
+    }
+
+    synchronized boolean hasOnlyMisses() {
+        return !hitsFirst.mayHitAny(queue);
     }
 
     ReadAhead readAhead() {
@@ -489,7 +531,8 @@ final class TaskQueue {
             running.incrementAndGet();
             if (queuedWeight <= reportBelowWeight) {
                 reportBelowWeight = 0;
-                post.reply(new Message.Progress(id, sequence, queuedWeight, host.computeBacklog(), siblings.load()));
+                post.reply(new Message.Progress(
+                        id, sequence, queuedWeight, host.computeBacklog(), siblings.load(), hitsFirst.areMostHits()));
             }
             queuedWeight -= task.work().weight();
         }
@@ -500,7 +543,8 @@ final class TaskQueue {
         if (awaitedPass() instanceof PartitionPass pass) {
             return pass.prepare(readAhead);
         }
-        return rollCall ? null : readAhead.prepare(queue);
+        boolean mayHit = reuse != null && reuse.expectsHits() && !hasOnlyMisses();
+        return rollCall || mayHit ? null : readAhead.prepare(queue);
     }
 
     private synchronized PartitionPass awaitedPass() {

@@ -20,6 +20,11 @@ final class TagIndex {
     /** Up to this size, moving entries costs more than empty slots do, so an index grows fourfold. */
     private static final int CHEAP_SLOTS = 1 << 20;
 
+    /** So few that what their first step loaded is still in the nearest cache for the next. */
+    private static final int ROWS_TOGETHER = 256;
+
+    private static final int SLOTS_PER_LINE = 8;
+
     private long[] slots;
     private int sizeLimit;
     private int shift;
@@ -31,14 +36,20 @@ final class TagIndex {
     }
 
     /**
-     * For each of the scratch's tags, the first group that has it, or ABSENT. All rows take one step
+     * For each of the scratch's tags, the first group that has it, or ABSENT. Some hundreds of rows take one step
      * at a time together, and no branch depends on what is loaded. So their cache misses overlap, and
      * the chance length of a probe is never mispredicted.
      */
     void firstCandidates(int count, int[] groups, Scratch scratch) {
-        int active = firstStep(scratch.tags, count, groups, scratch.rows);
-        for (int distance = 1; active > 0; distance++) {
-            active = laterStep(scratch.tags, active, groups, scratch.rows, distance);
+        try (Scratchpad scratchpad = Scratchpad.open()) {
+            long[] entries = scratchpad.longs(Math.min(count, ROWS_TOGETHER));
+            for (int from = 0; from < count; from += ROWS_TOGETHER) {
+                int active = firstStep(
+                        scratch.tags, from, Math.min(count - from, ROWS_TOGETHER), groups, scratch.rows, entries);
+                for (int distance = 1; active > 0; distance++) {
+                    active = laterStep(scratch.tags, active, groups, scratch.rows, distance);
+                }
+            }
         }
     }
 
@@ -131,23 +142,19 @@ final class TagIndex {
         return 8L * slots.length;
     }
 
-    private int firstStep(int[] tags, int count, int[] groups, int[] rows) {
+    private int firstStep(int[] tags, int from, int count, int[] groups, int[] rows, long[] entries) {
         long[] slots = this.slots;
         int shift = this.shift;
-        try (Scratchpad scratchpad = Scratchpad.open()) {
-            // The shorter the loop that loads, the more of its cache misses overlap.
-            long[] entries = scratchpad.longs(count);
-            for (int row = 0; row < count; row++) {
-                entries[row] = slots[tags[row] >>> shift];
-            }
-            for (int row = 0; row < count; row++) {
-                groups[row] = outcome(entries[row], tags[row]);
-            }
+        // The shorter the loop that loads, the more of its cache misses overlap.
+        for (int i = 0; i < count; i++) {
+            entries[i] = slots[tags[from + i] >>> shift];
         }
         int active = 0;
-        for (int row = 0; row < count; row++) {
-            rows[active] = row;
-            active += (groups[row] + 1) >>> 31;
+        for (int i = 0; i < count; i++) {
+            int outcome = outcome(entries[i], tags[from + i]);
+            groups[from + i] = outcome;
+            rows[active] = from + i;
+            active += (outcome + 1) >>> 31;
         }
         return active;
     }
@@ -190,10 +197,46 @@ final class TagIndex {
         return slot;
     }
 
-    /** Grows in one step to hold this many. */
-    void reserve(int expectedSize) {
-        if (expectedSize > sizeLimit && slotsFor(expectedSize) > slots.length) {
-            moveTo(slotsFor(expectedSize));
+    /** Writing a stretch in order brings it into the cache far sooner than first touches here and there do. */
+    void warmUpEmpty(int fromSlot, int toSlot) {
+        for (int slot = fromSlot; slot < toSlot; slot += SLOTS_PER_LINE) {
+            slots[slot] = 0;
+        }
+    }
+
+    int slotCount() {
+        return slots.length;
+    }
+
+    /**
+     * For a {@link BulkNumbering}: the first row that had this row's key, which is put in the index if it is this one. ABSENT
+     * if the search reaches the given slot. Threads may do this at once for stretches of their own.
+     */
+    int claim(int tag, int row, int endSlot, BulkNumbering.SameKey same) {
+        for (int at = tag >>> shift; at < endSlot; at++) {
+            int slot = at & slots.length - 1;
+            long entry = slots[slot];
+            if (entry == 0) {
+                slots[slot] = (long) tag << 32 | (row + 1);
+                return row;
+            }
+            if ((int) (entry >>> 32) == tag && same.test(row, (int) entry - 1)) {
+                return (int) entry - 1;
+            }
+        }
+        return GroupHashTable.ABSENT;
+    }
+
+    /** @param groupOfRow null if each row is its own group */
+    void finishClaims(int groups, int[] groupOfRow) {
+        size = groups;
+        for (int slot = 0; groupOfRow != null && slot < slots.length; slot++) {
+            if (slots[slot] != 0) {
+                slots[slot] = slots[slot] >>> 32 << 32 | (groupOfRow[(int) slots[slot] - 1] + 1);
+            }
+        }
+        if (slotsFor(size) < slots.length) {
+            moveTo(slotsFor(size));
         }
     }
 
@@ -210,10 +253,14 @@ final class TagIndex {
     private void moveTo(long length) {
         long[] old = slots;
         allocate(length);
+        // Whether a slot is empty cannot be predicted, so the entries are first put together without a branch.
+        int entries = 0;
         for (long entry : old) {
-            if (entry != 0) {
-                slots[emptySlot((int) (entry >>> 32))] = entry;
-            }
+            old[entries] = entry;
+            entries += (int) ((entry | -entry) >>> 63);
+        }
+        for (int at = 0; at < entries; at++) {
+            slots[emptySlot((int) (old[at] >>> 32))] = old[at];
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tideline.plan.estimate;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.RowHash;
 import dev.tideline.columns.Type;
+import dev.tideline.columns.segment.BlockIndex;
 import dev.tideline.columns.table.Segment;
 import dev.tideline.columns.table.SegmentList;
 import dev.tideline.columns.table.SegmentPage;
@@ -56,12 +57,11 @@ public final class Pruning {
         BitSet partitions = partitions(table.table(), conjuncts);
         partitions.stream().filter(wanted.negate()).forEach(partitions::clear);
         // Most conditions could hold in every segment, and one look at what all segments share shows that.
-        List<ZoneMapFilter> telling = conjuncts.stream()
-                .map(ZoneMapFilter::new)
-                .filter(sieve -> !sieve.passes(table::overlap))
+        List<ZoneMapFilter> all = conjuncts.stream().map(ZoneMapFilter::new).toList();
+ List<ZoneMapFilter> telling = all.stream().filter(sieve -> !sieve.passes(table::overlap))
                 .toList();
         boolean everyPartition = partitions.cardinality() == table.table().partitions();
-        if (telling.isEmpty() && everyPartition) {
+        if (telling.isEmpty() && everyPartition && (all.isEmpty() || table.pages(Segment.FRESH).isEmpty())) {
             return table.segments();
         }
         Stream<SegmentPage> pages = everyPartition
@@ -71,7 +71,7 @@ public final class Pruning {
                         .mapToObj(table::pages)
                         .flatMap(List::stream);
         return new SegmentList(
-                pages.map(page -> ZoneMapFilter.sift(page, telling))
+                pages.map(page -> ZoneMapFilter.sift(page, page.isFresh() ? all : telling))
                         .filter(slice -> slice.size() > 0)
                         .toList(),
                 partitions);
@@ -85,6 +85,15 @@ public final class Pruning {
     /** The hashes of the only partition keys that can meet the condition, if it lists them. */
     public static Optional<long[]> keyHashes(Plan.Scan scan, Expression condition) {
         return keyHashes(scan.table(), Expressions.conjuncts(Expressions.remap(condition, scan.ordinals()::get)));
+    }
+
+    /** Whether the condition lists the only values of a column that segments have an index of. */
+    public static boolean usesIndex(Plan.Scan scan, Expression condition) {
+        List<Expression> conjuncts = Expressions.conjuncts(condition);
+        return scan.table().indexedColumns().stream()
+                .map(scan.ordinals()::indexOf)
+                .anyMatch(column -> firstListing(conjuncts, column) instanceof List<Object> values
+                        && values.size() <= BlockIndex.MOST_VALUES_SOUGHT);
     }
 
     /** If the conditions list the partition key's possible values, only their partitions. */

@@ -30,9 +30,14 @@ import java.util.List;
  * @param firstChunk where the chunks and sections begin
  * @param padding how many zeros the file ends in
  */
-record Directory(boolean inBlocks, Shape shape, Pages pages, List<Section> sections, long firstChunk, long padding) {
+record SegmentDirectory(
+        boolean inBlocks, Shape shape, Pages pages, List<Section> sections, long firstChunk, long padding) {
     static final long MAGIC = 0x47_45_53_45_44_49_54L;
     static final int PREFIX_BYTES = 2 * Long.BYTES;
+    /** Their places here are stored. */
+    private static final List<Type.Layout> LAYOUTS =
+            List.of(Type.Layout.LONG, Type.Layout.DOUBLE, Type.Layout.WIDE, Type.Layout.TEXT);
+
     private static final long VERSION = 2;
     private static final int IDENTITY_AT = PREFIX_BYTES + Long.BYTES;
 
@@ -43,13 +48,13 @@ record Directory(boolean inBlocks, Shape shape, Pages pages, List<Section> secti
         void writeColumns(WireWriter out) {
             out.writeUnsigned(tiles.rows());
             out.writeUnsigned(layouts.size());
-            layouts.forEach(layout -> out.writeByte(layout.ordinal()));
+            layouts.forEach(layout -> out.writeByte(LAYOUTS.indexOf(layout)));
         }
 
         static List<Type.Layout> readLayouts(WireReader in) {
             Type.Layout[] layouts = new Type.Layout[in.readBelow(in.remaining() + 1)];
             for (int column = 0; column < layouts.length; column++) {
-                layouts[column] = Type.Layout.values()[in.readBelow(Type.Layout.values().length)];
+                layouts[column] = LAYOUTS.get(in.readBelow(LAYOUTS.size()));
             }
             return List.of(layouts);
         }
@@ -67,6 +72,7 @@ record Directory(boolean inBlocks, Shape shape, Pages pages, List<Section> secti
     record Section(int kind, int column, int fromRow, int rows, Extent extent) {}
 
     /** The bytes before the first chunk, and the segment's checksum. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     record Encoded(byte[] bytes, long checksum) {}
 
     /** Offsets count from the first chunk. */
@@ -116,7 +122,7 @@ record Directory(boolean inBlocks, Shape shape, Pages pages, List<Section> secti
         LittleEndian.putLong(file, at, Extent.checksum(file, 0, at));
     }
 
-    static Directory read(Content content, long checksum) throws IOException {
+    static SegmentDirectory read(Content content, long checksum) throws IOException {
         long fileLength = content.length();
         byte[] start = content.read(0, Math.clamp(fileLength, PREFIX_BYTES, FIRST_READ_BYTES));
         long mark = LittleEndian.getLong(start, 0);
@@ -169,7 +175,7 @@ record Directory(boolean inBlocks, Shape shape, Pages pages, List<Section> secti
         return Math.min(Chunk.MAX_ROWS, rows() - stripe * Chunk.MAX_ROWS);
     }
 
-    private static Directory parse(byte[] bytes, int end, long checksum, long fileLength) throws IOException {
+    private static SegmentDirectory parse(byte[] bytes, int end, long checksum, long fileLength) throws IOException {
         WireReader in = new WireReader(bytes, PREFIX_BYTES, end);
         long padding = in.readFixed();
         Shape shape = readIdentity(in);
@@ -208,7 +214,7 @@ record Directory(boolean inBlocks, Shape shape, Pages pages, List<Section> secti
                     : page.read(content);
             return ColumnPage.decode(encoded, shape.layouts().get(column), rows, firstChunk);
         };
-        return new Directory(true, shape, reader, List.copyOf(sections), firstChunk, padding);
+        return new SegmentDirectory(true, shape, reader, List.copyOf(sections), firstChunk, padding);
     }
 
     private static Shape readIdentity(WireReader in) {
