@@ -1,20 +1,19 @@
 package dev.tideline.cli;
 
-import java.util.stream.LongStream;
-import dev.tideline.cli.output.LoadProgress;
-import dev.tideline.cli.files.FileProgress;
-import java.time.Duration;
 import dev.tideline.cli.client.Connections;
 import dev.tideline.cli.files.DataFiles;
 import dev.tideline.cli.files.DataFolders;
+import dev.tideline.cli.files.FileProgress;
 import dev.tideline.cli.files.NewTable;
 import dev.tideline.cli.files.ReadOptions;
 import dev.tideline.cli.output.LiveLine;
+import dev.tideline.cli.output.LoadProgress;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -25,6 +24,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -119,13 +119,19 @@ final class LoadCommand implements Callable<Integer> {
             Consumer<String> warn = warning -> warn(warning, file);
             String place = "file %d of %d, %s".formatted(index + 1, files.size(), file.getFileName());
             FileProgress progress = new FileProgress();
- long before = bytesDone;
- long size = sizes[index];
- bytesDone += size;
- DataFiles.read(file, table, columns, options, warn, progress, batch -> {
+            long before = bytesDone;
+            long size = sizes[index];
+            bytesDone += size;
+            DataFiles.read(file, table, columns, options, warn, progress, batch -> {
                 out.accept(batch);
                 long now = System.nanoTime();
-                status = new LoadProgress(sent.addAndGet(batch.size()), before + (long) (size * progress.share()), bytes, Duration.ofNanos(now - startNanos)).text() + " | " + place;
+                status = new LoadProgress(
+                                        sent.addAndGet(batch.size()),
+                                        before + (long) (size * progress.share()),
+                                        bytes,
+                                        Duration.ofNanos(now - startNanos))
+                                .text()
+                        + " | " + place;
                 if (!LiveLine.VISIBLE && now - loggedNanos.get() > LOGGED_EVERY.toNanos()) {
                     loggedNanos.set(now);
                     System.err.println(status);

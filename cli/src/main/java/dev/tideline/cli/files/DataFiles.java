@@ -1,6 +1,5 @@
 package dev.tideline.cli.files;
 
-import java.nio.channels.Channels;
 import dev.tideline.columns.Batch;
 import dev.tideline.columns.Column;
 import dev.tideline.columns.SqlException;
@@ -8,9 +7,9 @@ import dev.tideline.columns.SqlState;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -41,12 +40,20 @@ public final class DataFiles {
             List<Column> tableColumns,
             ReadOptions options,
             Consumer<String> warnings,
-            Consumer<Batch> out) throws IOException {
+            Consumer<Batch> out)
+            throws IOException {
         read(file, table, tableColumns, options, warnings, new FileProgress(), out);
     }
 
     /** Likewise, and keeps {@code progress} up to date. */
-    public static void read(Path file, String table, List<Column> tableColumns, ReadOptions options, Consumer<String> warnings, FileProgress progress, Consumer<Batch> out)
+    public static void read(
+            Path file,
+            String table,
+            List<Column> tableColumns,
+            ReadOptions options,
+            Consumer<String> warnings,
+            FileProgress progress,
+            Consumer<Batch> out)
             throws IOException {
         FileColumns columns = new FileColumns(file, table, tableColumns, options, warnings);
         open(file, options, progress, (format, content) -> {

@@ -1,8 +1,8 @@
 package dev.tideline.cli.files;
 
-import java.nio.file.Path;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.util.function.DoubleSupplier;
 
 /** How much of one file has been read. For the thread that is given its batches. */

@@ -53,12 +53,17 @@ final class ParquetFiles {
         this.fields = target.fields().stream().map(all::get).toList();
     }
 
-    static void read(Path file, FileColumns columns, ReadOptions options, FileProgress progress, Consumer<Batch> out) throws IOException { try (FileChannel channel = FileChannel.open(file)) {
+    static void read(Path file, FileColumns columns, ReadOptions options, FileProgress progress, Consumer<Batch> out)
+            throws IOException {
+        try (FileChannel channel = FileChannel.open(file)) {
             ParquetFile parquet = reading(file, () -> new ParquetFile(channel));
             ParquetFiles reader = new ParquetFiles(file, parquet, columns, options, out);
-            long rows = parquet.rowGroups().stream().mapToLong(RowGroup::getNum_rows).sum();
- progress.follow(() -> (double) reader.rowsBefore / Math.max(1, rows));
- parquet.rowGroups().stream().filter(group -> group.getNum_rows() != 0)
+            long rows = parquet.rowGroups().stream()
+                    .mapToLong(RowGroup::getNum_rows)
+                    .sum();
+            progress.follow(() -> (double) reader.rowsBefore / Math.max(1, rows));
+            parquet.rowGroups().stream()
+                    .filter(group -> group.getNum_rows() != 0)
                     .forEach(reader::readGroup);
         }
     }

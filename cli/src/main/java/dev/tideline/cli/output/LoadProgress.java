@@ -9,7 +9,8 @@ public record LoadProgress(long rows, long bytesRead, long bytes, Duration elaps
     public String text() {
         double seconds = Math.max(1e-3, (double) elapsed.toNanos() / 1e9);
         String text = "%d%% | %s sent, none saved yet | %s a second"
-                .formatted(Math.min(99, 100 * bytesRead / Math.max(1, bytes)), LiveLine.rows(rows), LiveLine.rows((long) ((double) rows / seconds)));
+                .formatted(Math.min(99, 100 * bytesRead / Math.max(1, bytes)), LiveLine.rows(rows), LiveLine.rows((long)
+                        ((double) rows / seconds)));
         if (bytesRead == 0) {
             return text;
         }

@@ -58,7 +58,9 @@ public final class StagedFiles {
         /** With the nodes that were last known to hold it. */
         public Segment latest(Segment segment) {
             Owned owned = files.get(segment.id());
- return owned == null ? segment : segment.withReplicas(owned.segment().replicas());
+            return owned == null
+                    ? segment
+                    : segment.withReplicas(owned.segment().replicas());
         }
 
         @Override
@@ -68,7 +70,7 @@ public final class StagedFiles {
 
         private void repair(CatalogState state) {
             Upload open = state.uploads().get(upload);
- Map<Integer, Long> withdrawals = open == null ? Map.of() : open.withdrawals();
+            Map<Integer, Long> withdrawals = open == null ? Map.of() : open.withdrawals();
             if (withdrawals.values().stream().noneMatch(version -> version > repairedThrough)) {
                 return;
             }
@@ -77,7 +79,7 @@ public final class StagedFiles {
                     .removeIf(owned -> owned.segment().replicas().stream()
                             .noneMatch(node -> withdrawals.getOrDefault(node, 0L) > repairedThrough));
             Staging staging = stagings.get().orElse(null);
- if (staging != null) {
+            if (staging != null) {
                 try (staging) {
                     staging.restore(
                                     doubted.values().stream()

@@ -77,7 +77,7 @@ public final class BorrowedSegments {
     public CompletableFuture<PartitionRuns> borrow(Table table, long id, long checksum, List<Integer> holders) {
         Name name = new Name(id, checksum);
         Loan known = loans.get(name);
- if (known != null && isSpoilt(name, known)) {
+        if (known != null && isSpoilt(name, known)) {
             end(name, known);
         }
         Loan made = new Loan();
@@ -92,8 +92,8 @@ public final class BorrowedSegments {
     /** Empty unless a copy has been borrowed. */
     public Optional<SegmentReader> open(long id, long checksum) {
         Loan loan = loans.get(new Name(id, checksum));
- Path file = loan == null ? null : loan.file;
- if (loan == null || file == null) {
+        Path file = loan == null ? null : loan.file;
+        if (loan == null || file == null) {
             return Optional.empty();
         }
         loan.usedAtBeat = peers.beats();
@@ -148,7 +148,7 @@ public final class BorrowedSegments {
 
     private void end(Name name, Loan loan) {
         Path file = loan.file;
- if (loans.remove(name, loan) && file != null) {
+        if (loans.remove(name, loan) && file != null) {
             cache.forget(file, name.checksum);
             try {
                 Files.deleteIfExists(file);

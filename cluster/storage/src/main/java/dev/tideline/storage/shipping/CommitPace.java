@@ -40,6 +40,6 @@ final class CommitPace {
 
     boolean passesOver(int node) {
         Long late = lateAtNanos.get(node);
- return late != null && System.nanoTime() - late < PASSED_OVER_NANOS;
+        return late != null && System.nanoTime() - late < PASSED_OVER_NANOS;
     }
 }

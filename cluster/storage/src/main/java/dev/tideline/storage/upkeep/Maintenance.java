@@ -1,15 +1,15 @@
 package dev.tideline.storage.upkeep;
 
-import dev.tideline.columns.table.SegmentPage;
-import dev.tideline.storage.placement.Placement;
 import dev.tideline.catalog.Catalog;
 import dev.tideline.catalog.state.CatalogState;
 import dev.tideline.catalog.state.Member;
 import dev.tideline.columns.SqlException;
 import dev.tideline.columns.table.Segment;
+import dev.tideline.columns.table.SegmentPage;
 import dev.tideline.columns.table.Table;
 import dev.tideline.columns.table.TableSnapshot;
 import dev.tideline.storage.cluster.PeerHealth;
+import dev.tideline.storage.placement.Placement;
 import dev.tideline.storage.shipping.Replicator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,7 +53,12 @@ public final class Maintenance {
 
     /** All that a survey depends on. Pages compare by identity. Small commits change none of it. */
     private record Circumstances(
-            Table table, List<SegmentPage> pages, List<Segment> freshAtRisk, List<Member> members, long peerChanges, CompactionPolicy policy) {}
+            Table table,
+            List<SegmentPage> pages,
+            List<Segment> freshAtRisk,
+            List<Member> members,
+            long peerChanges,
+            CompactionPolicy policy) {}
 
     private static final class Watch {
         TableSnapshot content;
@@ -99,7 +104,13 @@ public final class Maintenance {
             return false;
         }
         Watch watch = watches.computeIfAbsent(table, _ -> new Watch());
-        var now = new Circumstances(content.table(), content.pageList(), freshAtRisk(content), state.members(), peers.changes(), policy(watch, content));
+        var now = new Circumstances(
+                content.table(),
+                content.pageList(),
+                freshAtRisk(content),
+                state.members(),
+                peers.changes(),
+                policy(watch, content));
         if (now.equals(watch.surveyed) && peers.beats() < watch.retryAtBeat) {
             return false;
         }
@@ -159,7 +170,8 @@ public final class Maintenance {
 
     private List<Segment> freshAtRisk(TableSnapshot content) {
         return content.segments(Segment.FRESH).stream()
-                .filter(segment -> segment.replicas().size() != Placement.COPIES || segment.replicas().stream().anyMatch(node -> !peers.isUp(node) || !peers.isActive(node)))
+                .filter(segment -> segment.replicas().size() != Placement.COPIES
+                        || segment.replicas().stream().anyMatch(node -> !peers.isUp(node) || !peers.isActive(node)))
                 .toList();
     }
 

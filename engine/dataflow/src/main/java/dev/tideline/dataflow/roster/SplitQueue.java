@@ -15,7 +15,8 @@ public record SplitQueue(List<Split> splits, int[] numbers) {
     private record Item(Split split, int number, double progress, Object least) {}
 
     static SplitQueue of(List<SplitRange> bundles, BitSet counted, int order) {
-        boolean byColumn = order >= 0 && bundles.stream().allMatch(bundle -> bundle.isStored() || bundle.partition() == Segment.FRESH);
+        boolean byColumn = order >= 0
+                && bundles.stream().allMatch(bundle -> bundle.isStored() || bundle.partition() == Segment.FRESH);
         List<Item> items = new ArrayList<>();
         for (SplitRange splitRange :
                 order == SplitListing.Cut.LARGEST_PARTITION_FIRST ? largestFirst(bundles) : bundles) {
@@ -23,7 +24,8 @@ public record SplitQueue(List<Split> splits, int[] numbers) {
             List<Segment> segments = byColumn && splitRange.isStored() ? splitRange.segmentOfEachSplit() : null;
             for (int index = 0; index < splitRange.size; index++) {
                 if (!counted.get(splitRange.first + index)) {
-                    Object least = segments != null ? segments.get(index).statistics().get(order).minimum()
+                    Object least = segments != null
+                            ? segments.get(index).statistics().get(order).minimum()
                             : null;
                     // No partition can be sealed until the fresh segments have been read.
                     double progress = splitRange.partition() == Segment.FRESH ? -1 : (double) index / splitRange.size;

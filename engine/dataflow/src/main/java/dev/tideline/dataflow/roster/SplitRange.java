@@ -145,7 +145,7 @@ final class SplitRange {
             return new SplitListing.Divided(first, divided.number(), size, divided.pages());
         }
         // A fresh page changes with each commit, so a relay would seldom have the very one.
- if (spelled || slice == null || slice.page().isFresh()) {
+        if (spelled || slice == null || slice.page().isFresh()) {
             return new SplitListing.Spelled(first, splits());
         }
         long[] chosen = slice.chosen() == null ? null : slice.chosen().toLongArray();

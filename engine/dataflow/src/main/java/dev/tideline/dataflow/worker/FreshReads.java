@@ -105,7 +105,9 @@ final class FreshReads {
                 }
             }
         }
-        CompletableFuture<Boolean> ended = CompletableFuture.allOf(all.stream().map(Borrowed::runs).toArray(CompletableFuture<?>[]::new)).handle((_, _) -> true);
+        CompletableFuture<Boolean> ended = CompletableFuture.allOf(
+                        all.stream().map(Borrowed::runs).toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> true);
         if (!ended.isDone()) {
             host.controlAfter(Math.min(MOST_PATIENCE, job.policy().deadlineNanos() / 4), () -> ended.complete(true));
         }

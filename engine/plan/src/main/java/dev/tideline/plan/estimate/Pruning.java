@@ -58,10 +58,12 @@ public final class Pruning {
         partitions.stream().filter(wanted.negate()).forEach(partitions::clear);
         // Most conditions could hold in every segment, and one look at what all segments share shows that.
         List<ZoneMapFilter> all = conjuncts.stream().map(ZoneMapFilter::new).toList();
- List<ZoneMapFilter> telling = all.stream().filter(sieve -> !sieve.passes(table::overlap))
-                .toList();
+        List<ZoneMapFilter> telling =
+                all.stream().filter(sieve -> !sieve.passes(table::overlap)).toList();
         boolean everyPartition = partitions.cardinality() == table.table().partitions();
-        if (telling.isEmpty() && everyPartition && (all.isEmpty() || table.pages(Segment.FRESH).isEmpty())) {
+        if (telling.isEmpty()
+                && everyPartition
+                && (all.isEmpty() || table.pages(Segment.FRESH).isEmpty())) {
             return table.segments();
         }
         Stream<SegmentPage> pages = everyPartition
